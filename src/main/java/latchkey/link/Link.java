@@ -1,0 +1,14 @@
+package latchkey.link;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Sends requests to other processes. A request is delivered at most once. */
+public interface Link {
+  /**
+   * Asks one process. May be called from any thread.
+   *
+   * @return the reply, or a {@link LinkException} by the time-out at the latest. Either arrives on
+   *     the process's loop, and never before this method has returned to a caller on that loop.
+   */
+  CompletableFuture<byte[]> call(String processId, Lane lane, byte[] request, long timeoutMs);
+}

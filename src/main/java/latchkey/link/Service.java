@@ -1,0 +1,12 @@
+package latchkey.link;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Answers other processes' requests. */
+public interface Service {
+  /**
+   * Called on the process's loop, and must not block. If this throws, or the result fails, the
+   * caller gets a {@link LinkException}.
+   */
+  CompletableFuture<byte[]> handle(Identity caller, byte[] request);
+}
