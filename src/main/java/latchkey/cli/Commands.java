@@ -1,0 +1,74 @@
+package latchkey.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The list of commands, and what they share: {@code --help}, and errors of one line. */
+@Command(
+    name = "latchkey",
+    description = "Short-lived, single-use logins for routers and switches.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {"", "From a checkout, './latchkey test' runs the test suite."})
+final class Commands {
+  private static final int FAILED = 1;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private static Map<String, Supplier<Object>> all() {
+    var all = new LinkedHashMap<String, Supplier<Object>>();
+    // For engineers and jobs.
+
+    // For operators.
+
+    // For trying it out.
+    all.put("lab", () -> new LabCommand());
+    return all;
+  }
+
+  /** Loads only the command that the arguments name, if any: reflection on all of them is slow. */
+  static CommandLine parserFor(String... args) {
+    var commands = all();
+    if (args.length > 0 && commands.containsKey(args[0])) {
+      commands.keySet().removeIf(name -> !name.equals(args[0]));
+    }
+    var parser = new CommandLine(new Commands());
+    commands.forEach((name, command) -> parser.addSubcommand(name, command.get()));
+    return parser
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(Commands::report);
+  }
+
+  private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    command.getErr().println("latchkey: " + describe(failure));
+    if (System.getenv("LATCHKEY_DEBUG") != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    return FAILED;
+  }
+
+  static String describe(Exception failure) {
+    return switch (failure) {
+      case UncheckedIOException wrapper when wrapper.getCause() != null ->
+          describe(wrapper.getCause());
+      case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
+      case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+}

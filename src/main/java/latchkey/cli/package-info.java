@@ -1,0 +1,5 @@
+/** The commands. */
+@NullMarked
+package latchkey.cli;
+
+import org.jspecify.annotations.NullMarked;

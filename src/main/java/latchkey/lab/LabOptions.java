@@ -1,0 +1,129 @@
+package latchkey.lab;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a lab is made of: a picocli mixin with the options of {@code lab up}, and a builder. */
+public final class LabOptions {
+  @Option(names = "--dir", paramLabel = "D", description = "A new or empty folder for the lab.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--servers",
+      split = ",",
+      paramLabel = "N",
+      description = "Servers in each region, or N,N,N for west, central and east (default 2).")
+  private List<Integer> servers = new ArrayList<>();
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards in each region (default 1).")
+  private int shards = 1;
+
+  @Option(names = "--devices", paramLabel = "N", description = "Devices in all (default 42).")
+  private @Nullable Integer devices;
+
+  @Option(names = "--engineers", paramLabel = "N", description = "Engineers (default 20).")
+  private @Nullable Integer engineers;
+
+  @Option(names = "--jobs", paramLabel = "N", description = "Jobs (default 20).")
+  private @Nullable Integer jobs;
+
+  @Option(
+      names = "--wan-rtt",
+      paramLabel = "TIME",
+      description = "Round trip between regions, such as 80ms (default 0ms).")
+  private String wanRtt = "0ms";
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A setting, such as staleness_ceiling=4h.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--pin",
+      paramLabel = "ID=CPUS",
+      description = "Keep a process on these CPUs, such as west-server-0=0-3.")
+  private Map<String, String> pins = new LinkedHashMap<>();
+
+  private FleetSize fleet = FleetSize.DEFAULT;
+
+  /** The folder that {@code --dir} named. */
+  public Optional<Path> dir() {
+    return Optional.ofNullable(dir);
+  }
+
+  /** One number for every region, or one for each. */
+  public LabOptions servers(Integer... counts) {
+    servers = List.of(counts);
+    return this;
+  }
+
+  public LabOptions shards(int count) {
+    shards = count;
+    return this;
+  }
+
+  /** The fleet, except for the counts that the command line gave. */
+  public LabOptions fleet(FleetSize size) {
+    fleet = size;
+    return this;
+  }
+
+  /** Written as on the command line, such as {@code 80ms}. */
+  public LabOptions wanRtt(String roundTrip) {
+    wanRtt = roundTrip;
+    return this;
+  }
+
+  public LabOptions set(String key, String value) {
+    settings.put(key, value);
+    return this;
+  }
+
+  public LabOptions pin(String processId, String cpus) {
+    pins.put(processId, cpus);
+    return this;
+  }
+
+  /** The settings that differ from the defaults, as written. */
+  public Map<String, String> settings() {
+    return Map.copyOf(settings);
+  }
+
+  int serversIn(int region) {
+    return switch (servers.size()) {
+      case 0 -> 2;
+      case 1 -> servers.getFirst();
+      case 3 -> servers.get(region);
+      default -> throw new IllegalArgumentException("--servers takes one number, or three");
+    };
+  }
+
+  int shardCount() {
+    return shards;
+  }
+
+  FleetSize fleetSize() {
+    return new FleetSize(
+        requireNonNullElse(devices, fleet.devices()),
+        requireNonNullElse(engineers, fleet.engineers()),
+        requireNonNullElse(jobs, fleet.jobs()),
+        fleet.regionShare());
+  }
+
+  String wanRoundTrip() {
+    return wanRtt;
+  }
+
+  Map<String, String> pins() {
+    return Map.copyOf(pins);
+  }
+}
