@@ -1,0 +1,20 @@
+package latchkey.drill.history;
+
+/**
+ * One HTTPS request.
+ *
+ * @param status the HTTP status, or 0 if none came
+ * @param id the id of the sign-in or token that was issued, or empty
+ * @param index the directory index of a saved change, or 0
+ */
+public record Call(
+    int server,
+    long dueUs,
+    int heldUs,
+    int tookUs,
+    Answer answer,
+    int status,
+    String reason,
+    String id,
+    long index)
+    implements Timed {}

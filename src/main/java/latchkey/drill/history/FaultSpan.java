@@ -1,0 +1,30 @@
+package latchkey.drill.history;
+
+import java.util.List;
+import latchkey.drill.workload.Fault;
+
+/**
+ * One fault as it happened. It set in somewhere between {@code beginUs} and {@code appliedUs}, and
+ * was lifted (healed, resumed, or its processes launched) between {@code undoUs} and {@code
+ * undoneUs}. A fault that is never lifted has {@link #NEVER} for both.
+ *
+ * @param region the region that was hit, which for a directory leader or follower is that member's
+ * @param peer the other end of a cut link, or -1
+ * @param oneWay whether only what {@code region} sends is lost
+ * @param processes the ids of the processes that were hit
+ */
+public record FaultSpan(
+    Fault.Action action,
+    int region,
+    int peer,
+    boolean oneWay,
+    List<String> processes,
+    long beginUs,
+    long appliedUs,
+    long undoUs,
+    long undoneUs)
+    implements Entry {
+
+  /** Later than any run, and small enough to add to. */
+  public static final long NEVER = Long.MAX_VALUE / 4;
+}

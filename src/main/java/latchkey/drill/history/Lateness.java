@@ -1,0 +1,7 @@
+package latchkey.drill.history;
+
+/**
+ * How late one load thread ran its timers after the warm-up. Waits include this, so a figure near
+ * theirs means that the load generator was the bottleneck.
+ */
+public record Lateness(long timers, int p50Us, int p99Us, int maxUs) implements Entry {}

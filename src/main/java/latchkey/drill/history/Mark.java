@@ -1,0 +1,25 @@
+package latchkey.drill.history;
+
+/**
+ * One mark as it was submitted. An unlock is sent only once its lock is saved, and a subject has at
+ * most one lock at a time.
+ *
+ * @param name the subject's name or id, which need not ever have been issued
+ */
+public record Mark(Kind kind, Subject subject, String name) {
+
+  /** What a mark does. */
+  public enum Kind {
+    REVOKE,
+    LOCK,
+    UNLOCK
+  }
+
+  /** What a mark names. */
+  public enum Subject {
+    PRINCIPAL,
+    DEVICE,
+    SIGN_IN,
+    TOKEN
+  }
+}

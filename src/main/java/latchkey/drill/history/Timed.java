@@ -1,0 +1,28 @@
+package latchkey.drill.history;
+
+/** One request to one server. Its later times are stored as differences, which are short. */
+public interface Timed {
+  int server();
+
+  /** When the request should have left. A wait counts from here. */
+  long dueUs();
+
+  /** From due until just before the first byte left. */
+  int heldUs();
+
+  /** From sent until just after the answer came or the client gave up. */
+  int tookUs();
+
+  Answer answer();
+
+  /** The server's stated reason: its message to a device, or its problem code. Often empty. */
+  String reason();
+
+  default long sentUs() {
+    return dueUs() + heldUs();
+  }
+
+  default long answeredUs() {
+    return sentUs() + tookUs();
+  }
+}

@@ -1,0 +1,50 @@
+package latchkey.drill.workload;
+
+import java.util.OptionalDouble;
+
+/**
+ * One fault of a workload. Keys that its action does not take hold their defaults.
+ *
+ * @param peer the other end of a cut link, or -1
+ * @param forS how long until it is undone; without this a cut, kill or pause lasts to the end
+ */
+public record Fault(
+    double atS,
+    Action action,
+    int region,
+    OptionalDouble forS,
+    int peer,
+    boolean oneWay,
+    Role role,
+    Which which,
+    boolean reboot,
+    double deleteShare,
+    double replayShare,
+    int count) {
+
+  /** What a fault does. */
+  public enum Action {
+    CUT_REGION,
+    CUT_LINK,
+    KILL,
+    PAUSE,
+    WIPE,
+    ROLLBACK,
+    RESTART_STORM,
+    MARK_FLOOD
+  }
+
+  /** The kind of process that a fault hits. */
+  public enum Role {
+    SERVER,
+    STORE,
+    DIRECTORY
+  }
+
+  /** Which process of its kind a fault hits. */
+  public enum Which {
+    LEADER,
+    FOLLOWER,
+    ANY
+  }
+}
