@@ -1,0 +1,12 @@
+package latchkey.tacacs;
+
+/** Who is at the device and where, as the device says it: user, port and rem_addr. Untrusted. */
+public record Caller(String user, String port, String remoteAddress) {
+  static Caller read(FieldReader in, int[] lengths) throws MalformedPacketException {
+    return new Caller(in.text(lengths[0]), in.text(lengths[1]), in.text(lengths[2]));
+  }
+
+  FieldWriter write(FieldWriter out) {
+    return out.text8(user).text8(port).text8(remoteAddress);
+  }
+}

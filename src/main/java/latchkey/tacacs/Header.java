@@ -1,0 +1,44 @@
+package latchkey.tacacs;
+
+/** The clear-text start of every packet, less the body's length (RFC 8907 §4.1). */
+public record Header(int version, int type, int sequence, int flags, int sessionId) {
+  public static final int BYTES = 12;
+
+  public static final int VERSION_DEFAULT = 0xc0;
+  public static final int VERSION_ONE = 0xc1;
+
+  public static final int AUTHENTICATION = 1;
+  public static final int AUTHORIZATION = 2;
+  public static final int ACCOUNTING = 3;
+
+  public static final int UNENCRYPTED = 0x01;
+  public static final int SINGLE_CONNECT = 0x04;
+
+  /** The header with which a client opens an exchange. §5.4.1 gives the version. */
+  public static Header opening(Body body, int sessionId, boolean singleConnect) {
+    int type =
+        switch (body) {
+          case AuthenticationStart _ -> AUTHENTICATION;
+          case AuthorizationRequest _ -> AUTHORIZATION;
+          case AccountingRequest _ -> ACCOUNTING;
+          default -> throw new IllegalArgumentException("this body opens no exchange");
+        };
+    boolean versionOne =
+        body instanceof AuthenticationStart start && start.type() != AuthenticationStart.ASCII;
+    int flags = singleConnect ? SINGLE_CONNECT : 0;
+    return new Header(versionOne ? VERSION_ONE : VERSION_DEFAULT, type, 1, flags, sessionId);
+  }
+
+  /** The header of the packet that answers this one. */
+  public Header next() {
+    return new Header(version, type, sequence + 1, flags & SINGLE_CONNECT, sessionId);
+  }
+
+  public boolean has(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  public boolean fromClient() {
+    return sequence % 2 == 1;
+  }
+}

@@ -1,0 +1,79 @@
+package latchkey.tacacs;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A packet as it travels: a header and an obfuscated body. */
+public record Packet(Header header, byte[] obfuscated) {
+  /** The largest packet, header included, as RFC 8907 §4.1 recommends. */
+  public static final int MAX_BYTES = 65_536;
+
+  private static final int LENGTH_OFFSET = 8;
+
+  public static Packet seal(Header header, Body body, byte[] key) {
+    return new Packet(header, Obfuscation.apply(header, key, body.encode()));
+  }
+
+  /**
+   * Takes one packet from the buffer, or takes nothing and returns null while it is incomplete.
+   *
+   * @throws MalformedPacketException if this is not TACACS+, or the packet would be too large
+   */
+  public static @Nullable Packet read(ByteBuffer in) throws MalformedPacketException {
+    if (in.hasRemaining() && (in.get(in.position()) & 0xf0) != Header.VERSION_DEFAULT) {
+      throw new MalformedPacketException("not a TACACS+ packet");
+    }
+    if (in.remaining() < Header.BYTES) {
+      return null;
+    }
+    int length = in.getInt(in.position() + LENGTH_OFFSET);
+    if (length < 0 || length > MAX_BYTES - Header.BYTES) {
+      throw new MalformedPacketException("a packet is larger than " + MAX_BYTES + " bytes");
+    }
+    if (in.remaining() < Header.BYTES + length) {
+      return null;
+    }
+    var header =
+        new Header(in.get() & 0xff, in.get() & 0xff, in.get() & 0xff, in.get() & 0xff, in.getInt());
+    var body = new byte[in.getInt()];
+    in.get(body);
+    return new Packet(header, body);
+  }
+
+  /**
+   * The body that the header announces.
+   *
+   * @throws MalformedPacketException if its lengths do not add up, which means a wrong key (§4.5)
+   */
+  public Body open(byte[] key) throws MalformedPacketException {
+    var in = new FieldReader(Obfuscation.apply(header, key, obfuscated.clone()));
+    boolean request = header.fromClient();
+    Body body =
+        switch (header.type()) {
+          case Header.AUTHENTICATION -> {
+            if (header.sequence() == 1) {
+              yield AuthenticationStart.read(in);
+            }
+            yield request ? AuthenticationContinue.read(in) : AuthenticationReply.read(in);
+          }
+          case Header.AUTHORIZATION ->
+              request ? AuthorizationRequest.read(in) : AuthorizationReply.read(in);
+          case Header.ACCOUNTING -> request ? AccountingRequest.read(in) : AccountingReply.read(in);
+          default -> throw new MalformedPacketException("unknown packet type");
+        };
+    in.expectEnd();
+    return body;
+  }
+
+  public byte[] toBytes() {
+    return ByteBuffer.allocate(Header.BYTES + obfuscated.length)
+        .put((byte) header.version())
+        .put((byte) header.type())
+        .put((byte) header.sequence())
+        .put((byte) header.flags())
+        .putInt(header.sessionId())
+        .putInt(obfuscated.length)
+        .put(obfuscated)
+        .array();
+  }
+}
