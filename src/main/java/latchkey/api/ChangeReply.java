@@ -1,0 +1,13 @@
+package latchkey.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to marks, or to changes of the estate.
+ *
+ * @param index where in the directory it took effect, if saved
+ * @param diff for changes of the estate, what differs
+ * @param detail why it was refused, or is unknown
+ */
+public record ChangeReply(
+    Outcome outcome, @Nullable Long index, @Nullable Diff diff, @Nullable String detail) {}

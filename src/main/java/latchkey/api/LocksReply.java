@@ -1,0 +1,14 @@
+package latchkey.api;
+
+import java.util.List;
+
+/** {@code GET /v1/locks}: the locks that stand on one subject. */
+public record LocksReply(List<Lock> locks) {
+  /**
+   * A standing lock.
+   *
+   * @param index what an unlock names to release it
+   * @param cause {@code operator} or {@code wrong-codes}
+   */
+  public record Lock(long index, String cause) {}
+}

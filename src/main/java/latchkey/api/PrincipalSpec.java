@@ -1,0 +1,43 @@
+package latchkey.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An engineer or a job. A password, code secret or key list that is left out stays as it is.
+ *
+ * @param kind {@code engineer} or {@code job}
+ * @param passwordHash Argon2id, as a PHC string
+ * @param totpSecret base32
+ */
+public record PrincipalSpec(
+    String name,
+    String kind,
+    @Nullable List<String> groups,
+    @Nullable Boolean admin,
+    @Nullable String passwordHash,
+    @Nullable String totpSecret,
+    @Nullable List<Key> keys) {
+
+  /**
+   * A job's key.
+   *
+   * @param id {@code key:<16 hex digits>:<principal>}
+   * @param hash the key's hash, in hex
+   */
+  public record Key(String id, String hash) {}
+
+  public static PrincipalSpec engineer(
+      String name, List<String> groups, String passwordHash, String totpSecret) {
+    return new PrincipalSpec(name, "engineer", groups, null, passwordHash, totpSecret, null);
+  }
+
+  public static PrincipalSpec job(String name, List<String> groups, List<Key> keys) {
+    return new PrincipalSpec(name, "job", groups, null, null, null, keys);
+  }
+
+  @Override
+  public String toString() {
+    return "PrincipalSpec[" + name + "]";
+  }
+}

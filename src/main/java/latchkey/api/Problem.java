@@ -1,0 +1,28 @@
+package latchkey.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An RFC 9457 problem document.
+ *
+ * @param code stable, for programs to act on
+ * @param detail for people; may change
+ * @param outcome on a change that was not saved, whether it may still apply
+ * @param errors on an invalid change, what is wrong with which record
+ */
+public record Problem(
+    String title,
+    int status,
+    String code,
+    String detail,
+    @Nullable Outcome outcome,
+    @Nullable List<Flaw> errors) {
+
+  /**
+   * What is wrong with one record of a request.
+   *
+   * @param pointer an RFC 6901 pointer into the request, such as {@code /devices/3}
+   */
+  public record Flaw(String pointer, String detail) {}
+}

@@ -1,0 +1,18 @@
+package latchkey.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A privilege level and ordered command rules. The first rule that matches decides. */
+public record RoleSpec(String name, Integer privilege, List<Rule> rules) {
+  /** An RE2 pattern for a whole command, under exactly one of the two fields. */
+  public record Rule(@Nullable String permit, @Nullable String deny) {
+    public static Rule permitting(String pattern) {
+      return new Rule(pattern, null);
+    }
+
+    public static Rule denying(String pattern) {
+      return new Rule(null, pattern);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package latchkey.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one HTTP request to one server, once. It never retries. */
+public interface Transport {
+  /** Fails with {@link NoAnswerException} if no response comes in the request's time. */
+  CompletableFuture<Response> send(URI server, Request request);
+
+  /** A POST if it has a body, and otherwise a GET. */
+  record Request(
+      String path, @Nullable String credential, byte @Nullable [] body, Duration timeout) {
+    @Override
+    public String toString() {
+      return "Request[" + path + "]";
+    }
+  }
+
+  /** Any response, whatever its status. */
+  record Response(int status, byte[] body) {}
+}
