@@ -1,0 +1,141 @@
+package latchkey.lab;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Launches and signals a lab's JVMs. It acts only on processes that it has a pid file for. */
+final class Processes {
+  private static final Duration DEATH = Duration.ofSeconds(60);
+
+  private final Path pids;
+  private final Path logs;
+
+  Processes(Path labDir) {
+    pids = labDir.resolve("pids");
+    logs = labDir.resolve("logs");
+  }
+
+  /** The command for a JVM like this one, with the flags of {@code jvm/ROLE.options}. */
+  static List<String> java(String role) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(flags("common"));
+    command.addAll(flags(role));
+    String extra = System.getenv().getOrDefault("LATCHKEY_JAVA_OPTIONS", "");
+    Stream.of(extra.split(" ")).filter(flag -> !flag.isEmpty()).forEach(command::add);
+    command.add("-cp");
+    command.add(
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator)));
+    return command;
+  }
+
+  private static List<String> flags(String role) {
+    try (InputStream in = Processes.class.getResourceAsStream("/jvm/" + role + ".options")) {
+      return new String(requireNonNull(in).readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** In a session of its own, so that neither Ctrl-C nor a closed terminal reaches it. */
+  void launch(String id, List<String> command) {
+    try {
+      Files.createDirectories(pids);
+      Files.createDirectories(logs);
+      Process process =
+          new ProcessBuilder(Stream.concat(Stream.of("setsid"), command.stream()).toList())
+              .directory(logs.toFile())
+              .redirectInput(new File("/dev/null"))
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.appendTo(log(id).toFile()))
+              .start();
+      Pid.of(process.pid()).ifPresent(pid -> JsonFiles.write(pidFile(id), pid));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Present while the process runs or is paused. */
+  Optional<Pid> pid(String id) {
+    return Files.exists(pidFile(id))
+        ? Optional.of(JsonFiles.read(pidFile(id), Pid.class)).filter(Pid::running)
+        : Optional.empty();
+  }
+
+  Path log(String id) {
+    return logs.resolve(id + ".log");
+  }
+
+  /** Fails, with the end of its log, if one of these has ended. */
+  void requireRunning(Collection<String> ids) {
+    for (String id : ids) {
+      if (pid(id).isEmpty()) {
+        throw new IllegalStateException(id + " is not running" + endOfLog(id));
+      }
+    }
+  }
+
+  private String endOfLog(String id) {
+    try {
+      List<String> lines = new String(Files.readAllBytes(log(id)), UTF_8).lines().toList();
+      List<String> end = lines.subList(Math.max(0, lines.size() - 15), lines.size());
+      return "; " + log(id) + " ends:\n" + String.join("\n", end);
+    } catch (IOException e) {
+      return "";
+    }
+  }
+
+  /** Returns once they are all gone. */
+  void kill(Collection<String> ids) {
+    List<Pid> victims = running(ids);
+    for (Pid victim : victims) {
+      ProcessHandle.of(victim.number())
+          .filter(_ -> victim.running())
+          .ifPresent(ProcessHandle::destroyForcibly);
+    }
+    Patience.await(
+        DEATH, () -> victims.stream().noneMatch(Pid::running), () -> ids + " outlived SIGKILL");
+  }
+
+  /** Java can send only TERM and KILL by itself, and every shell has a {@code kill} built in. */
+  void signal(String signal, Collection<String> ids) {
+    requireRunning(ids);
+    var command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\"", "sh", signal));
+    running(ids).forEach(pid -> command.add(Long.toString(pid.number())));
+    try {
+      if (!ids.isEmpty() && new ProcessBuilder(command).start().onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("could not send SIG" + signal + " to " + ids);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<Pid> running(Collection<String> ids) {
+    return ids.stream().flatMap(id -> pid(id).stream()).toList();
+  }
+
+  private Path pidFile(String id) {
+    return pids.resolve(id + ".json");
+  }
+}
