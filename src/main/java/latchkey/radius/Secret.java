@@ -55,7 +55,7 @@ public final class Secret {
   }
 
   public Packet reply(Packet request, Code code, List<Attribute> attributes) {
-    return sign(code, request.identifier(), request.authenticator(), attributes);
+    return sign(request.code(), code, request.identifier(), request.authenticator(), attributes);
   }
 
   /**
@@ -91,15 +91,20 @@ public final class Secret {
     return new String(padded, 0, length, UTF_8);
   }
 
+  private Packet sign(Code code, int identifier, byte[] basis, List<Attribute> attributes) {
+    return sign(code, code, identifier, basis, attributes);
+  }
+
   /**
    * Message-Authenticator goes first, so that no text chosen by a third party precedes it in an MD5
-   * collision (CVE-2024-3596). Accounting packets go without: no RFC says how to compute one there,
-   * and implementations differ.
+   * collision (CVE-2024-3596). An accounting exchange goes without: its authenticators already
+   * cover every byte, and RFC 2866 §5.13 allows no such attribute in the response.
    */
-  private Packet sign(Code code, int identifier, byte[] basis, List<Attribute> attributes) {
+  private Packet sign(
+      Code requestCode, Code code, int identifier, byte[] basis, List<Attribute> attributes) {
     var all = new ArrayList<>(attributes);
     var packet = new Packet(code, identifier, basis, all);
-    if (code != Code.ACCOUNTING_REQUEST && code != Code.ACCOUNTING_RESPONSE) {
+    if (requestCode != Code.ACCOUNTING_REQUEST) {
       all.addFirst(BLANK);
       all.set(0, new Attribute(MESSAGE_AUTHENTICATOR, messageAuthenticator(packet, basis)));
     }

@@ -1,0 +1,153 @@
+package latchkey.radius;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** The server's side of one port: a datagram in, at most one datagram out. It holds no socket. */
+public final class Responder {
+  static final int MAX_OPEN_PER_KIND = 16_384;
+
+  /** What a port is for. Status-Server is answered as RFC 5997 §3 asks for that kind of port. */
+  public enum Port {
+    AUTHENTICATION_AND_ACCOUNTING,
+    ACCOUNTING
+  }
+
+  /** What makes two datagrams the same request (RFC 5080 §2.2.2). */
+  private record RequestId(InetSocketAddress sender, int identifier, String authenticator) {}
+
+  private final Clients clients;
+  private final Port port;
+  private final Set<RequestId> openLogins = ConcurrentHashMap.newKeySet();
+  private final Set<RequestId> openRecords = ConcurrentHashMap.newKeySet();
+
+  public Responder(Clients clients, Port port) {
+    this.clients = clients;
+    this.port = port;
+  }
+
+  /** Takes one datagram. {@code send} may be called later, on any thread. */
+  public void receive(InetSocketAddress sender, ByteBuffer datagram, Consumer<byte[]> send) {
+    InetAddress address = sender.getAddress();
+    try {
+      Packet request = Packet.read(datagram);
+      if (clients.isBalancer(address)) {
+        address = namedDevice(request).orElse(address);
+      }
+      Client client = clients.at(address);
+      if (client == null) {
+        throw new MalformedPacketException("no device has this address");
+      }
+      answer(sender, request, client, secretOf(request, client), send);
+    } catch (MalformedPacketException e) {
+      clients.complain(address, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void answer(
+      InetSocketAddress sender,
+      Packet request,
+      Client client,
+      Secret secret,
+      Consumer<byte[]> send) {
+    Set<RequestId> open = request.code() == Code.ACCOUNTING_REQUEST ? openRecords : openLogins;
+    if (open.size() >= MAX_OPEN_PER_KIND) {
+      clients.complain(sender.getAddress(), "too many open requests");
+      return;
+    }
+    String authenticator = HexFormat.of().formatHex(request.authenticator());
+    var id = new RequestId(sender, request.identifier(), authenticator);
+    if (!open.add(id)) {
+      return;
+    }
+    completedFuture(request)
+        .thenCompose(_ -> decide(request, client, secret))
+        .whenComplete((_, _) -> open.remove(id))
+        .thenAccept(reply -> reply.flatMap(it -> sign(request, it, secret)).ifPresent(send));
+  }
+
+  private CompletableFuture<Optional<Reply>> decide(Packet request, Client client, Secret secret) {
+    if (request.code() == Code.ACCOUNTING_REQUEST) {
+      return client.account(request);
+    }
+    if (request.code() == Code.STATUS_SERVER) {
+      Reply alive = port == Port.ACCOUNTING ? Reply.RECORDED : Reply.accept(List.of());
+      return completedFuture(Optional.of(alive));
+    }
+    String password = secret.password(request);
+    if (password != null) {
+      return client.logIn(request, password);
+    }
+    String reason = "Only PAP can work, because only hashes of tokens are kept.";
+    client.refusedMethod(request, reason);
+    return completedFuture(Optional.of(Reply.reject(reason)));
+  }
+
+  private Secret secretOf(Packet request, Client client) throws MalformedPacketException {
+    boolean signed = request.first(Attribute.MESSAGE_AUTHENTICATOR) != null;
+    boolean mustBeSigned =
+        switch (request.code()) {
+          case ACCOUNTING_REQUEST -> false;
+          case STATUS_SERVER -> true;
+          case ACCESS_REQUEST -> {
+            if (port == Port.ACCOUNTING) {
+              throw new MalformedPacketException("a login on the accounting port");
+            }
+            yield client.requiresMessageAuthenticator();
+          }
+          default -> throw new MalformedPacketException("not a request for a server");
+        };
+    if (mustBeSigned && !signed) {
+      throw new MalformedPacketException("a request has no Message-Authenticator");
+    }
+    boolean provesKey = signed || request.code() == Code.ACCOUNTING_REQUEST;
+    for (byte[] key : client.keys()) {
+      var secret = new Secret(key);
+      if (provesKey ? secret.verifiesRequest(request) : looksTyped(secret, request)) {
+        return secret;
+      }
+    }
+    throw new MalformedPacketException("wrong key");
+  }
+
+  /** All that shows the key of an unsigned login: under a wrong one, the password is noise. */
+  private static boolean looksTyped(Secret secret, Packet request) {
+    String password = secret.password(request);
+    return password == null
+        || password.chars().noneMatch(c -> Character.isISOControl(c) || c == '\ufffd');
+  }
+
+  /** Proxy-State goes back unchanged and in order (RFC 2865 §5.33). */
+  private static Optional<byte[]> sign(Packet request, Reply reply, Secret secret) {
+    var attributes = new ArrayList<>(reply.attributes());
+    for (Attribute attribute : request.attributes()) {
+      if (attribute.type() == Attribute.PROXY_STATE) {
+        attributes.add(attribute);
+      }
+    }
+    return Optional.of(secret.reply(request, reply.code(), attributes).toBytes())
+        .filter(bytes -> bytes.length <= Packet.MAX_BYTES);
+  }
+
+  private static Optional<InetAddress> namedDevice(Packet request) throws MalformedPacketException {
+    byte[] v4 = request.first(Attribute.NAS_IP_ADDRESS);
+    byte[] named = v4 != null ? v4 : request.first(Attribute.NAS_IPV6_ADDRESS);
+    try {
+      return named == null ? Optional.empty() : Optional.of(InetAddress.getByAddress(named));
+    } catch (UnknownHostException e) {
+      throw new MalformedPacketException("the NAS address has a wrong length");
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package latchkey.tacacs;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One known device, and the decisions on its requests. No method may block. A future may complete
+ * on any thread; if it fails, the device is told that nothing was decided.
+ */
+public interface Client {
+  /** Its key, or both during a rotation. Never empty. */
+  List<byte[]> keys();
+
+  /** Whether data in an ASCII START is the password. RFC 8907 §5.4.2.1 says to ignore it. */
+  boolean sendsPasswordInStart();
+
+  CompletableFuture<AuthenticationReply> logIn(Caller caller, String password, int sessionId);
+
+  /** A login was refused for its method, before any password was looked at. */
+  void refusedMethod(Caller caller, String reason);
+
+  CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request);
+
+  CompletableFuture<AccountingReply> account(AccountingRequest request);
+}

@@ -1,0 +1,143 @@
+package latchkey.tacacs;
+
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+
+/**
+ * The server's side of one TCP connection: bytes in, bytes out (RFC 8907 §4.3 and §4.4).
+ *
+ * <p>It holds no socket, buffer or thread. A listener calls it from one thread at a time, the one
+ * on which its {@link Transport} runs tasks.
+ */
+public final class Connection {
+  /** For the first packet from the connect, and for any later one from its first byte. */
+  static final long PACKET_MS = 10_000;
+
+  /** Between packets in single-connection mode. */
+  static final long IDLE_MS = 600_000;
+
+  private enum Phase {
+    /** A PROXY header may come. */
+    OPENED,
+    AWAITING_FIRST_PACKET,
+    /** Single-connection mode: more exchanges may open. */
+    SHARED,
+    /** The open exchanges may finish, and then the connection closes. */
+    FINISHING,
+    /** The same, and nothing more is read. */
+    DEAF
+  }
+
+  private final Clients clients;
+  private final Transport transport;
+  private final Exchanges exchanges;
+  private InetAddress address;
+  private Phase phase = Phase.OPENED;
+  private boolean midPacket = true;
+  private long deadlineMs;
+
+  public Connection(InetAddress sender, Clients clients, Transport transport) {
+    this.address = sender;
+    this.clients = clients;
+    this.transport = transport;
+    this.exchanges = new Exchanges(transport, this::closeIfFinished);
+    this.deadlineMs = transport.monotonicMs() + PACKET_MS;
+  }
+
+  /** Takes every whole packet. The caller keeps the rest, and offers it again with more. */
+  public void receive(ByteBuffer in) {
+    try {
+      if (phase == Phase.OPENED && in.hasRemaining()) {
+        readProxyHeader(in);
+      }
+      readPackets(in);
+    } catch (MalformedPacketException e) {
+      clients.complain(address, String.valueOf(e.getMessage()));
+      endOfInput();
+    }
+    if (phase == Phase.DEAF) {
+      in.position(in.limit());
+    } else if (in.hasRemaining() && !midPacket) {
+      midPacket = true;
+      deadlineMs = transport.monotonicMs() + PACKET_MS;
+    }
+    closeIfFinished();
+  }
+
+  /** Nothing more will come. Replies that are owed still go out. */
+  public void endOfInput() {
+    phase = Phase.DEAF;
+    exchanges.dropPromptsDueBy(Long.MAX_VALUE);
+    closeIfFinished();
+  }
+
+  /** Enforces the time limits. Call it about once a second. */
+  public void checkTime() {
+    long nowMs = transport.monotonicMs();
+    exchanges.dropPromptsDueBy(nowMs);
+    if (nowMs < deadlineMs) {
+      closeIfFinished();
+      return;
+    }
+    if (midPacket) {
+      clients.complain(address, "no whole packet within " + PACKET_MS / 1000 + " s");
+    }
+    transport.close();
+  }
+
+  private void readProxyHeader(ByteBuffer in) throws MalformedPacketException {
+    if (ProxyHeader.startsWith(in.get(in.position()))) {
+      if (!clients.isBalancer(address)) {
+        throw new MalformedPacketException("a PROXY header from a sender that is not listed");
+      }
+      ProxyHeader header = ProxyHeader.read(in);
+      if (header == null) {
+        return;
+      }
+      if (header.source() != null) {
+        address = header.source();
+      }
+    }
+    phase = Phase.AWAITING_FIRST_PACKET;
+  }
+
+  private void readPackets(ByteBuffer in) throws MalformedPacketException {
+    if (phase == Phase.OPENED || phase == Phase.DEAF) {
+      return;
+    }
+    for (Packet packet = Packet.read(in); packet != null; packet = Packet.read(in)) {
+      take(packet);
+      midPacket = false;
+      deadlineMs =
+          transport.monotonicMs() + (phase == Phase.SHARED ? IDLE_MS : Exchanges.PROMPT_MS);
+    }
+  }
+
+  private void take(Packet packet) throws MalformedPacketException {
+    Header header = packet.header();
+    if (header.has(Header.UNENCRYPTED)) {
+      throw new MalformedPacketException("a packet has the unencrypted flag");
+    }
+    Client client = clients.at(address);
+    if (client == null) {
+      throw new MalformedPacketException("no device has this address");
+    }
+    boolean first = phase == Phase.AWAITING_FIRST_PACKET;
+    if (first) {
+      phase = header.has(Header.SINGLE_CONNECT) ? Phase.SHARED : Phase.FINISHING;
+    }
+    if (header.sequence() != 1) {
+      exchanges.resume(packet, client);
+    } else if (first || phase == Phase.SHARED) {
+      exchanges.open(packet, client);
+    } else {
+      throw new MalformedPacketException("a second exchange without single-connection mode");
+    }
+  }
+
+  private void closeIfFinished() {
+    if ((phase == Phase.FINISHING || phase == Phase.DEAF) && exchanges.isEmpty()) {
+      transport.close();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package latchkey.tacacs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import latchkey.tacacs.AuthenticationReply.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open exchanges of one connection. Each is answered when its own decision comes, so a slow one
+ * holds up no other. They are counted by type, so records waiting for a disk cannot crowd out
+ * commands.
+ *
+ * <p>A packet with sequence number 1 always opens an exchange, because some devices repeat a
+ * session id.
+ */
+final class Exchanges {
+  static final int MAX_OPEN_PER_TYPE = 4096;
+  static final long PROMPT_MS = 120_000;
+
+  private record Prompt(Dialogue.Asking asking, int nextSequence, byte[] key, long expiresMs) {}
+
+  private final Transport transport;
+  private final Runnable afterReply;
+  private final Map<Integer, Prompt> prompts = new HashMap<>();
+  private final int[] deciding = new int[Header.ACCOUNTING + 1];
+
+  /** {@code afterReply} runs after each reply that was not ready at once. */
+  Exchanges(Transport transport, Runnable afterReply) {
+    this.transport = transport;
+    this.afterReply = afterReply;
+  }
+
+  boolean isEmpty() {
+    return prompts.isEmpty()
+        && deciding[Header.AUTHENTICATION] == 0
+        && deciding[Header.AUTHORIZATION] == 0
+        && deciding[Header.ACCOUNTING] == 0;
+  }
+
+  void dropPromptsDueBy(long monotonicMs) {
+    prompts.values().removeIf(prompt -> prompt.expiresMs() <= monotonicMs);
+  }
+
+  /**
+   * Takes the first packet of an exchange.
+   *
+   * @throws MalformedPacketException if no key opens it; the device has then been told
+   */
+  void open(Packet packet, Client client) throws MalformedPacketException {
+    Header header = packet.header();
+    if (header.type() < Header.AUTHENTICATION || header.type() > Header.ACCOUNTING) {
+      transport.send(new Packet(header.next(), new byte[0]).toBytes()); // RFC 8907 §3.6
+      throw new MalformedPacketException("unknown packet type");
+    }
+    for (byte[] key : client.keys()) {
+      Body body = tryOpen(packet, key);
+      if (body != null) {
+        decide(
+            header,
+            key,
+            () -> isFull(header.type()) ? shed(header) : ask(header, key, body, client));
+        return;
+      }
+    }
+    throw wrongKey(header, client.keys().getFirst());
+  }
+
+  /** Takes the answer to a prompt. One that comes too late or out of turn fails its login only. */
+  void resume(Packet packet, Client client) throws MalformedPacketException {
+    Header header = packet.header();
+    if (header.type() != Header.AUTHENTICATION || !header.fromClient()) {
+      throw new MalformedPacketException("a packet is out of sequence");
+    }
+    Prompt prompt = prompts.remove(header.sessionId());
+    if (prompt == null || prompt.nextSequence() != header.sequence()) {
+      reply(header, client.keys().getFirst(), undecided(header, "No prompt is open."));
+      return;
+    }
+    if (!(tryOpen(packet, prompt.key()) instanceof AuthenticationContinue answer)) {
+      throw wrongKey(header, prompt.key());
+    }
+    if (!answer.abort()) {
+      Dialogue next = prompt.asking().answer(answer.typed());
+      decide(header, prompt.key(), () -> proceed(header, prompt.key(), next, client));
+    }
+  }
+
+  private boolean isFull(int type) {
+    int waiting = type == Header.AUTHENTICATION ? prompts.size() : 0;
+    return waiting + deciding[type] >= MAX_OPEN_PER_TYPE;
+  }
+
+  private static CompletableFuture<Body> shed(Header header) {
+    return completedFuture(undecided(header, "Too many open requests on this connection."));
+  }
+
+  private CompletableFuture<? extends Body> ask(
+      Header header, byte[] key, Body request, Client client) {
+    return switch (request) {
+      case AuthenticationStart start ->
+          proceed(header, key, Dialogue.begin(start, client.sendsPasswordInStart()), client);
+      case AuthorizationRequest authorization -> client.authorize(authorization);
+      case AccountingRequest record when record.hasValidFlags() -> client.account(record);
+      default -> completedFuture(undecided(header, "The request is not valid."));
+    };
+  }
+
+  private CompletableFuture<AuthenticationReply> proceed(
+      Header header, byte[] key, Dialogue dialogue, Client client) {
+    return switch (dialogue) {
+      case Dialogue.Complete(Caller caller, String password) ->
+          client.logIn(caller, password, header.sessionId());
+      case Dialogue.Refused(Caller caller, String reason) -> {
+        client.refusedMethod(caller, reason);
+        yield completedFuture(new AuthenticationReply(Status.FAIL, reason));
+      }
+      case Dialogue.Asking asking -> {
+        long expiresMs = transport.monotonicMs() + PROMPT_MS;
+        prompts.put(header.sessionId(), new Prompt(asking, header.sequence() + 2, key, expiresMs));
+        yield completedFuture(asking.prompt());
+      }
+    };
+  }
+
+  /** Replies exactly once, whether the decision comes, fails, throws or does not fit a packet. */
+  private void decide(
+      Header header, byte[] key, Supplier<CompletableFuture<? extends Body>> asker) {
+    CompletableFuture<byte[]> sealed =
+        completedFuture(asker)
+            .thenCompose(ask -> ask.get().thenApply(body -> seal(header, key, body)))
+            .exceptionally(_ -> seal(header, key, undecided(header, "Internal error.")));
+    if (sealed.isDone()) {
+      transport.send(sealed.join());
+      return;
+    }
+    deciding[header.type()]++;
+    sealed.thenAcceptAsync(
+        bytes -> {
+          deciding[header.type()]--;
+          transport.send(bytes);
+          afterReply.run();
+        },
+        transport);
+  }
+
+  private MalformedPacketException wrongKey(Header header, byte[] key) {
+    reply(header, key, undecided(header, "Wrong key."));
+    return new MalformedPacketException("wrong key: the lengths in a packet do not add up");
+  }
+
+  private void reply(Header request, byte[] key, Body body) {
+    transport.send(seal(request, key, body));
+  }
+
+  private static byte[] seal(Header request, byte[] key, Body body) {
+    return Packet.seal(request.next(), body, key).toBytes();
+  }
+
+  /** A command gets FAIL where the others get ERROR, because on ERROR a device may run it. */
+  private static Body undecided(Header request, String message) {
+    return switch (request.type()) {
+      case Header.AUTHENTICATION -> new AuthenticationReply(Status.ERROR, message);
+      case Header.AUTHORIZATION -> AuthorizationReply.fail(message);
+      default -> new AccountingReply(AccountingReply.Status.ERROR, message);
+    };
+  }
+
+  private static @Nullable Body tryOpen(Packet packet, byte[] key) {
+    try {
+      return packet.open(key);
+    } catch (MalformedPacketException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package latchkey.tacacs;
+
+import java.util.concurrent.Executor;
+
+/** What a {@link Connection} needs of its socket. Tasks run on the thread that feeds it bytes. */
+public interface Transport extends Executor {
+  /** Sends these bytes after all earlier ones. Does nothing once closed. */
+  void send(byte[] bytes);
+
+  /** Closes the socket, without waiting for a peer that does not read. May be called again. */
+  void close();
+
+  long monotonicMs();
+}
