@@ -1,0 +1,176 @@
+package latchkey.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gets one connection to a process, on the background thread.
+ *
+ * <p>Silence may be a cut or a slow peer. A cut wants short attempts, because TCP backs off, and a
+ * slow peer wants a long one. So one attempt is kept throughout, and beside it a fresh one replaces
+ * the last each second.
+ */
+final class Dial {
+  private static final long RETRY_MS = 1000;
+
+  private final Credentials credentials;
+  private final String processId;
+  private final InetSocketAddress address;
+  private final Lane lane;
+  private final CompletableFuture<Channel> result = new CompletableFuture<>();
+
+  /** The first is the one that is kept: the last to be heard from, or else the oldest. */
+  private final List<Channel> attempts = new ArrayList<>();
+
+  private boolean heardLately;
+  private long elapsedMs;
+
+  private Dial(Credentials credentials, String processId, InetSocketAddress address, Lane lane) {
+    this.credentials = credentials;
+    this.processId = processId;
+    this.address = address;
+    this.lane = lane;
+  }
+
+  static Dial start(
+      Credentials credentials, String processId, InetSocketAddress address, Lane lane) {
+    var dial = new Dial(credentials, processId, address, lane);
+    dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
+    Transport.BACKGROUND.execute(dial::tick);
+    return dial;
+  }
+
+  /** A connection that the right process has welcomed. Cancel it to give up. */
+  CompletableFuture<Channel> result() {
+    return result;
+  }
+
+  private void tick() {
+    if (elapsedMs >= Credentials.HANDSHAKE_MS) {
+      result.completeExceptionally(new IOException("no answer"));
+    }
+    if (result.isDone()) {
+      return;
+    }
+    if (!heardLately) {
+      keepOnly(1);
+      resolveAndAttempt();
+    }
+    heardLately = false;
+    elapsedMs += RETRY_MS;
+    Transport.BACKGROUND.schedule(this::tick, RETRY_MS, MILLISECONDS);
+  }
+
+  private void keepOnly(int count) {
+    while (attempts.size() > count) {
+      attempts.removeLast().close();
+    }
+  }
+
+  /** A name is looked up for each attempt, on a thread of its own because the look-up blocks. */
+  private void resolveAndAttempt() {
+    if (address.isUnresolved()) {
+      CompletableFuture.supplyAsync(
+              () -> new InetSocketAddress(address.getHostString(), address.getPort()),
+              Thread::startVirtualThread)
+          .thenAcceptAsync(this::attempt, Transport.BACKGROUND);
+    } else {
+      attempt(address);
+    }
+  }
+
+  private void attempt(InetSocketAddress target) {
+    if (target.isUnresolved()) {
+      result.completeExceptionally(new IOException("unknown host " + target.getHostString()));
+    }
+    if (result.isDone()) {
+      return;
+    }
+    var connecting =
+        new Bootstrap()
+            .group(Transport.BACKGROUND)
+            .channelFactory((ChannelFactory<Channel>) Transport::newSocket)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .handler(new Progress())
+            .connect(target);
+    Channel channel = connecting.channel();
+    attempts.add(channel);
+    connecting.addListener(
+        connected -> {
+          if (connected.isSuccess()) {
+            var tls = credentials.dialling(channel, lane);
+            channel.pipeline().addLast(tls, new Frame.Decoder(), new Welcome(tls));
+          } else {
+            fail(channel, connected.cause());
+          }
+        });
+  }
+
+  private void fail(Channel channel, Throwable cause) {
+    if (attempts.contains(channel)) {
+      result.completeExceptionally(cause);
+    }
+  }
+
+  /** Notes which attempt the peer is working on. */
+  private final class Progress extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      if (attempts.remove(context.channel())) {
+        attempts.addFirst(context.channel());
+        heardLately = true;
+      }
+      context.fireChannelRead(bytes);
+    }
+  }
+
+  /** Waits for the listener's first frame. */
+  private final class Welcome extends SimpleChannelInboundHandler<Frame> {
+    private final SslHandler tls;
+
+    Welcome(SslHandler tls) {
+      this.tls = tls;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame)
+        throws IOException, GeneralSecurityException {
+      String reached = Credentials.peer(tls.engine()).id();
+      if (!reached.equals(processId)) {
+        throw new IOException(address + " is " + reached);
+      }
+      if (frame.type() != Frame.Type.WELCOME) {
+        throw new IOException(frame.text());
+      }
+      Channel channel = context.channel();
+      channel.pipeline().remove(this).remove(Progress.class);
+      if (!attempts.remove(channel) || !result.complete(channel)) {
+        channel.close();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      fail(context.channel(), cause);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      fail(context.channel(), new IOException("the connection was closed"));
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package latchkey.link;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts other processes of the cluster, and hands each lane's requests to its service. */
+public final class LinkListener implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkListener.class);
+
+  private record Route(NettyLoop loop, Service service, Predicate<Identity> admits) {}
+
+  private final Credentials credentials;
+  private final Map<Lane, Route> routes = new ConcurrentHashMap<>();
+  private final ChannelGroup channels = new DefaultChannelGroup(Transport.BACKGROUND, true);
+
+  public LinkListener(Credentials credentials) {
+    this.credentials = credentials;
+  }
+
+  /** Serves the live and bulk lanes. The service decides what each identity may ask for. */
+  public void serve(NettyLoop loop, Service service) {
+    var route = new Route(loop, service, _ -> true);
+    routes.put(Lane.LIVE, route);
+    routes.put(Lane.BULK, route);
+  }
+
+  /** Serves the consensus lane, to these members alone. */
+  public void serveGroup(NettyLoop loop, Set<String> members, Service service) {
+    routes.put(Lane.CONSENSUS, new Route(loop, service, caller -> members.contains(caller.id())));
+  }
+
+  /** Starts to listen, and returns the address. A lane is refused until it is served. */
+  public InetSocketAddress bind(InetSocketAddress address) throws IOException {
+    var bound =
+        new ServerBootstrap()
+            .group(Transport.BACKGROUND)
+            .channelFactory((ChannelFactory<ServerChannel>) Transport::newServerSocket)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channels.add(channel);
+                    var tls = credentials.accepting(channel);
+                    channel.pipeline().addLast(tls, new Admission(tls.engine()));
+                  }
+                })
+            .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    channels.add(bound.channel());
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly(1000);
+  }
+
+  /** Once the handshake is done, moves the connection to its lane's thread and welcomes it. */
+  private final class Admission extends ChannelInboundHandlerAdapter {
+    private final SSLEngine engine;
+
+    Admission(SSLEngine engine) {
+      this.engine = engine;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+        throws IOException, GeneralSecurityException {
+      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        admit(context.channel(), Credentials.peer(engine), Credentials.lane(engine));
+      }
+    }
+
+    private void admit(Channel channel, Identity caller, Lane lane) {
+      Route route = routes.get(lane);
+      if (route == null || !route.admits().test(caller)) {
+        var refusal = Frame.failure(0, "the " + lane + " lane is not open to " + caller.id());
+        channel
+            .writeAndFlush(refusal.encode(channel.alloc()))
+            .addListener(ChannelFutureListener.CLOSE);
+        return;
+      }
+      Transport.move(
+          channel,
+          route.loop().carrier(lane),
+          () -> {
+            var writer = new FrameWriter(channel);
+            var requests = new Requests(caller, route.loop(), route.service(), writer);
+            channel.pipeline().remove(this).addLast(new Frame.Decoder(), requests);
+            writer.write(new Frame(Frame.Type.WELCOME, 0, new byte[0]));
+          });
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object beforeWelcome) {
+      ReferenceCountUtil.release(beforeWelcome);
+      context.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (cause.getCause() instanceof SSLException refused) {
+        LOG.warn("Refused {}: {}", context.channel().remoteAddress(), refused.getMessage());
+      }
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package latchkey.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The calls to one process on one lane, and their connection. All of it runs on the lane's carrier.
+ *
+ * <p>A call waits here until the connection can take it, so one that times out first is never sent.
+ * A connection that falls silent takes no more calls while another is dialled, and is dropped
+ * unless it speaks before that one is ready.
+ */
+final class Peer {
+  static final int MAX_CALLS = 16_384;
+
+  private static final long MAX_WAITING_BYTES = 64 << 20;
+  private static final long SILENCE_MS = 1000;
+  private static final long REDIAL_GAP_MS = 50;
+  private static final long NOT_SILENT = Long.MAX_VALUE;
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
+  private record Call(byte[] request, CompletableFuture<byte[]> reply, Future<?> timeout) {}
+
+  private final String name;
+  private final NettyLoop loop;
+  private final EventLoop carrier;
+  private final Supplier<Dial> dialler;
+  private final LinkedHashMap<Long, Call> waiting = new LinkedHashMap<>();
+  private final Map<Long, Call> sent = new HashMap<>();
+  private long waitingBytes;
+  private long nextId;
+  private @Nullable FrameWriter connection;
+  private @Nullable Dial dial;
+  private long silentSinceMs = NOT_SILENT;
+  private boolean resting;
+  private boolean reportedDown;
+  private boolean closed;
+
+  Peer(String name, NettyLoop loop, Lane lane, Supplier<Dial> dialler) {
+    this.name = name;
+    this.loop = loop;
+    this.carrier = loop.carrier(lane);
+    this.dialler = dialler;
+  }
+
+  CompletableFuture<byte[]> call(byte[] request, long timeoutMs) {
+    var reply = new CompletableFuture<byte[]>();
+    long deadlineMs = loop.monotonicMs() + timeoutMs;
+    onCarrier(() -> enqueue(request, reply, deadlineMs));
+    return reply;
+  }
+
+  void close() {
+    onCarrier(
+        () -> {
+          closed = true;
+          stopDialling();
+          failWaiting("the link is closed");
+          disconnect();
+        });
+  }
+
+  private void enqueue(byte[] request, CompletableFuture<byte[]> reply, long deadlineMs) {
+    long leftMs = deadlineMs - loop.monotonicMs();
+    if (closed) {
+      fail(reply, "the link is closed", false);
+    } else if (request.length > Frame.MAX_BODY_BYTES) {
+      fail(reply, "the request is over " + Frame.MAX_BODY_BYTES + " bytes", false);
+    } else if (waiting.size() + sent.size() >= MAX_CALLS
+        || waitingBytes + request.length > MAX_WAITING_BYTES) {
+      fail(reply, "too many calls are outstanding", false);
+    } else if (leftMs < 0) {
+      fail(reply, "timed out before it was sent", false);
+    } else {
+      long id = nextId++;
+      var timeout = carrier.schedule(() -> timeOut(id), leftMs, MILLISECONDS);
+      waiting.put(id, new Call(request, reply, timeout));
+      waitingBytes += request.length;
+      advance();
+    }
+  }
+
+  private void advance() {
+    if (connection == null && dial == null && !resting && !waiting.isEmpty()) {
+      startDialling();
+    }
+    while (dial == null
+        && connection != null
+        && connection.channel().isWritable()
+        && !waiting.isEmpty()) {
+      var next = waiting.pollFirstEntry();
+      waitingBytes -= next.getValue().request().length;
+      sent.put(next.getKey(), next.getValue());
+      silentSinceMs = Math.min(silentSinceMs, loop.monotonicMs());
+      connection.write(new Frame(Frame.Type.REQUEST, next.getKey(), next.getValue().request()));
+    }
+  }
+
+  private void timeOut(long id) {
+    Call unsent = waiting.remove(id);
+    if (unsent != null) {
+      waitingBytes -= unsent.request().length;
+      fail(unsent.reply(), "timed out before it was sent", false);
+    }
+    Call unanswered = sent.remove(id);
+    if (unanswered != null) {
+      fail(unanswered.reply(), "timed out", true);
+    }
+    if (dial == null && silentSinceMs <= loop.monotonicMs() - SILENCE_MS) {
+      startDialling();
+    }
+  }
+
+  private void startDialling() {
+    var started = dialler.get();
+    dial = started;
+    started
+        .result()
+        .whenCompleteAsync(
+            (channel, failure) -> {
+              if (failure == null) {
+                Transport.move(channel, carrier, () -> connected(started, channel));
+                channel.closeFuture().addListener(_ -> onCarrier(() -> lost(started, channel)));
+              } else {
+                onCarrier(() -> dialFailed(started, String.valueOf(failure.getMessage())));
+              }
+            },
+            Transport.BACKGROUND);
+  }
+
+  private void stopDialling() {
+    if (dial != null) {
+      dial.result().cancel(false);
+      dial = null;
+    }
+  }
+
+  private void connected(Dial by, Channel channel) {
+    if (!by.equals(dial)) {
+      channel.close();
+      return;
+    }
+    dial = null;
+    disconnect();
+    channel.pipeline().addFirst(new Hearing()).addLast(new Replies());
+    connection = new FrameWriter(channel);
+    if (reportedDown) {
+      reportedDown = false;
+      LOG.info("Reached {}", name);
+    }
+    advance();
+  }
+
+  private void lost(Dial by, Channel channel) {
+    if (isCurrent(channel)) {
+      disconnect();
+      advance();
+    } else {
+      dialFailed(by, "the connection was closed");
+    }
+  }
+
+  private void dialFailed(Dial which, String why) {
+    if (!which.equals(dial)) {
+      return;
+    }
+    if (!reportedDown) {
+      reportedDown = true;
+      LOG.info("Cannot reach {}: {}", name, why);
+    }
+    dial = null;
+    disconnect();
+    failWaiting(why);
+    resting = true;
+    carrier.schedule(
+        () -> {
+          resting = false;
+          advance();
+        },
+        REDIAL_GAP_MS,
+        MILLISECONDS);
+  }
+
+  private void disconnect() {
+    if (connection != null) {
+      connection.channel().close();
+      connection = null;
+    }
+    silentSinceMs = NOT_SILENT;
+    failAll(sent, "the connection was lost", true);
+  }
+
+  private void failWaiting(String why) {
+    waitingBytes = 0;
+    failAll(waiting, why, false);
+  }
+
+  private void failAll(Map<Long, Call> calls, String why, boolean mayHaveArrived) {
+    var failed = List.copyOf(calls.values());
+    calls.clear();
+    for (Call call : failed) {
+      call.timeout().cancel(false);
+      fail(call.reply(), why, mayHaveArrived);
+    }
+  }
+
+  private void fail(CompletableFuture<byte[]> reply, String why, boolean mayHaveArrived) {
+    var failure = new LinkException(name + ": " + why, mayHaveArrived);
+    loop.enter(() -> reply.completeExceptionally(failure));
+  }
+
+  private boolean isCurrent(Channel channel) {
+    return connection != null && connection.channel().equals(channel);
+  }
+
+  private void onCarrier(Runnable task) {
+    (carrier.equals(loop.eventLoop()) ? loop : carrier).execute(task);
+  }
+
+  /** Sits before TLS, so that the first bytes of a long reply already end a silence. */
+  private final class Hearing extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      if (isCurrent(context.channel())) {
+        silentSinceMs = NOT_SILENT;
+        stopDialling();
+        advance();
+      }
+      context.fireChannelRead(bytes);
+    }
+  }
+
+  private final class Replies extends SimpleChannelInboundHandler<Frame> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+      Call call = sent.remove(frame.id());
+      if (call == null) {
+        return;
+      }
+      call.timeout().cancel(false);
+      if (frame.type() == Frame.Type.REPLY) {
+        loop.enter(() -> call.reply().complete(frame.body()));
+      } else {
+        fail(call.reply(), frame.text(), true);
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (context.channel().isWritable()) {
+        onCarrier(Peer.this::advance);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.debug("Lost {}", name, cause);
+      context.close();
+    }
+  }
+}

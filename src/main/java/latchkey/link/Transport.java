@@ -1,0 +1,56 @@
+package latchkey.link;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** Netty's sockets on this machine: epoll where it is available, and NIO elsewhere. */
+public final class Transport {
+  /** Dials, accepts and carries the bulk lane, so that none of these delays a process's loop. */
+  static final EventLoop BACKGROUND = newEventLoop("link-background");
+
+  private Transport() {}
+
+  public static IoHandlerFactory ioHandlers() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  public static SocketChannel newSocket() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  public static ServerSocketChannel newServerSocket() {
+    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  static EventLoop newEventLoop(String name) {
+    return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), ioHandlers())
+        .next();
+  }
+
+  /** Hands a quiet connection to another thread, and goes on there unless it has closed. */
+  static void move(Channel channel, EventLoop to, Runnable then) {
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                to.register(channel)
+                    .addListener(
+                        moved -> {
+                          if (moved.isSuccess()) {
+                            then.run();
+                          }
+                        }));
+  }
+}

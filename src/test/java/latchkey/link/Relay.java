@@ -1,0 +1,95 @@
+package latchkey.link;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A TCP relay for tests. A connection that lives through a cut stays silent for good. */
+public final class Relay implements AutoCloseable {
+  private final ServerSocket door = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final AtomicInteger changes = new AtomicInteger();
+  private volatile InetSocketAddress target;
+  private volatile boolean cut;
+  private volatile long delayMs;
+
+  public Relay(InetSocketAddress target) throws IOException {
+    this.target = target;
+    run(
+        () -> {
+          while (!door.isClosed()) {
+            Socket near = door.accept();
+            run(() -> connect(near));
+          }
+        });
+  }
+
+  public InetSocketAddress address() {
+    return (InetSocketAddress) door.getLocalSocketAddress();
+  }
+
+  public void retarget(InetSocketAddress target) {
+    this.target = target;
+  }
+
+  public void cut() {
+    cut = true;
+    changes.incrementAndGet();
+  }
+
+  public void heal() {
+    if (cut) {
+      changes.incrementAndGet();
+      cut = false;
+    }
+  }
+
+  void delayConnections(long delayMs) {
+    this.delayMs = delayMs;
+  }
+
+  @Override
+  public void close() throws IOException {
+    door.close();
+  }
+
+  private void connect(Socket near) throws IOException, InterruptedException {
+    int born = changes.get();
+    Thread.sleep(delayMs);
+    try (near;
+        var far = new Socket(target.getAddress(), target.getPort())) {
+      near.setTcpNoDelay(true);
+      far.setTcpNoDelay(true);
+      run(() -> pump(far, near, born));
+      pump(near, far, born);
+    }
+  }
+
+  private void pump(Socket from, Socket to, int born) throws IOException {
+    try (to) {
+      byte[] buffer = new byte[65536];
+      for (int n; (n = from.getInputStream().read(buffer)) > 0; ) {
+        if (!cut && changes.get() == born) {
+          to.getOutputStream().write(buffer, 0, n);
+        }
+      }
+    }
+  }
+
+  private interface Job {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private static void run(Job job) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            job.run();
+          } catch (IOException | InterruptedException closed) {
+            // One end has gone, and the other is closed with it.
+          }
+        });
+  }
+}

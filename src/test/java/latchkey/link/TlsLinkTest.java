@@ -1,0 +1,241 @@
+package latchkey.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TlsLinkTest {
+  private static final Authority AUTHORITY = Authority.create("test");
+  private static final Identity STORE = new Identity("west-store-0-0", Identity.Kind.STORE, "west");
+  private static final Identity SERVER =
+      new Identity("west-server-0", Identity.Kind.SERVER, "west");
+  private static final long PATIENT_MS = 30_000;
+
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final NettyLoop storeLoop = closeLater(new NettyLoop("store"));
+  private final NettyLoop serverLoop = closeLater(new NettyLoop("server"));
+  private volatile Service service = (_, request) -> completedFuture(request);
+  private LinkListener listener;
+  private InetSocketAddress address;
+
+  @BeforeEach
+  void listen() throws IOException {
+    listener = closeLater(new LinkListener(credentials(STORE)));
+    listener.serve(storeLoop, (caller, request) -> service.handle(caller, request));
+    listener.serveGroup(storeLoop, Set.of("west-store-0-1"), (_, body) -> completedFuture(body));
+    address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    while (!opened.isEmpty()) {
+      opened.pop().close();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIVE", "BULK"})
+  void theServiceSeesTheCallerAndBothEndsRunOnTheirLoops(Lane lane) throws Exception {
+    service =
+        (caller, _) -> completedFuture(bytes(caller + " " + storeLoop.eventLoop().inEventLoop()));
+    var link = link(credentials(SERVER), address);
+
+    var seen =
+        CompletableFuture.supplyAsync(() -> lane, serverLoop)
+            .thenComposeAsync(
+                _ ->
+                    link.call(STORE.id(), lane, bytes("hi"), PATIENT_MS)
+                        .thenApply(r -> text(r) + " " + serverLoop.eventLoop().inEventLoop()),
+                serverLoop);
+
+    assertThat(seen.get()).isEqualTo(SERVER + " true true");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIVE", "BULK"})
+  void manyCallsOfAllSizesEachGetTheirOwnReply(Lane lane) throws Exception {
+    var link = link(credentials(SERVER), address);
+    var random = new Random(1);
+    var requests =
+        IntStream.range(0, 5000).mapToObj(i -> new byte[i % 500 == 0 ? 2 << 20 : i % 300]).toList();
+    requests.forEach(random::nextBytes);
+
+    var replies = requests.stream().map(r -> link.call(STORE.id(), lane, r, PATIENT_MS)).toList();
+
+    for (int i = 0; i < requests.size(); i++) {
+      assertThat(replies.get(i).get()).isEqualTo(requests.get(i));
+    }
+  }
+
+  @Test
+  void aFailingServiceFailsOnlyThatCall() throws Exception {
+    var link = link(credentials(SERVER), address);
+    service = (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("not today"));
+    var failure = failureOf(call(link, "one", PATIENT_MS));
+    assertThat(failure).hasMessageContaining("not today");
+    assertThat(failure.mayHaveArrived()).isTrue();
+
+    service = (_, request) -> completedFuture(request);
+    assertThat(text(call(link, "two", PATIENT_MS).get())).isEqualTo("two");
+  }
+
+  @Test
+  void aRefusedConnectionFailsItsCallsAsNeverSent() throws IOException {
+    listener.close();
+    var failure = failureOf(call(link(credentials(SERVER), address), "hi", PATIENT_MS));
+    assertThat(failure).hasMessageContaining("refused");
+    assertThat(failure.mayHaveArrived()).isFalse();
+  }
+
+  @Test
+  void aDiallerNoticesThatItReachedAnotherProcess() throws IOException {
+    var link = closeLater(new TlsLink(serverLoop, credentials(SERVER), Map.of("other", address)));
+    var failure = failureOf(link.call("other", Lane.LIVE, bytes("hi"), PATIENT_MS));
+    assertThat(failure).hasMessageContaining("is west-store-0-0");
+    assertThat(failure.mayHaveArrived()).isFalse();
+  }
+
+  @Test
+  void aCertificateOfAnotherClusterIsRefused() throws IOException {
+    var stranger = new Credentials(AUTHORITY.certificate(), Authority.create("test").issue(SERVER));
+    assertThat(failureOf(call(link(stranger, address), "hi", PATIENT_MS)).mayHaveArrived())
+        .isFalse();
+  }
+
+  @Test
+  void anApiCertificateIsNoIdentity() {
+    var api = AUTHORITY.issueForApi(SERVER.id(), List.of("localhost", "127.0.0.1"));
+    assertThat(catchThrowable(() -> new Credentials(AUTHORITY.certificate(), api)))
+        .hasMessageContaining("not the certificate of a process");
+  }
+
+  @Test
+  void onlyMembersOfTheGroupMayUseTheConsensusLane() throws Exception {
+    var member = link(credentials(new Identity("west-store-0-1", STORE.kind(), "west")), address);
+    var outsider = link(credentials(new Identity("west-store-1-1", STORE.kind(), "west")), address);
+
+    assertThat(member.call(STORE.id(), Lane.CONSENSUS, bytes("hi"), PATIENT_MS).get()).hasSize(2);
+    assertThat(failureOf(outsider.call(STORE.id(), Lane.CONSENSUS, bytes("hi"), PATIENT_MS)))
+        .hasMessageContaining("not open to west-store-1-1");
+  }
+
+  @Test
+  void callsPastTheLimitAreRefusedWithoutWaiting() throws IOException {
+    service = (_, _) -> new CompletableFuture<>();
+    var link = link(credentials(SERVER), address);
+    for (int i = 0; i < Peer.MAX_CALLS; i++) {
+      call(link, "held", PATIENT_MS);
+    }
+    var failure = failureOf(call(link, "one more", PATIENT_MS));
+    assertThat(failure).hasMessageContaining("too many");
+    assertThat(failure.mayHaveArrived()).isFalse();
+  }
+
+  @Test
+  void aSilentConnectionIsReplacedAndWhatTimedOutUnsentIsNeverSent() throws Exception {
+    var arrived = new CopyOnWriteArrayList<String>();
+    service =
+        (_, request) -> {
+          arrived.add(text(request));
+          return completedFuture(request);
+        };
+    var relay = closeLater(new Relay(address));
+    var link = link(credentials(SERVER), relay.address());
+    call(link, "before", PATIENT_MS).get();
+
+    relay.cut();
+    assertThat(failureOf(call(link, "swallowed", 1100)).mayHaveArrived()).isTrue();
+    assertThat(failureOf(call(link, "unsent", 1100)).mayHaveArrived()).isFalse();
+    relay.heal();
+
+    call(link, "after", PATIENT_MS).get(15, SECONDS);
+    assertThat(arrived).containsExactly("before", "after");
+  }
+
+  @Test
+  void aHandshakeSlowerThanTheRetriesStillSucceeds() throws Exception {
+    var relay = closeLater(new Relay(address));
+    relay.delayConnections(2500);
+    assertThat(call(link(credentials(SERVER), relay.address()), "hi", PATIENT_MS).get()).hasSize(2);
+  }
+
+  @Test
+  void credentialsSurviveTheirFilesAndTheKeyIsPrivate(@TempDir Path dir) throws Exception {
+    Pem.writeCertificate(dir.resolve("ca"), AUTHORITY.certificate());
+    AUTHORITY.issue(SERVER).write(dir.resolve("cert"), dir.resolve("key"));
+
+    var read = Credentials.read(dir.resolve("ca"), dir.resolve("cert"), dir.resolve("key"));
+
+    assertThat(read.identity()).isEqualTo(SERVER);
+    assertThat(call(link(read, address), "hi", PATIENT_MS).get()).hasSize(2);
+    assertThat(Files.getPosixFilePermissions(dir.resolve("key")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    assertThat(catchThrowable(() -> Pem.readCertificate(dir.resolve("key"))))
+        .hasMessageContaining("BEGIN CERTIFICATE");
+  }
+
+  @Test
+  void aTaskThatThrowsIsReportedAsACrash() throws Exception {
+    var crash = new CompletableFuture<Throwable>();
+    closeLater(new NettyLoop("crashing", crash::complete))
+        .schedule(
+            1,
+            () -> {
+              throw new IllegalStateException("half done");
+            });
+    assertThat(crash.get()).hasMessage("half done");
+  }
+
+  private TlsLink link(Credentials credentials, InetSocketAddress store) {
+    return closeLater(new TlsLink(serverLoop, credentials, Map.of(STORE.id(), store)));
+  }
+
+  private <T extends AutoCloseable> T closeLater(T closeable) {
+    opened.push(closeable);
+    return closeable;
+  }
+
+  private static CompletableFuture<byte[]> call(Link link, String text, long timeoutMs) {
+    return link.call(STORE.id(), Lane.LIVE, bytes(text), timeoutMs);
+  }
+
+  private static LinkException failureOf(CompletableFuture<byte[]> reply) {
+    return (LinkException) catchThrowable(reply::get).getCause();
+  }
+
+  private static Credentials credentials(Identity identity) throws IOException {
+    return new Credentials(AUTHORITY.certificate(), AUTHORITY.issue(identity));
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, UTF_8);
+  }
+}
