@@ -1,0 +1,198 @@
+package latchkey.radius;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static latchkey.radius.Attribute.MESSAGE_AUTHENTICATOR;
+import static latchkey.radius.Attribute.PROXY_STATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ResponderTest {
+  private static final InetAddress DEVICE = InetAddress.ofLiteral("192.0.2.1");
+  private static final InetAddress BALANCER = InetAddress.ofLiteral("192.0.2.2");
+  private static final InetAddress STRANGER = InetAddress.ofLiteral("192.0.2.3");
+  private static final byte[] OLD_KEY = "the old key".getBytes(UTF_8);
+  private static final byte[] NEW_KEY = "the new key".getBytes(UTF_8);
+  private static final byte[] RANDOM = "sixteen bytes...".getBytes(UTF_8);
+  private static final Optional<Reply> ACCEPT = Optional.of(Reply.accept(List.of()));
+
+  private final Secret secret = new Secret(OLD_KEY);
+  private final List<String> complaints = new ArrayList<>();
+  private final List<String> passwords = new ArrayList<>();
+  private final List<byte[]> replies = new ArrayList<>();
+  private CompletableFuture<Optional<Reply>> decision = completedFuture(ACCEPT);
+  private boolean strict = true;
+  private Responder responder =
+      new Responder(new Inventory(), Responder.Port.AUTHENTICATION_AND_ACCOUNTING);
+
+  @Test
+  void aReplyHasMessageAuthenticatorFirstAndProxyStateInOrder() throws Exception {
+    Packet request = login(Attribute.text(PROXY_STATE, "one"), Attribute.text(PROXY_STATE, "two"));
+    Packet reply = ask(DEVICE, request);
+
+    assertThat(reply.code()).isEqualTo(Code.ACCESS_ACCEPT);
+    assertThat(reply.attributes())
+        .extracting(Attribute::type)
+        .containsExactly(MESSAGE_AUTHENTICATOR, PROXY_STATE, PROXY_STATE);
+    assertThat(reply.text(PROXY_STATE)).isEqualTo("one");
+    assertThat(passwords).containsExactly("the password");
+  }
+
+  @Test
+  void anUnsignedLoginIsDroppedUnlessTheDeviceOptsOut() throws Exception {
+    send(DEVICE, unsigned(login()));
+    assertDropped("no Message-Authenticator");
+
+    strict = false;
+    assertThat(ask(DEVICE, unsigned(login())).code()).isEqualTo(Code.ACCESS_ACCEPT);
+    assertThat(passwords).containsExactly("the password");
+  }
+
+  @Test
+  void anUnsignedStatusServerIsAlwaysDropped() {
+    strict = false;
+    send(DEVICE, unsigned(secret.statusServer(1, RANDOM)));
+    assertDropped("no Message-Authenticator");
+  }
+
+  @Test
+  void aRecordUnderAWrongKeyIsDropped() {
+    send(DEVICE, new Secret("wrong".getBytes(UTF_8)).accountingRequest(1, List.of()));
+    assertDropped("wrong key");
+  }
+
+  @Test
+  void statusServerIsAnsweredAsBefitsThePort() throws Exception {
+    assertThat(ask(DEVICE, secret.statusServer(1, RANDOM)).code()).isEqualTo(Code.ACCESS_ACCEPT);
+    responder = new Responder(new Inventory(), Responder.Port.ACCOUNTING);
+    assertThat(ask(DEVICE, secret.statusServer(1, RANDOM)).code())
+        .isEqualTo(Code.ACCOUNTING_RESPONSE);
+  }
+
+  @Test
+  void onlyAListedBalancerNamesTheDevice() throws Exception {
+    Packet request = login(Attribute.nasAddress(DEVICE));
+    send(STRANGER, request);
+    assertDropped("no device");
+    assertThat(ask(BALANCER, request).code()).isEqualTo(Code.ACCESS_ACCEPT);
+  }
+
+  @Test
+  void aDuplicateIsDroppedWhileTheFirstIsOpenAndAskedAgainAfterSilence() throws Exception {
+    decision = new CompletableFuture<>();
+    send(DEVICE, login());
+    send(DEVICE, login());
+    decision.complete(Optional.empty());
+    assertThat(passwords).hasSize(1);
+    assertThat(replies).isEmpty();
+
+    decision = completedFuture(ACCEPT);
+    assertThat(ask(DEVICE, login()).code()).isEqualTo(Code.ACCESS_ACCEPT);
+  }
+
+  @Test
+  void chapIsRejectedWithAReason() throws Exception {
+    strict = false;
+    var chap = List.of(new Attribute(Attribute.CHAP_PASSWORD, new byte[17]));
+    send(DEVICE, new Packet(Code.ACCESS_REQUEST, 1, RANDOM, chap));
+
+    Packet reply = Packet.read(ByteBuffer.wrap(replies.getFirst()));
+    assertThat(reply.code()).isEqualTo(Code.ACCESS_REJECT);
+    assertThat(reply.text(Attribute.REPLY_MESSAGE)).startsWith("Only PAP");
+  }
+
+  @Test
+  void noDamagedDatagramIsAnswered() {
+    var random = new Random(2865);
+    var samples =
+        List.of(
+            login(Attribute.nasAddress(DEVICE)),
+            secret.accountingRequest(1, List.of(Attribute.nasAddress(DEVICE))));
+    for (int run = 0; run < 5000; run++) {
+      byte[] bytes = samples.get(run % 2).toBytes();
+      bytes[random.nextInt(bytes.length)] ^= (byte) random.nextInt(1, 256);
+      responder.receive(new InetSocketAddress(BALANCER, 1), ByteBuffer.wrap(bytes), replies::add);
+    }
+    assertThat(replies).isEmpty();
+    assertThat(complaints).hasSize(5000);
+  }
+
+  private Packet login(Attribute... attributes) {
+    return secret.accessRequest(1, RANDOM, "the password", List.of(attributes));
+  }
+
+  private static Packet unsigned(Packet signed) {
+    List<Attribute> rest = signed.attributes().subList(1, signed.attributes().size());
+    return new Packet(signed.code(), signed.identifier(), signed.authenticator(), rest);
+  }
+
+  private void send(InetAddress from, Packet request) {
+    responder.receive(
+        new InetSocketAddress(from, 1), ByteBuffer.wrap(request.toBytes()), replies::add);
+  }
+
+  private Packet ask(InetAddress from, Packet request) throws MalformedPacketException {
+    send(from, request);
+    Packet reply = Packet.read(ByteBuffer.wrap(replies.removeFirst()));
+    assertThat(secret.verifiesReply(reply, request)).isTrue();
+    return reply;
+  }
+
+  private void assertDropped(String complaint) {
+    assertThat(replies).isEmpty();
+    assertThat(complaints).singleElement().asString().contains(complaint);
+  }
+
+  /** One device, in the middle of a rotation. */
+  private final class Inventory implements Clients, Client {
+    @Override
+    public Client at(InetAddress address) {
+      return address.equals(DEVICE) ? this : null;
+    }
+
+    @Override
+    public boolean isBalancer(InetAddress sender) {
+      return sender.equals(BALANCER);
+    }
+
+    @Override
+    public void complain(InetAddress sender, String problem) {
+      complaints.add(problem);
+    }
+
+    @Override
+    public List<byte[]> keys() {
+      return List.of(NEW_KEY, OLD_KEY);
+    }
+
+    @Override
+    public boolean requiresMessageAuthenticator() {
+      return strict;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Reply>> logIn(Packet request, String password) {
+      passwords.add(password);
+      return decision;
+    }
+
+    @Override
+    public void refusedMethod(Packet request, String reason) {
+      complaints.add(reason);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Reply>> account(Packet request) {
+      return completedFuture(Optional.of(Reply.RECORDED));
+    }
+  }
+}

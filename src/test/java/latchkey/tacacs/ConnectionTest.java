@@ -1,0 +1,175 @@
+package latchkey.tacacs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static latchkey.tacacs.FakeDevice.ADDRESS;
+import static latchkey.tacacs.FakeDevice.ALICE;
+import static latchkey.tacacs.FakeDevice.KEY;
+import static latchkey.tacacs.FakeDevice.PERMIT;
+import static latchkey.tacacs.FakeDevice.SHOW;
+import static latchkey.tacacs.FakeDevice.STOP;
+import static latchkey.tacacs.Wire.opening;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ConnectionTest {
+  private static final AccountingReply KEPT =
+      new AccountingReply(AccountingReply.Status.SUCCESS, "");
+  private static final byte[] OTHER_KEY = "another key".getBytes(UTF_8);
+  private static final byte[] PROXY = ProxyHeader.encode(new InetSocketAddress(ADDRESS, 1234));
+
+  private final FakeDevice device = new FakeDevice();
+  private final Wire wire = new Wire(ADDRESS, device);
+
+  @Test
+  void aSlowExchangeBlocksNoOtherEvenWithTheSameSessionId() throws Exception {
+    wire.feed(opening(STOP, 1, true)).feed(opening(SHOW, 1, false));
+    assertThat(wire.reply()).isEqualTo(PERMIT);
+
+    device.disk.complete(KEPT);
+    assertThat(wire.reply()).isEqualTo(KEPT);
+    assertThat(wire.lastReply().has(Header.SINGLE_CONNECT)).isTrue();
+    assertThat(wire.closed).isFalse();
+  }
+
+  @Test
+  void recordsPastTheLimitAreShedWhileCommandsAreStillAnswered() throws Exception {
+    for (int id = 0; id <= Exchanges.MAX_OPEN_PER_TYPE; id++) {
+      wire.feed(opening(STOP, id, true));
+    }
+    assertThat(((AccountingReply) wire.reply()).status()).isEqualTo(AccountingReply.Status.ERROR);
+    assertThat(wire.feed(opening(SHOW, -1, true)).reply()).isEqualTo(PERMIT);
+  }
+
+  @Test
+  void whateverGoesWrongInAnAuthorizationIsAFail() throws Exception {
+    var fail = AuthorizationReply.fail("Internal error.");
+    device.decision = () -> failedFuture(new IllegalStateException());
+    assertThat(wire.feed(opening(SHOW, 1, true)).reply()).isEqualTo(fail);
+
+    device.decision =
+        () -> {
+          throw new IllegalStateException();
+        };
+    assertThat(wire.feed(opening(SHOW, 2, true)).reply()).isEqualTo(fail);
+
+    device.decision = () -> completedFuture(AuthorizationReply.pass(Arguments.of("x".repeat(256))));
+    assertThat(wire.feed(opening(SHOW, 3, true)).reply()).isEqualTo(fail);
+  }
+
+  @Test
+  void duringARotationTheReplyUsesTheKeyOfTheRequest() throws Exception {
+    device.keys = List.of(OTHER_KEY, KEY);
+    assertThat(wire.feed(opening(SHOW, 1, true)).reply(KEY)).isEqualTo(PERMIT);
+  }
+
+  @Test
+  void aRetiredKeyStopsWorkingOnAnOpenConnectionWhichClosesOnceItsRepliesAreOut() throws Exception {
+    wire.feed(opening(STOP, 1, true));
+    device.keys = List.of(OTHER_KEY);
+    wire.feed(opening(AuthenticationStart.pap(ALICE, "right"), 2, true));
+
+    assertThat(((AuthenticationReply) wire.reply(OTHER_KEY)).status())
+        .isEqualTo(AuthenticationReply.Status.ERROR);
+    assertThat(device.complaints).singleElement().asString().startsWith("wrong key");
+    assertThat(wire.closed).isFalse();
+    device.disk.complete(KEPT);
+    assertThat(wire.reply()).isEqualTo(KEPT);
+    assertThat(wire.closed).isTrue();
+  }
+
+  @Test
+  void anUnencryptedPacketIsDropped() {
+    var header = new Header(Header.VERSION_DEFAULT, Header.AUTHORIZATION, 1, Header.UNENCRYPTED, 1);
+    wire.feed(new Packet(header, SHOW.encode()).toBytes());
+    assertDropped(wire, "unencrypted");
+  }
+
+  @Test
+  void anOversizedPacketIsDroppedAtItsHeader() {
+    byte[] header = new Packet(Header.opening(SHOW, 1, false), new byte[0]).toBytes();
+    ByteBuffer.wrap(header).putInt(8, Packet.MAX_BYTES - Header.BYTES + 1);
+    assertDropped(wire.feed(header), "larger than 65536");
+  }
+
+  @Test
+  void invalidAccountingFlagsAreAnError() throws Exception {
+    var both = new AccountingRequest(0x06, ALICE, Arguments.NONE);
+    assertThat(((AccountingReply) wire.feed(opening(both, 1, false)).reply()).status())
+        .isEqualTo(AccountingReply.Status.ERROR);
+  }
+
+  @Test
+  void aListedBalancerNamesTheDeviceHoweverTheBytesAreSplit() throws Exception {
+    var balanced = new Wire(FakeDevice.BALANCER, device);
+    for (byte[] part : List.of(PROXY, opening(SHOW, 1, false))) {
+      for (byte each : part) {
+        balanced.feed(each);
+      }
+    }
+    assertThat(balanced.reply()).isEqualTo(PERMIT);
+  }
+
+  @Test
+  void aProxyHeaderFromAnyoneElseIsDropped() {
+    assertDropped(wire.feed(PROXY).feed(opening(SHOW, 1, false)), "not listed");
+  }
+
+  @Test
+  void trickledBytesDoNotExtendAPacketsTime() throws Exception {
+    byte[] request = opening(SHOW, 1, true);
+    wire.feed(request).reply();
+    wire.feed(request[0]).pass(Connection.PACKET_MS - 1);
+    assertThat(wire.closed).isFalse();
+    wire.feed(request[1]).pass(1);
+    assertDropped(wire, "no whole packet");
+  }
+
+  @Test
+  void aSilentConnectionIsDropped() {
+    wire.pass(Connection.PACKET_MS);
+    assertDropped(wire, "no whole packet");
+  }
+
+  @Test
+  void aSharedConnectionIsKeptUntilItsIdleLimit() {
+    wire.feed(opening(SHOW, 1, true)).pass(Connection.IDLE_MS - 1);
+    assertThat(wire.closed).isFalse();
+    wire.pass(1);
+    assertThat(wire.closed).isTrue();
+  }
+
+  @Test
+  void damagedStreamsNeverThrowAndAlwaysEnd() {
+    var random = new Random(8907);
+    List<byte[]> samples =
+        List.of(
+            PROXY,
+            opening(SHOW, 1, true),
+            opening(STOP, 2, true),
+            opening(AuthenticationStart.ascii(ALICE, ""), 3, true));
+    device.disk.complete(KEPT);
+    for (int run = 0; run < 2000; run++) {
+      var damaged = new Wire(run % 2 == 0 ? ADDRESS : FakeDevice.BALANCER, device);
+      for (int part = 0; part < 3; part++) {
+        byte[] bytes = samples.get(random.nextInt(samples.size())).clone();
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+        damaged.feed(bytes);
+      }
+      damaged.pass(Connection.IDLE_MS);
+      assertThat(damaged.closed).isTrue();
+    }
+  }
+
+  private void assertDropped(Wire dropped, String complaint) {
+    assertThat(dropped.replies).isEmpty();
+    assertThat(dropped.closed).isTrue();
+    assertThat(device.complaints).singleElement().asString().contains(complaint);
+  }
+}

@@ -1,0 +1,79 @@
+package latchkey.tacacs;
+
+import static latchkey.tacacs.FakeDevice.KEY;
+
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A connection with no socket and a clock that the test moves. */
+final class Wire implements Transport {
+  final Connection connection;
+  final Queue<byte[]> replies = new ArrayDeque<>();
+  boolean closed;
+  private final ByteBuffer unread = ByteBuffer.allocate(2 * Packet.MAX_BYTES);
+  private long nowMs;
+  private Header lastReply;
+
+  Wire(InetAddress sender, Clients clients) {
+    connection = new Connection(sender, clients, this);
+  }
+
+  static byte[] opening(Body body, int sessionId, boolean singleConnect) {
+    return Packet.seal(Header.opening(body, sessionId, singleConnect), body, KEY).toBytes();
+  }
+
+  Wire feed(byte... bytes) {
+    connection.receive(unread.put(bytes).flip());
+    unread.compact();
+    return this;
+  }
+
+  /** Answers the prompt that was read last. */
+  Wire type(String text) {
+    var answer = new AuthenticationContinue(text, false);
+    return feed(Packet.seal(lastReply.next(), answer, KEY).toBytes());
+  }
+
+  Body reply() throws MalformedPacketException {
+    return reply(KEY);
+  }
+
+  Body reply(byte[] key) throws MalformedPacketException {
+    Packet packet = Packet.read(ByteBuffer.wrap(replies.remove()));
+    lastReply = packet.header();
+    return packet.open(key);
+  }
+
+  Header lastReply() {
+    return lastReply;
+  }
+
+  void pass(long ms) {
+    nowMs += ms;
+    connection.checkTime();
+  }
+
+  @Override
+  public void send(byte[] bytes) {
+    if (!closed) {
+      replies.add(bytes);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  @Override
+  public long monotonicMs() {
+    return nowMs;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+}
