@@ -1,0 +1,23 @@
+package latchkey.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A principal with what it signs in with: an engineer's enrolment, or a job's keys. */
+public record Account(
+    Principal principal, Optional<Enrolment> enrolment, List<JobKey.Stored> keys) {
+  /** The edits that make this account out of nothing. */
+  public List<Edit> edits() {
+    var edits = new ArrayList<Edit>(List.of(new Edit.PutPrincipal(principal)));
+    enrolment.ifPresent(known -> edits.add(new Edit.PutEnrolment(principal.name(), known)));
+    if (!keys.isEmpty()) {
+      edits.add(new Edit.PutKeys(principal.name(), keys));
+    }
+    return edits;
+  }
+
+  public long enrolmentVersion() {
+    return enrolment.map(Enrolment::version).orElse(0L);
+  }
+}

@@ -1,0 +1,35 @@
+package latchkey.model;
+
+import java.util.List;
+import latchkey.wire.Bytes;
+
+/**
+ * A router or switch.
+ *
+ * @param prefix the source addresses that it sends from; the longest matching prefix wins
+ * @param region its home, whose store alone holds its tokens and logins
+ * @param sealedSecrets its shared secret, and a second one during a rotation
+ * @param disconnectPort where it takes RADIUS Disconnect-Request, or 0
+ */
+public record Device(
+    String name,
+    Prefix prefix,
+    Platform platform,
+    String region,
+    List<String> groups,
+    List<Bytes> sealedSecrets,
+    boolean requiresMessageAuthenticator,
+    int disconnectPort) {
+  public Device {
+    name = Names.device(name);
+    region = Names.label("region", region);
+    groups = Names.groups(groups, false);
+    sealedSecrets = List.copyOf(sealedSecrets);
+    if (sealedSecrets.isEmpty() || sealedSecrets.size() > 2) {
+      throw Refused.invalid("A device has one secret, or two during a rotation.");
+    }
+    if (disconnectPort < 0 || disconnectPort > 0xffff) {
+      throw Refused.invalid("A port is at most 65535.");
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package latchkey.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+
+/** The first 128 bits of a SHA-256 hash. */
+public record Digest(long high, long low) {
+  public static Digest of(String text) {
+    return of(text.getBytes(UTF_8));
+  }
+
+  public static Digest of(byte[] bytes) {
+    var hash = ByteBuffer.wrap(sha256(bytes));
+    return new Digest(hash.getLong(), hash.getLong());
+  }
+
+  public static byte[] sha256(byte[] bytes) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package latchkey.model;
+
+import java.util.Comparator;
+import java.util.List;
+
+/** One change to the principals, the inventory or the policy. */
+public sealed interface Edit {
+  /** Adds or replaces a principal, and keeps its enrolment and keys unless its kind changes. */
+  record PutPrincipal(Principal principal) implements Edit {}
+
+  record PutEnrolment(String principal, Enrolment enrolment) implements Edit {
+    public PutEnrolment {
+      principal = Names.principal(principal);
+    }
+  }
+
+  /** Replaces a job's keys. A key that is left out is revoked for good. */
+  record PutKeys(String principal, List<JobKey.Stored> keys) implements Edit {
+    public static final int MAX_KEYS = 8;
+
+    public PutKeys {
+      principal = Names.principal(principal);
+      keys = keys.stream().sorted(Comparator.comparingLong(JobKey.Stored::serial)).toList();
+      if (keys.size() > MAX_KEYS) {
+        throw Refused.invalid("A job has at most " + MAX_KEYS + " keys.");
+      }
+    }
+  }
+
+  record PutDevice(Device device) implements Edit {}
+
+  record PutRole(Role role) implements Edit {}
+
+  record PutGrant(Grant grant) implements Edit {}
+
+  record RemovePrincipal(String name) implements Edit {}
+
+  record RemoveDevice(String name) implements Edit {}
+
+  record RemoveRole(String name) implements Edit {}
+
+  record RemoveGrant(String name) implements Edit {}
+}

@@ -1,0 +1,102 @@
+package latchkey.model;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The principals, the inventory and the policy. Immutable, and safe to share between threads. */
+public final class Estate {
+  public static final Estate EMPTY =
+      new Estate(Table.empty(), Table.empty(), Table.empty(), new int[0], Policy.EMPTY);
+
+  final Table<Prefix, Device> byPrefix;
+
+  /** Every prefix length that a device has had, longest first. */
+  final int[] prefixLengths;
+
+  private final Table<String, Account> accounts;
+  private final Table<String, Device> devices;
+  private final Policy policy;
+
+  Estate(
+      Table<String, Account> accounts,
+      Table<String, Device> devices,
+      Table<Prefix, Device> byPrefix,
+      int[] prefixLengths,
+      Policy policy) {
+    this.accounts = accounts;
+    this.devices = devices;
+    this.byPrefix = byPrefix;
+    this.prefixLengths = prefixLengths;
+    this.policy = policy;
+  }
+
+  /** By folded name. */
+  public Table<String, Account> accounts() {
+    return accounts;
+  }
+
+  /** By folded name. */
+  public Table<String, Device> devices() {
+    return devices;
+  }
+
+  public Policy policy() {
+    return policy;
+  }
+
+  /** The device with the longest prefix that holds this host address. */
+  public @Nullable Device deviceAt(Prefix host) {
+    for (int length : prefixLengths) {
+      Device device = byPrefix.get(host.shortenedTo(length));
+      if (device != null) {
+        return device;
+      }
+    }
+    return null;
+  }
+
+  /** Null if either is unknown, or the one has no role on the other. */
+  public @Nullable Rights rights(String principal, String device) {
+    Account who = accounts.get(principal);
+    Device where = devices.get(device);
+    return who == null || where == null ? null : policy.rights(who.principal(), where);
+  }
+
+  /** The privilege level of the one on the other, or {@link Policy#NO_ROLE}. */
+  public int privilege(String principal, String device) {
+    Account who = accounts.get(principal);
+    Device where = devices.get(device);
+    return who == null || where == null ? Policy.NO_ROLE : policy.privilege(who.principal(), where);
+  }
+
+  public boolean isAdmin(String principal) {
+    Account account = accounts.get(principal);
+    return account != null && account.principal().admin();
+  }
+
+  /** Whether the edit would change anything. */
+  public boolean differs(Edit edit) {
+    return switch (edit) {
+      case Edit.PutPrincipal(Principal principal) ->
+          !has(principal.name(), account -> account.principal().equals(principal));
+      case Edit.PutEnrolment(String name, Enrolment enrolment) ->
+          !has(name, account -> account.enrolment().equals(Optional.of(enrolment)));
+      case Edit.PutKeys(String name, List<JobKey.Stored> keys) ->
+          !has(name, account -> account.keys().equals(keys));
+      case Edit.PutDevice(Device device) -> !device.equals(devices.get(device.name()));
+      case Edit.PutRole(Role role) -> !role.equals(policy.roles().get(role.name()));
+      case Edit.PutGrant(Grant grant) -> !grant.equals(policy.grants().get(grant.name()));
+      case Edit.RemovePrincipal(String name) -> accounts.get(name) != null;
+      case Edit.RemoveDevice(String name) -> devices.get(name) != null;
+      case Edit.RemoveRole(String name) -> policy.roles().containsKey(name);
+      case Edit.RemoveGrant(String name) -> policy.grants().containsKey(name);
+    };
+  }
+
+  private boolean has(String principal, Predicate<Account> property) {
+    Account account = accounts.get(principal);
+    return account != null && property.test(account);
+  }
+}

@@ -1,0 +1,152 @@
+package latchkey.model;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Makes one edited copy of an estate. Edits that do not fit throw {@link Refused}. */
+public final class EstateEditor {
+  private final Estate before;
+  private final Table<String, Account>.Editor accounts;
+  private final Table<String, Device>.Editor devices;
+  private final Table<Prefix, Device>.Editor byPrefix;
+  private final Map<String, Role> roles;
+  private final Map<String, Grant> grants;
+  private final Set<String> placed = new LinkedHashSet<>();
+  private final List<Subject> ended = new ArrayList<>();
+
+  public EstateEditor(Estate before) {
+    this.before = before;
+    this.accounts = before.accounts().edit();
+    this.devices = before.devices().edit();
+    this.byPrefix = before.byPrefix.edit();
+    this.roles = new TreeMap<>(before.policy().roles());
+    this.grants = new TreeMap<>(before.policy().grants());
+  }
+
+  public void apply(Edit edit) {
+    switch (edit) {
+      case Edit.PutPrincipal(Principal principal) -> put(principal);
+      case Edit.PutEnrolment(String name, Enrolment enrolment) -> enrol(name, enrolment);
+      case Edit.PutKeys(String name, List<JobKey.Stored> keys) -> rekey(name, keys);
+      case Edit.PutDevice(Device device) -> put(device);
+      case Edit.PutRole(Role role) -> roles.put(role.name(), role);
+      case Edit.PutGrant(Grant grant) -> grants.put(grant.name(), grant);
+      case Edit.RemovePrincipal(String name) -> removePrincipal(name);
+      case Edit.RemoveDevice(String name) -> removeDevice(name);
+      case Edit.RemoveRole(String name) -> roles.remove(name);
+      case Edit.RemoveGrant(String name) -> grants.remove(name);
+    }
+  }
+
+  /** Subjects whose credentials must die with these edits, or undoing an edit would revive them. */
+  public List<Subject> ended() {
+    return ended;
+  }
+
+  /** Checks the result as a whole, so that two devices may swap addresses in one change. */
+  public Estate done() {
+    var lengths = new TreeSet<Integer>(Comparator.reverseOrder());
+    Arrays.stream(before.prefixLengths).forEach(lengths::add);
+    for (String name : placed) {
+      Device device = requireNonNull(devices.get(name));
+      Device other = byPrefix.put(device.prefix(), device);
+      if (other != null) {
+        throw conflict("Devices %s and %s share %s.".formatted(other.name(), name, other.prefix()));
+      }
+      lengths.add(device.prefix().length());
+    }
+    for (Grant grant : grants.values()) {
+      if (!roles.containsKey(grant.role())) {
+        throw conflict("Grant " + grant.name() + " needs role " + grant.role() + ".");
+      }
+    }
+    Policy policy = before.policy();
+    return new Estate(
+        accounts.done(),
+        devices.done(),
+        byPrefix.done(),
+        lengths.stream().mapToInt(Integer::intValue).toArray(),
+        roles.equals(policy.roles()) && grants.equals(policy.grants())
+            ? policy
+            : new Policy(roles, grants));
+  }
+
+  private void put(Principal principal) {
+    Account old = accounts.get(principal.name());
+    if (old != null && old.principal().kind() == principal.kind()) {
+      accounts.put(principal.name(), new Account(principal, old.enrolment(), old.keys()));
+    } else {
+      removePrincipal(principal.name());
+      accounts.put(principal.name(), new Account(principal, Optional.empty(), List.of()));
+    }
+  }
+
+  private void enrol(String name, Enrolment enrolment) {
+    Account old = account(name, Principal.Kind.ENGINEER, "a password");
+    if (old.enrolment().filter(known -> !known.equals(enrolment)).isPresent()) {
+      ended.add(Subject.principal(name));
+    }
+    accounts.put(name, new Account(old.principal(), Optional.of(enrolment), List.of()));
+  }
+
+  private void rekey(String name, List<JobKey.Stored> keys) {
+    Account old = account(name, Principal.Kind.JOB, "keys");
+    for (JobKey.Stored key : old.keys()) {
+      if (!keys.contains(key)) {
+        ended.add(Subject.key(name, key.serial()));
+      }
+    }
+    accounts.put(name, new Account(old.principal(), Optional.empty(), keys));
+  }
+
+  private Account account(String name, Principal.Kind kind, String what) {
+    Account account = accounts.get(name);
+    if (account == null || account.principal().kind() != kind) {
+      throw conflict(
+          "There is no %s %s to have %s.".formatted(Names.fold(kind.name()), name, what));
+    }
+    return account;
+  }
+
+  private void removePrincipal(String name) {
+    if (accounts.remove(name) != null) {
+      ended.add(Subject.principal(name));
+    }
+  }
+
+  private void put(Device device) {
+    Device old = devices.put(device.name(), device);
+    if (placed.add(device.name()) && old != null) {
+      byPrefix.remove(old.prefix());
+    }
+    // Its lines would now be looked for elsewhere, and found again if it moved back.
+    if (old != null
+        && (old.platform() != device.platform() || !old.region().equals(device.region()))) {
+      ended.add(Subject.device(device.name()));
+    }
+  }
+
+  private void removeDevice(String name) {
+    Device old = devices.remove(name);
+    if (old != null) {
+      ended.add(Subject.device(name));
+      if (!placed.remove(name)) {
+        byPrefix.remove(old.prefix());
+      }
+    }
+  }
+
+  private static Refused conflict(String message) {
+    return new Refused(Refusal.CONFLICT, message);
+  }
+}

@@ -1,0 +1,194 @@
+package latchkey.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import latchkey.wire.Bytes;
+
+/**
+ * The cluster's secret keys. The first one seals and signs, and any of them opens and verifies,
+ * which is how they rotate. Safe to share between threads.
+ */
+public final class Keyring {
+  /** Each purpose has keys of its own, so nothing made for one passes for another. */
+  public enum Purpose {
+    DEVICE_SECRET,
+    CODE_SECRET,
+    SIGN_IN,
+    INVITATION,
+    SNAPSHOT
+  }
+
+  private record Keys(SecretKeySpec cipher, SecretKeySpec mac) {}
+
+  private static final byte FORMAT_VERSION = 1;
+  private static final String SIGNED_PREFIX = "lk" + FORMAT_VERSION + ".";
+  private static final String HMAC = "HmacSHA256";
+  private static final int KEY_BYTES = 32;
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BYTES = 16;
+  private static final int HEADER_BYTES = 1 + NONCE_BYTES;
+
+  private final List<byte[]> roots;
+  private final Map<Purpose, List<Keys>> derived = new EnumMap<>(Purpose.class);
+
+  private Keyring(List<byte[]> roots) {
+    this.roots = roots;
+    for (Purpose purpose : Purpose.values()) {
+      derived.put(
+          purpose,
+          roots.stream()
+              .map(root -> new Keys(derive(root, purpose, "AES"), derive(root, purpose, HMAC)))
+              .toList());
+    }
+  }
+
+  public static Keyring generate(RandomGenerator random) {
+    var root = new byte[KEY_BYTES];
+    random.nextBytes(root);
+    return new Keyring(List.of(root));
+  }
+
+  /** Reads one key a line, each written {@code v1:} and 64 hexadecimal digits. */
+  public static Keyring parse(String text) {
+    List<String> lines = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+    if (lines.isEmpty() || !lines.stream().allMatch(line -> line.matches("v1:[0-9a-f]{64}"))) {
+      throw Refused.invalid("A keyring has one key a line: v1: and 64 hexadecimal digits.");
+    }
+    return new Keyring(
+        lines.stream().map(line -> HexFormat.of().parseHex(line.substring(3))).toList());
+  }
+
+  /** The text that {@link #parse} reads. It is the secret itself. */
+  public String format() {
+    return roots.stream()
+        .map(root -> "v1:" + HexFormat.of().formatHex(root) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  public Bytes seal(Purpose purpose, byte[] plain) {
+    return seal(purpose, "", plain);
+  }
+
+  /**
+   * Encrypts with AES-GCM, bound to the context. The nonce is a keyed hash of the input, so equal
+   * secrets seal equally and applying an unchanged file changes nothing.
+   */
+  public Bytes seal(Purpose purpose, String context, byte[] plain) {
+    Keys keys = keys(purpose).getFirst();
+    var sealed = new byte[HEADER_BYTES + plain.length + TAG_BYTES];
+    sealed[0] = FORMAT_VERSION;
+    byte[] nonce = mac(keys.mac(), Digest.sha256(context.getBytes(UTF_8)), plain);
+    System.arraycopy(nonce, 0, sealed, 1, NONCE_BYTES);
+    try {
+      cipher(Cipher.ENCRYPT_MODE, keys, context, sealed)
+          .doFinal(plain, 0, plain.length, sealed, HEADER_BYTES);
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every JDK has AES-GCM", e);
+    }
+    return new Bytes(sealed);
+  }
+
+  public Optional<byte[]> open(Purpose purpose, Bytes sealed) {
+    return open(purpose, "", sealed);
+  }
+
+  /** Empty unless one of these keys sealed exactly these bytes for this purpose and context. */
+  public Optional<byte[]> open(Purpose purpose, String context, Bytes sealed) {
+    byte[] bytes = sealed.array();
+    if (bytes.length < HEADER_BYTES + TAG_BYTES || bytes[0] != FORMAT_VERSION) {
+      return Optional.empty();
+    }
+    for (Keys keys : keys(purpose)) {
+      try {
+        return Optional.of(
+            cipher(Cipher.DECRYPT_MODE, keys, context, bytes)
+                .doFinal(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES));
+      } catch (AEADBadTagException _) {
+        // Another key may have sealed it.
+      } catch (GeneralSecurityException e) {
+        throw new AssertionError("every JDK has AES-GCM", e);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The payload and its signature, as text that fits an HTTP header. */
+  public String sign(Purpose purpose, byte[] payload) {
+    return signed(keys(purpose).getFirst(), payload);
+  }
+
+  /** The payload, if one of these keys signed exactly this text for this purpose. */
+  public Optional<byte[]> verify(Purpose purpose, String text) {
+    int lastDot = text.lastIndexOf('.');
+    if (!text.startsWith(SIGNED_PREFIX) || lastDot < SIGNED_PREFIX.length()) {
+      return Optional.empty();
+    }
+    byte[] payload;
+    try {
+      payload = Base64.getUrlDecoder().decode(text.substring(SIGNED_PREFIX.length(), lastDot));
+    } catch (IllegalArgumentException notBase64) {
+      return Optional.empty();
+    }
+    for (Keys keys : keys(purpose)) {
+      if (MessageDigest.isEqual(signed(keys, payload).getBytes(UTF_8), text.getBytes(UTF_8))) {
+        return Optional.of(payload);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static String signed(Keys keys, byte[] payload) {
+    var base64 = Base64.getUrlEncoder().withoutPadding();
+    return SIGNED_PREFIX
+        + base64.encodeToString(payload)
+        + '.'
+        + base64.encodeToString(mac(keys.mac(), payload));
+  }
+
+  private List<Keys> keys(Purpose purpose) {
+    return requireNonNull(derived.get(purpose));
+  }
+
+  private static Cipher cipher(int mode, Keys keys, String context, byte[] header)
+      throws GeneralSecurityException {
+    var cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(mode, keys.cipher(), new GCMParameterSpec(8 * TAG_BYTES, header, 1, NONCE_BYTES));
+    cipher.updateAAD(context.getBytes(UTF_8));
+    return cipher;
+  }
+
+  private static SecretKeySpec derive(byte[] root, Purpose purpose, String algorithm) {
+    byte[] label = (purpose.name() + ' ' + algorithm).getBytes(UTF_8);
+    return new SecretKeySpec(mac(new SecretKeySpec(root, HMAC), label), algorithm);
+  }
+
+  /** The keyed hash of the parts, by the algorithm that the key names. */
+  static byte[] mac(SecretKeySpec key, byte[]... parts) {
+    try {
+      var mac = Mac.getInstance(key.getAlgorithm());
+      mac.init(key);
+      for (byte[] part : parts) {
+        mac.update(part);
+      }
+      return mac.doFinal();
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every JDK has " + key.getAlgorithm(), e);
+    }
+  }
+}

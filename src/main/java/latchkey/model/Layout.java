@@ -1,0 +1,82 @@
+package latchkey.model;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The three regions, their shards, and the ids of their members. The same in every process. */
+public record Layout(List<Region> regions) {
+  public static final int REGIONS = 3;
+
+  /** A region and the number of shards in its store. */
+  public record Region(String name, int shards) {
+    public Region {
+      name = Names.label("region", name);
+      if (shards < 1 || shards > Token.MAX_SHARDS) {
+        throw Refused.invalid("A region has 1 to " + Token.MAX_SHARDS + " shards.");
+      }
+    }
+  }
+
+  /** One group of three store members, by its region's place in the layout. */
+  public record Shard(int region, int number) {
+    public Shard witness() {
+      return new Shard(region, 0);
+    }
+
+    public boolean isWitness() {
+      return number == 0;
+    }
+  }
+
+  public Layout {
+    regions = List.copyOf(regions);
+    if (regions.size() != REGIONS
+        || regions.stream().map(Region::name).distinct().count() != REGIONS) {
+      throw Refused.invalid("A cluster has exactly three regions, with different names.");
+    }
+  }
+
+  /** The region's place in the layout, or -1. */
+  public int indexOf(String region) {
+    for (int i = 0; i < regions.size(); i++) {
+      if (regions.get(i).name().equals(region)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  public Shard witnessOf(String region) {
+    return new Shard(indexOf(region), 0);
+  }
+
+  /** The shard that holds the device's tokens and logins. */
+  public Shard homeOf(Device device) {
+    int region = indexOf(device.region());
+    long spread = Integer.toUnsignedLong(device.name().hashCode() * 0x85ebca6b);
+    return new Shard(region, (int) ((spread * regions.get(region).shards()) >>> Integer.SIZE));
+  }
+
+  public List<Shard> shards() {
+    var shards = new ArrayList<Shard>();
+    for (int region = 0; region < regions.size(); region++) {
+      for (int number = 0; number < regions.get(region).shards(); number++) {
+        shards.add(new Shard(region, number));
+      }
+    }
+    return shards;
+  }
+
+  public List<String> directoryMembers() {
+    return regions.stream().map(region -> directoryMember(region.name())).toList();
+  }
+
+  public static String directoryMember(String region) {
+    return region + "-directory";
+  }
+
+  public List<String> members(Shard shard) {
+    String prefix = regions.get(shard.region()).name() + "-store-" + shard.number() + "-";
+    return List.of(prefix + 0, prefix + 1, prefix + 2);
+  }
+}

@@ -1,0 +1,108 @@
+package latchkey.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every mark in force. Immutable, and safe to share between threads.
+ *
+ * @param horizon marks up to this index are forgotten, so a credential from before it is refused
+ * @param standings by subject id, for principals, devices and keys
+ */
+public record Marks(long horizon, Table<String, Standing> standings, Fingerprints credentials) {
+  public static final Marks NONE = new Marks(0, Table.empty(), Fingerprints.EMPTY);
+
+  /**
+   * What the marks on a principal, device or key add up to.
+   *
+   * @param revokedAt what it had before this index is dead
+   * @param lockedAt the index of its standing lock, or 0
+   */
+  public record Standing(String subjectId, long revokedAt, long lockedAt) {}
+
+  /** A revoked key stays revoked: it never expires, and whoever stole it could sign in again. */
+  private static final long FOR_GOOD = Long.MAX_VALUE;
+
+  public static Marks of(long horizon, List<Standing> standings, Fingerprints credentials) {
+    var table = NONE.standings.edit();
+    standings.forEach(standing -> table.put(standing.subjectId(), standing));
+    return new Marks(horizon, table.done(), credentials);
+  }
+
+  /** The index of the subject's standing lock, or 0. */
+  public long lockOn(Subject subject) {
+    Standing standing = standings.get(subject.id());
+    return standing == null ? 0 : standing.lockedAt();
+  }
+
+  /** Why this sign-in is dead, or null if no mark hits it. */
+  public @Nullable Refusal against(SignIn signIn) {
+    Refusal refusal =
+        against(Subject.principal(signIn.principal()), signIn.epoch(), Refusal.LOCKED);
+    if (refusal == null && signIn.keySerial() != 0) {
+      refusal =
+          against(
+              Subject.key(signIn.principal(), signIn.keySerial()), signIn.epoch(), Refusal.LOCKED);
+    }
+    return refusal == null && credentials.contains(signIn.subject()) ? Refusal.REVOKED : refusal;
+  }
+
+  /** Why this token, and the login that it opened, are dead; or null if no mark hits them. */
+  public @Nullable Refusal against(Minted token) {
+    Refusal refusal = against(token.signIn());
+    if (refusal == null) {
+      refusal = against(Subject.device(token.device()), token.mintIndex(), Refusal.DEVICE_LOCKED);
+    }
+    return refusal == null && credentials.contains(token.subject()) ? Refusal.REVOKED : refusal;
+  }
+
+  public Marks with(List<Mark> marks, long index) {
+    var table = standings.edit();
+    var revoked = new ArrayList<Subject>();
+    for (Mark mark : marks) {
+      if (mark.subject().kind().isCredential()) {
+        revoked.add(mark.subject());
+      } else {
+        String id = mark.subject().id();
+        Standing old = Objects.requireNonNullElse(table.get(id), new Standing(id, 0, 0));
+        table.put(id, marked(old, mark, index));
+      }
+    }
+    return new Marks(horizon, table.done(), credentials.with(revoked, index));
+  }
+
+  /** Moves the horizon up, and drops the marks that it makes needless. */
+  public Marks withHorizon(long later) {
+    if (later <= horizon) {
+      return this;
+    }
+    var table = standings.edit();
+    standings
+        .values()
+        .filter(standing -> standing.lockedAt() == 0 && standing.revokedAt() <= later)
+        .forEach(standing -> table.remove(standing.subjectId()));
+    return new Marks(later, table.done(), credentials.after(later));
+  }
+
+  private static Standing marked(Standing old, Mark mark, long index) {
+    String id = old.subjectId();
+    return switch (mark.kind()) {
+      case REVOKE ->
+          new Standing(
+              id, mark.subject().kind() == Subject.Kind.KEY ? FOR_GOOD : index, old.lockedAt());
+      case LOCK -> new Standing(id, Math.max(old.revokedAt(), index), index);
+      case UNLOCK -> old.lockedAt() == mark.lock() ? new Standing(id, old.revokedAt(), 0) : old;
+    };
+  }
+
+  private @Nullable Refusal against(Subject subject, long issuedAt, Refusal ifLocked) {
+    Standing standing = standings.get(subject.id());
+    if (standing != null && standing.lockedAt() != 0) {
+      return ifLocked;
+    }
+    long deadBefore = standing == null ? horizon : Math.max(horizon, standing.revokedAt());
+    return issuedAt < deadBefore ? Refusal.REVOKED : null;
+  }
+}

@@ -1,0 +1,55 @@
+package latchkey.model;
+
+import java.util.Locale;
+
+/** A family of devices, and how its logins and commands are to be understood. */
+public enum Platform {
+  IOS(LineKind.OWN_PORT, true),
+  IOSXR(LineKind.SHARED, false),
+  NXOS(LineKind.SHARED, false),
+  EOS(LineKind.SHARED, false),
+  JUNOS(LineKind.UNASKED, false),
+  LINUX(LineKind.SHARED, false);
+
+  private final LineKind lineKind;
+  private final boolean enforcesSessionTime;
+  private final String label = name().toLowerCase(Locale.ROOT);
+
+  Platform(LineKind lineKind, boolean enforcesSessionTime) {
+    this.lineKind = lineKind;
+    this.enforcesSessionTime = enforcesSessionTime;
+  }
+
+  public static Platform parse(String text) {
+    for (Platform platform : values()) {
+      if (platform.label.equals(Names.fold(text))) {
+        return platform;
+      }
+    }
+    throw Refused.invalid("A platform is one of ios, iosxr, nxos, eos, junos and linux.");
+  }
+
+  public String label() {
+    return label;
+  }
+
+  /** The kind of line that a login over TACACS+ opens. */
+  public LineKind lineKind() {
+    return lineKind;
+  }
+
+  /** Whether the device ends a shell at the time-out in a TACACS+ exec reply. */
+  public boolean enforcesSessionTime() {
+    return enforcesSessionTime;
+  }
+
+  /** Whether the exec request comes before the login, to look the user up. */
+  public boolean looksUpBeforeLogin() {
+    return this == LINUX;
+  }
+
+  /** Whether a command arrives with the full path of its program. */
+  public boolean sendsPaths() {
+    return this == LINUX;
+  }
+}

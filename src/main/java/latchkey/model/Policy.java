@@ -1,0 +1,75 @@
+package latchkey.model;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every role and grant. Immutable, and safe to share between threads. */
+public final class Policy {
+  public static final Policy EMPTY = new Policy(Map.of(), Map.of());
+  public static final int NO_ROLE = -1;
+
+  private record Held(Set<String> roles, boolean hasPaths) {}
+
+  private static final Comparator<Role> HIGHEST_FIRST =
+      Comparator.comparingInt(Role::privilege).reversed().thenComparing(Role::name);
+
+  private final Map<String, Role> roles;
+  private final Map<String, Grant> grants;
+  private final Map<String, Rights.Compiled> compiled = new ConcurrentHashMap<>();
+  private final Map<Held, Rights> rights = new ConcurrentHashMap<>();
+
+  Policy(Map<String, Role> roles, Map<String, Grant> grants) {
+    this.roles = Collections.unmodifiableMap(new TreeMap<>(roles));
+    this.grants = Collections.unmodifiableMap(new TreeMap<>(grants));
+  }
+
+  public Map<String, Role> roles() {
+    return roles;
+  }
+
+  public Map<String, Grant> grants() {
+    return grants;
+  }
+
+  /** The highest privilege level granted, or {@link #NO_ROLE}. Compiles no pattern. */
+  int privilege(Principal principal, Device device) {
+    int highest = NO_ROLE;
+    for (Grant grant : grants.values()) {
+      if (grant.covers(principal, device)) {
+        highest = Math.max(highest, requireNonNull(roles.get(grant.role())).privilege());
+      }
+    }
+    return highest;
+  }
+
+  /** Null if no grant gives the principal a role on the device. */
+  public @Nullable Rights rights(Principal principal, Device device) {
+    var held = new HashSet<String>();
+    for (Grant grant : grants.values()) {
+      if (grant.covers(principal, device)) {
+        held.add(grant.role());
+      }
+    }
+    return held.isEmpty()
+        ? null
+        : rights.computeIfAbsent(new Held(held, device.platform().sendsPaths()), this::combine);
+  }
+
+  private Rights combine(Held held) {
+    return new Rights(
+        held.roles().stream()
+            .map(name -> requireNonNull(roles.get(name)))
+            .sorted(HIGHEST_FIRST)
+            .map(role -> compiled.computeIfAbsent(role.name(), _ -> Rights.Compiled.of(role)))
+            .toList(),
+        held.hasPaths());
+  }
+}

@@ -1,0 +1,81 @@
+package latchkey.model;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable map, of which an edited copy costs only the buckets that the edit touches.
+ *
+ * <p>A key's hash code must be the same in every process, so that equal tables have equal buckets.
+ */
+public final class Table<K, V> {
+  private static final int BUCKET_BITS = 10;
+
+  private final List<Map<K, V>> buckets;
+
+  private Table(List<Map<K, V>> buckets) {
+    this.buckets = buckets;
+  }
+
+  public static <K, V> Table<K, V> empty() {
+    return new Table<>(new ArrayList<>(Collections.nCopies(1 << BUCKET_BITS, Map.of())));
+  }
+
+  public @Nullable V get(K key) {
+    return buckets.get(bucketOf(key)).get(key);
+  }
+
+  public Stream<V> values() {
+    return buckets.stream().flatMap(bucket -> bucket.values().stream());
+  }
+
+  /** Every value, in groups that are the same for equal tables. Nobody may change them. */
+  public List<Collection<V>> buckets() {
+    return buckets.stream().filter(bucket -> !bucket.isEmpty()).map(Map::values).toList();
+  }
+
+  Editor edit() {
+    return new Editor();
+  }
+
+  private static int bucketOf(Object key) {
+    return (key.hashCode() * 0x9e3779b9) >>> (Integer.SIZE - BUCKET_BITS);
+  }
+
+  /** Makes one edited copy. */
+  final class Editor {
+    private final Map<Integer, Map<K, V>> touched = new HashMap<>();
+
+    @Nullable V get(K key) {
+      int bucket = bucketOf(key);
+      return touched.getOrDefault(bucket, buckets.get(bucket)).get(key);
+    }
+
+    @Nullable V put(K key, V value) {
+      return own(key).put(key, value);
+    }
+
+    @Nullable V remove(K key) {
+      return own(key).remove(key);
+    }
+
+    Table<K, V> done() {
+      if (touched.isEmpty()) {
+        return Table.this;
+      }
+      var copy = new ArrayList<>(buckets);
+      touched.forEach(copy::set);
+      return new Table<>(copy);
+    }
+
+    private Map<K, V> own(K key) {
+      return touched.computeIfAbsent(bucketOf(key), bucket -> new HashMap<>(buckets.get(bucket)));
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package latchkey.wire;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** How the values of one Java type are written and read. */
+interface Shape {
+  void write(Sink sink, Object value);
+
+  Object read(Source source);
+
+  static Shape of(Type type) {
+    if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
+      return list(of(generic.getActualTypeArguments()[0]));
+    }
+    if (type instanceof ParameterizedType generic && generic.getRawType() == Optional.class) {
+      return optional(of(generic.getActualTypeArguments()[0]));
+    }
+    if (!(type instanceof Class<?> raw)) {
+      throw new IllegalArgumentException("no encoding for " + type);
+    }
+    if (raw.isRecord()) {
+      return new RecordShape(raw);
+    }
+    if (raw.isEnum()) {
+      return enumeration(raw.getEnumConstants());
+    }
+    return raw.isSealed() ? choice(raw.getPermittedSubclasses()) : Scalar.of(raw);
+  }
+
+  private static Shape list(Shape element) {
+    return new Shape() {
+      @Override
+      public void write(Sink sink, Object value) {
+        var items = (List<?>) value;
+        sink.number(items.size());
+        for (Object item : items) {
+          element.write(sink, item);
+        }
+      }
+
+      @Override
+      public Object read(Source source) {
+        var items = new Object[source.count(1)];
+        for (int i = 0; i < items.length; i++) {
+          items[i] = element.read(source);
+        }
+        return List.of(items);
+      }
+    };
+  }
+
+  private static Shape optional(Shape element) {
+    return new Shape() {
+      @Override
+      public void write(Sink sink, Object value) {
+        var maybe = (Optional<?>) value;
+        sink.number(maybe.isPresent() ? 1 : 0);
+        maybe.ifPresent(item -> element.write(sink, item));
+      }
+
+      @Override
+      public Object read(Source source) {
+        return source.between(0, 1) == 1 ? Optional.of(element.read(source)) : Optional.empty();
+      }
+    };
+  }
+
+  private static Shape enumeration(Object[] constants) {
+    return new Shape() {
+      @Override
+      @SuppressWarnings("EnumOrdinal") // StoredFormatsTest pins the order
+      public void write(Sink sink, Object value) {
+        sink.number(((Enum<?>) value).ordinal());
+      }
+
+      @Override
+      public Object read(Source source) {
+        return constants[source.between(0, constants.length - 1)];
+      }
+    };
+  }
+
+  private static Shape choice(Class<?>[] cases) {
+    Shape[] shapes = Arrays.stream(cases).map(Shape::of).toArray(Shape[]::new);
+    return new Shape() {
+      @Override
+      public void write(Sink sink, Object value) {
+        int tag = 0;
+        while (!cases[tag].isInstance(value)) {
+          tag++;
+        }
+        sink.number(tag);
+        shapes[tag].write(sink, value);
+      }
+
+      @Override
+      public Object read(Source source) {
+        return shapes[source.between(0, shapes.length - 1)].read(source);
+      }
+    };
+  }
+}

@@ -1,0 +1,70 @@
+package latchkey.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Reads what a {@link Sink} wrote. No count can ask for more than the input holds. */
+final class Source {
+  private final byte[] bytes;
+  private int at;
+
+  Source(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  long number() {
+    long raw = 0;
+    for (int shift = 0; shift < Long.SIZE && at < bytes.length; shift += 7) {
+      byte next = bytes[at++];
+      raw |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return (raw >>> 1) ^ -(raw & 1);
+      }
+    }
+    throw new MalformedException("a number does not end");
+  }
+
+  int between(int least, int most) {
+    long value = number();
+    if (value < least || value > most) {
+      throw new MalformedException(value + " is not between " + least + " and " + most);
+    }
+    return (int) value;
+  }
+
+  /** How many items follow, each of at least this many bytes. */
+  int count(int bytesEach) {
+    int count = between(0, Integer.MAX_VALUE);
+    if (count > (bytes.length - at) / bytesEach) {
+      throw new MalformedException("the input ends early");
+    }
+    return count;
+  }
+
+  byte[] bytes() {
+    int length = count(1);
+    at += length;
+    return Arrays.copyOfRange(bytes, at - length, at);
+  }
+
+  String text() {
+    int length = count(1);
+    at += length;
+    return new String(bytes, at - length, length, UTF_8);
+  }
+
+  long[] longs() {
+    var values = new long[count(Long.BYTES)];
+    ByteBuffer.wrap(bytes).position(at).asLongBuffer().get(values);
+    at += values.length * Long.BYTES;
+    return values;
+  }
+
+  void expectEnd() {
+    if (at != bytes.length) {
+      throw new MalformedException("bytes are left over");
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The binary form of records, for links, logs and snapshots. */
+@NullMarked
+package latchkey.wire;
+
+import org.jspecify.annotations.NullMarked;
