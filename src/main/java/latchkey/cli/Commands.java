@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,8 +35,10 @@ final class Commands {
     // For engineers and jobs.
 
     // For operators.
+    all.put("init", () -> new InitCommand());
 
     // For trying it out.
+    all.put("demo", () -> new DemoCommand());
     all.put("lab", () -> new LabCommand());
     return all;
   }
@@ -66,6 +69,8 @@ final class Commands {
     return switch (failure) {
       case UncheckedIOException wrapper when wrapper.getCause() != null ->
           describe(wrapper.getCause());
+      case CompletionException wrapper when wrapper.getCause() instanceof Exception cause ->
+          describe(cause);
       case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
       case AccessDeniedException denied -> denied.getFile() + ": permission denied";
       default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());

@@ -1,9 +1,16 @@
 package latchkey.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.api.Json;
+import latchkey.lab.Filler;
+import latchkey.lab.FleetOptions;
+import latchkey.lab.FleetSize;
 import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +22,40 @@ import picocli.CommandLine.Parameters;
     description = "Run three regions on this machine, and break them.",
     synopsisSubcommandLabel = "COMMAND")
 final class LabCommand {
+  @Command(description = "Start a lab, and return once it serves. It runs until 'lab down'.")
+  void up(
+      @Mixin LabOptions options,
+      @Option(names = "--json", description = "Print lab.json.") boolean json) {
+    Path dir = options.dir().orElseThrow(() -> new IllegalArgumentException("--dir is required"));
+    report(Lab.upToStay(dir, options).file(), dir, json);
+  }
+
+  @Command(description = "Put a generated fleet into a running cluster, and write its lab.json.")
+  void fill(
+      @Parameters(paramLabel = "TOPOLOGY", description = "The file that init read.") Path topology,
+      @Option(names = "--dir", required = true, paramLabel = "D", description = "Where init wrote.")
+          Path dir,
+      @Mixin FleetOptions fleet,
+      @Option(names = "--json", description = "Print lab.json.") boolean json)
+      throws IOException {
+    report(Filler.fill(topology, dir, fleet.over(FleetSize.DEFAULT), () -> {}), dir, json);
+  }
+
+  private static void report(LabFile lab, Path dir, boolean json) {
+    if (json) {
+      System.out.println(Json.pretty(lab));
+      return;
+    }
+    for (LabFile.Server server : lab.servers()) {
+      System.out.printf(
+          "%-18s %s  tacacs %s  radius %s%n",
+          server.id(), server.api(), server.tacacs(), server.radius());
+    }
+    System.out.printf(
+        "%d devices, %d engineers and %d jobs; their secrets are in %s%n",
+        lab.devices().size(), lab.engineers().size(), lab.jobs().size(), LabFile.in(dir));
+  }
+
   @Command(description = "Silently drop all traffic between a region and the others.")
   void cut(
       @Parameters(paramLabel = "REGION") String region,

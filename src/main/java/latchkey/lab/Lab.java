@@ -1,82 +1,228 @@
 package latchkey.lab;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import latchkey.lab.wan.Cuts;
+import org.jspecify.annotations.Nullable;
 
-/** A cluster on this machine. Every method may be called from any thread. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A cluster on this machine. All its state is in its folder, so any process may open it, and every
+ * method may be called from any thread.
+ */
 public final class Lab implements AutoCloseable {
   public static final List<String> REGIONS = List.of("west", "central", "east");
 
-  private Lab() {}
+  private static final Duration KEEPER_LIMIT = Duration.ofMinutes(1);
 
-  /** Starts a lab in a new or empty folder, and returns once it serves. It ends with this JVM. */
+  /** A file lock keeps other processes out, but not other threads. */
+  private static final Object THREADS = new Object();
+
+  private final LabFolder folder;
+  private final Plan plan;
+  private final Processes processes;
+  private final CutBoard cuts;
+  private final Thread downAtExit = new Thread(this::down, "lab-down");
+  private volatile @Nullable LabFile file;
+
+  private Lab(LabFolder folder) {
+    this.folder = folder;
+    plan = Plan.read(folder);
+    processes = new Processes(folder);
+    cuts = new CutBoard(folder);
+  }
+
+  /**
+   * Starts a lab in a folder, in place of any stopped one, and returns once it serves. The lab ends
+   * with this JVM, however that ends.
+   */
   public static Lab up(Path dir, LabOptions options) {
-    throw notYet();
+    return up(dir, options, Pid.current());
+  }
+
+  /** Starts a lab that outlives this JVM, if it comes up at all. */
+  public static Lab upToStay(Path dir, LabOptions options) {
+    Lab lab = up(dir, options, null);
+    lab.forgetAtExit();
+    return lab;
+  }
+
+  private static Lab up(Path dir, LabOptions options, @Nullable Pid owner) {
+    var folder = new LabFolder(dir);
+    try (var ports = new Ports()) {
+      Planner.prepare(folder, options, ports, owner);
+      var lab = new Lab(folder);
+      Runtime.getRuntime().addShutdownHook(lab.downAtExit);
+      try {
+        lab.launchAll(options.fleetSize());
+      } catch (IOException | RuntimeException e) {
+        lab.down();
+        throw e;
+      }
+      return lab;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void launchAll(FleetSize size) throws IOException {
+    start(List.of(Keeper.ID));
+    changeCuts(UnaryOperator.identity());
+    Set<String> all = plan.processes().keySet();
+    start(all);
+    file = Filler.fill(folder.topology(), folder.dir(), size, () -> processes.requireRunning(all));
   }
 
   public static Lab open(Path dir) {
-    throw notYet();
+    return new Lab(new LabFolder(dir));
   }
 
   public LabFile file() {
-    throw notYet();
+    LabFile known = file;
+    if (known == null) {
+      known = LabFile.read(LabFile.in(folder.dir()));
+      file = known;
+    }
+    return known;
   }
 
+  /** Silently drops all traffic between the region and the others. Returns once that is so. */
   public void cut(String region) {
-    throw notYet();
+    changeCuts(now -> now.cut(region), region);
   }
 
   public void heal(String region) {
-    throw notYet();
+    changeCuts(now -> now.heal(region), region);
   }
 
+  /** Drops the traffic between two regions, or only what the first sends to the second. */
   public void cutLink(String from, String to, boolean oneWay) {
-    throw notYet();
+    changeCuts(
+        now -> oneWay ? now.cutLink(from, to) : now.cutLink(from, to).cutLink(to, from), from, to);
   }
 
+  /** Undoes {@link #cutLink} in both directions. A cut of either region stays. */
   public void healLink(String from, String to) {
-    throw notYet();
+    changeCuts(now -> now.healLink(from, to).healLink(to, from), from, to);
   }
 
+  private void changeCuts(UnaryOperator<Cuts> change, String... regions) {
+    for (String region : regions) {
+      if (!REGIONS.contains(region)) {
+        throw new IllegalArgumentException("the lab's regions are " + REGIONS + ", not " + region);
+      }
+    }
+    if (regions.length == 2 && regions[0].equals(regions[1])) {
+      throw new IllegalArgumentException("a link joins two different regions");
+    }
+    exclusively(
+        () -> {
+          requireUp();
+          CutBoard.Wish last = cuts.wish();
+          var wish = new CutBoard.Wish(last.number() + 1, change.apply(last.cuts()));
+          cuts.post(wish);
+          Patience.await(
+              KEEPER_LIMIT,
+              () -> {
+                processes.requireRunning(List.of(Keeper.ID));
+                return cuts.inForce(wish);
+              },
+              () -> "the relay has not answered");
+        });
+  }
+
+  /** SIGKILL. Returns once they are gone. A reboot also loses their memory-backed files. */
   public void kill(Collection<String> ids, boolean reboot) {
-    throw notYet();
+    List<Plan.Launch> launches = ids.stream().map(plan::launch).toList();
+    processes.kill(ids);
+    for (Plan.Launch launch : launches) {
+      if (reboot && launch.runDir() != null) {
+        Folders.delete(Path.of(launch.runDir()));
+      }
+    }
   }
 
+  /** Launches those of them that are not running, and does not wait for them to serve. */
   public void start(Collection<String> ids) {
-    throw notYet();
+    ids.forEach(plan::launch);
+    exclusively(
+        () -> {
+          requireUp();
+          ids.stream()
+              .distinct()
+              .filter(id -> processes.pid(id).isEmpty())
+              .forEach(id -> processes.launch(id, plan.launch(id).command()));
+        });
   }
 
   public void pause(Collection<String> ids) {
-    throw notYet();
+    ids.forEach(plan::launch);
+    processes.signal("STOP", ids);
   }
 
   public void resume(Collection<String> ids) {
-    throw notYet();
+    ids.forEach(plan::launch);
+    processes.signal("CONT", ids);
   }
 
+  /** Present while the process runs or is paused. */
   public OptionalLong pid(String id) {
-    throw notYet();
+    plan.launch(id);
+    return processes.pid(id).stream().mapToLong(Pid::number).findFirst();
   }
 
+  /** The file that gets the process's output, through all its runs. */
   public Path log(String id) {
-    throw notYet();
+    return processes.log(id);
   }
 
+  /** Which of a group's members leads it, if one does and a server can tell. */
   public Optional<String> leader(Collection<String> memberIds) {
-    throw notYet();
+    try (var admin = new Admin(file())) {
+      return admin.leader(memberIds);
+    }
   }
 
+  /** Waits until each of these servers is current, or serves through a cut. */
   public void awaitServing(Collection<String> serverIds, Duration patience) {
-    throw notYet();
+    serverIds.forEach(plan::launch);
+    var servers = file().servers().stream().filter(each -> serverIds.contains(each.id())).toList();
+    try (var admin = new Admin(file())) {
+      admin.await(
+          servers,
+          Set.of("current", "cut"),
+          0,
+          patience,
+          () -> processes.requireRunning(serverIds));
+    }
   }
 
+  /** Ends every process, for good, and removes what they kept in memory. The folder stays. */
   public void down() {
-    throw notYet();
+    exclusively(
+        () -> {
+          JsonFiles.write(downMark(), true);
+          // The keeper goes last, because it may be the caller.
+          kill(
+              plan.processes().keySet().stream().filter(id -> !id.equals(Keeper.ID)).toList(),
+              true);
+          if (!processes.pid(Keeper.ID).equals(Optional.of(Pid.current()))) {
+            processes.kill(List.of(Keeper.ID));
+          }
+        });
+    forgetAtExit();
   }
 
   @Override
@@ -84,7 +230,33 @@ public final class Lab implements AutoCloseable {
     down();
   }
 
-  private static UnsupportedOperationException notYet() {
-    return new UnsupportedOperationException("the processes are not wired yet");
+  private void requireUp() {
+    if (Files.exists(downMark())) {
+      throw new IllegalStateException("the lab in " + folder.dir() + " is down");
+    }
+  }
+
+  private Path downMark() {
+    return folder.control("down");
+  }
+
+  private void forgetAtExit() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(downAtExit);
+    } catch (IllegalStateException exiting) {
+      // The hook has started, and it does no harm to take a lab down twice.
+    }
+  }
+
+  /** So that no process is launched twice, or after the lab is down, and no cut is forgotten. */
+  private void exclusively(Runnable work) {
+    synchronized (THREADS) {
+      try (var channel = FileChannel.open(folder.control("lock"), CREATE, WRITE);
+          var _ = channel.lock()) {
+        work.run();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 }

@@ -33,6 +33,11 @@ public record LabFile(
   public record Device(
       String name, String address, String platform, String region, String secret) {}
 
+  /** Where a lab's folder has this file. */
+  public static Path in(Path labDir) {
+    return labDir.resolve("lab.json");
+  }
+
   public static LabFile read(Path file) {
     return JsonFiles.read(file, LabFile.class);
   }

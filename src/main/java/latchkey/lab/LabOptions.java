@@ -1,19 +1,22 @@
 package latchkey.lab;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import latchkey.model.Settings;
+import latchkey.model.Token;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What a lab is made of: a picocli mixin with the options of {@code lab up}, and a builder. */
 public final class LabOptions {
-  @Option(names = "--dir", paramLabel = "D", description = "A new or empty folder for the lab.")
+  private static final int MAX_SERVERS = 1000;
+
+  @Option(names = "--dir", paramLabel = "D", description = "The lab's folder.")
   private @Nullable Path dir;
 
   @Option(
@@ -26,14 +29,7 @@ public final class LabOptions {
   @Option(names = "--shards", paramLabel = "N", description = "Shards in each region (default 1).")
   private int shards = 1;
 
-  @Option(names = "--devices", paramLabel = "N", description = "Devices in all (default 42).")
-  private @Nullable Integer devices;
-
-  @Option(names = "--engineers", paramLabel = "N", description = "Engineers (default 20).")
-  private @Nullable Integer engineers;
-
-  @Option(names = "--jobs", paramLabel = "N", description = "Jobs (default 20).")
-  private @Nullable Integer jobs;
+  @Mixin private FleetOptions counts = new FleetOptions();
 
   @Option(
       names = "--wan-rtt",
@@ -98,6 +94,23 @@ public final class LabOptions {
     return Map.copyOf(settings);
   }
 
+  /** Throws for the first option that makes no sense. */
+  void check() {
+    Settings.parse(settings);
+    fleetSize();
+    if (shards < 1 || shards > Token.MAX_SHARDS) {
+      throw new IllegalArgumentException("--shards takes 1 to " + Token.MAX_SHARDS);
+    }
+    if (servers.stream().anyMatch(count -> count < 1 || count > MAX_SERVERS)) {
+      throw new IllegalArgumentException("--servers takes 1 to " + MAX_SERVERS + " for a region");
+    }
+    for (String cpus : pins.values()) {
+      if (!cpus.matches("[0-9]+([-,][0-9]+)*")) {
+        throw new IllegalArgumentException("--pin takes CPUs such as 0-3 or 0,2, not " + cpus);
+      }
+    }
+  }
+
   int serversIn(int region) {
     return switch (servers.size()) {
       case 0 -> 2;
@@ -112,11 +125,7 @@ public final class LabOptions {
   }
 
   FleetSize fleetSize() {
-    return new FleetSize(
-        requireNonNullElse(devices, fleet.devices()),
-        requireNonNullElse(engineers, fleet.engineers()),
-        requireNonNullElse(jobs, fleet.jobs()),
-        fleet.regionShare());
+    return counts.over(fleet);
   }
 
   String wanRoundTrip() {

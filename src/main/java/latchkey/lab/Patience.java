@@ -1,6 +1,7 @@
 package latchkey.lab;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -13,8 +14,18 @@ public final class Patience {
 
   /** Returns once the condition holds, or throws the complaint when the time is up. */
   public static void await(Duration limit, BooleanSupplier condition, Supplier<String> complaint) {
+    awaitValue(limit, () -> Optional.of(true).filter(_ -> condition.getAsBoolean()), complaint);
+  }
+
+  /** Tries until an attempt gives a value, or throws the complaint when the time is up. */
+  public static <T> T awaitValue(
+      Duration limit, Supplier<Optional<T>> attempt, Supplier<String> complaint) {
     long start = System.nanoTime();
-    while (!condition.getAsBoolean()) {
+    while (true) {
+      Optional<T> value = attempt.get();
+      if (value.isPresent()) {
+        return value.get();
+      }
       Duration waited = Duration.ofNanos(System.nanoTime() - start);
       if (waited.compareTo(limit) > 0) {
         throw new IllegalStateException("after " + limit.toSeconds() + " s, " + complaint.get());

@@ -22,12 +22,10 @@ import java.util.stream.Stream;
 final class Processes {
   private static final Duration DEATH = Duration.ofSeconds(60);
 
-  private final Path pids;
-  private final Path logs;
+  private final LabFolder folder;
 
-  Processes(Path labDir) {
-    pids = labDir.resolve("pids");
-    logs = labDir.resolve("logs");
+  Processes(LabFolder folder) {
+    this.folder = folder;
   }
 
   /** The command for a JVM like this one, with the flags of {@code jvm/ROLE.options}. */
@@ -60,11 +58,10 @@ final class Processes {
   /** In a session of its own, so that neither Ctrl-C nor a closed terminal reaches it. */
   void launch(String id, List<String> command) {
     try {
-      Files.createDirectories(pids);
-      Files.createDirectories(logs);
+
       Process process =
           new ProcessBuilder(Stream.concat(Stream.of("setsid"), command.stream()).toList())
-              .directory(logs.toFile())
+              .directory(folder.logs().toFile())
               .redirectInput(new File("/dev/null"))
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(log(id).toFile()))
@@ -83,7 +80,7 @@ final class Processes {
   }
 
   Path log(String id) {
-    return logs.resolve(id + ".log");
+    return folder.logs().resolve(id + ".log");
   }
 
   /** Fails, with the end of its log, if one of these has ended. */
@@ -136,6 +133,6 @@ final class Processes {
   }
 
   private Path pidFile(String id) {
-    return pids.resolve(id + ".json");
+    return folder.control(id + ".pid.json");
   }
 }

@@ -27,7 +27,8 @@ public final class Wan implements AutoCloseable {
     oneWayDelay = roundTrip.dividedBy(2);
   }
 
-  public void open(Route route) throws IOException {
+  /** Returns the port, which the system picks if the route gives 0. */
+  public int open(Route route) throws IOException {
     var listener = new ServerSocket(route.port(), BACKLOG, InetAddress.getLoopbackAddress());
     listeners.add(listener);
     var target = new InetSocketAddress(InetAddress.getLoopbackAddress(), route.targetPort());
@@ -44,6 +45,7 @@ public final class Wan implements AutoCloseable {
             }
           }
         });
+    return listener.getLocalPort();
   }
 
   /** Replaces the cuts. Once this returns, nothing more is let through in a cut direction. */

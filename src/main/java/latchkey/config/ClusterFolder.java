@@ -1,0 +1,44 @@
+package latchkey.config;
+
+import java.nio.file.Path;
+
+/** Where {@code init} puts things: the cluster's own keys, and one folder for each process. */
+public record ClusterFolder(Path dir) {
+  static final String KEYS = "keys";
+  static final String DATA = "data";
+  static final String SNAPSHOTS = "snapshots";
+  static final String AUDIT = "audit";
+
+  public Path authority() {
+    return dir.resolve("ca.pem");
+  }
+
+  public Path authorityKey() {
+    return dir.resolve("ca.key");
+  }
+
+  public Path adminKey() {
+    return dir.resolve("admin.key");
+  }
+
+  /** Everything that the process needs, with no path that leads outside it but its run folder. */
+  public Path of(String processId) {
+    return dir.resolve(processId);
+  }
+
+  public Path config(String processId) {
+    return of(processId).resolve("config.yaml");
+  }
+
+  public Path dataDir(String processId) {
+    return of(processId).resolve(DATA);
+  }
+
+  public Path snapshotDir(String processId) {
+    return of(processId).resolve(SNAPSHOTS);
+  }
+
+  public Path auditDir(String processId) {
+    return of(processId).resolve(AUDIT);
+  }
+}

@@ -1,0 +1,73 @@
+package latchkey.config;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import latchkey.link.CertifiedKey;
+import latchkey.link.Credentials;
+import latchkey.link.Identity;
+import latchkey.link.Pem;
+import latchkey.model.Keyring;
+import latchkey.model.Refused;
+
+/** One process's certificates and secret keys. */
+public record KeyFolder(Path dir) {
+  private static final String AUTHORITY = "ca.pem";
+  private static final String LINK_CERTIFICATE = "link.pem";
+  private static final String LINK_KEY = "link.key";
+  private static final String API_CERTIFICATE = "api.pem";
+  private static final String API_KEY = "api.key";
+  private static final String KEYRING = "keyring";
+
+  /** Fails unless the certificate is this process's own. */
+  public Credentials credentials(Identity expected) throws IOException {
+    Path certificate = dir.resolve(LINK_CERTIFICATE);
+    var credentials = Credentials.read(dir.resolve(AUTHORITY), certificate, dir.resolve(LINK_KEY));
+    if (!credentials.identity().equals(expected)) {
+      throw new ConfigException(
+          certificate.toString(),
+          "this certificate is for " + credentials.identity() + ", not for " + expected);
+    }
+    return credentials;
+  }
+
+  public CertifiedKey api() throws IOException {
+    return CertifiedKey.read(dir.resolve(API_CERTIFICATE), dir.resolve(API_KEY));
+  }
+
+  /** Only servers have it, so a member's disk and keys together reveal no secret. */
+  public Keyring keyring() throws IOException {
+    Path file = dir.resolve(KEYRING);
+    try {
+      return Keyring.parse(Files.readString(file, ISO_8859_1));
+    } catch (Refused e) {
+      throw new ConfigException(file.toString(), e.getMessage());
+    }
+  }
+
+  void create(X509Certificate authority, CertifiedKey link) throws IOException {
+    Files.createDirectory(
+        dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Pem.writeCertificate(dir.resolve(AUTHORITY), authority);
+    link.write(dir.resolve(LINK_CERTIFICATE), dir.resolve(LINK_KEY));
+  }
+
+  void add(CertifiedKey api) throws IOException {
+    api.write(dir.resolve(API_CERTIFICATE), dir.resolve(API_KEY));
+  }
+
+  void add(Keyring keyring) throws IOException {
+    writeSecret(dir.resolve(KEYRING), keyring.format());
+  }
+
+  /** The file is new, and has mode 0600 before it has any content. */
+  static void writeSecret(Path file, String text) throws IOException {
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, text);
+  }
+}

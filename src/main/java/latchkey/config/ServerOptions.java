@@ -1,0 +1,51 @@
+package latchkey.config;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import latchkey.model.Prefix;
+
+/**
+ * How a server uses its machine. The topology gives these for all servers, and each server's own
+ * file may differ.
+ *
+ * @param proxySenders load balancers, which may name the device that a request comes from
+ * @param threads how many serve devices, and how many serve the API; 0 picks by the CPUs
+ */
+public record ServerOptions(
+    List<Prefix> proxySenders,
+    int threads,
+    int auditFileMib,
+    int auditFiles,
+    Optional<Endpoint> syslog) {
+  public static final ServerOptions DEFAULT =
+      new ServerOptions(List.of(), 0, 128, 16, Optional.empty());
+
+  /** Reads the document's {@code server_options} key. */
+  static ServerOptions in(Yaml document) {
+    return document.find("server_options").map(ServerOptions::read).orElse(DEFAULT);
+  }
+
+  private static ServerOptions read(Yaml yaml) {
+    yaml.allowing("proxy_senders", "threads", "audit_file_mib", "audit_files", "syslog");
+    return new ServerOptions(
+        yaml.itemsOf("proxy_senders").stream().map(item -> item.as(Prefix::parse)).toList(),
+        yaml.find("threads").map(value -> value.integer(0, 256)).orElse(DEFAULT.threads),
+        yaml.find("audit_file_mib")
+            .map(size -> size.integer(1, 65_536))
+            .orElse(DEFAULT.auditFileMib),
+        yaml.find("audit_files").map(count -> count.integer(2, 100_000)).orElse(DEFAULT.auditFiles),
+        yaml.find("syslog").map(value -> value.as(Endpoint::parse)));
+  }
+
+  Map<String, Object> document() {
+    var document = new LinkedHashMap<String, Object>();
+    document.put("proxy_senders", proxySenders.stream().map(Prefix::toString).toList());
+    document.put("threads", threads);
+    document.put("audit_file_mib", auditFileMib);
+    document.put("audit_files", auditFiles);
+    syslog.ifPresent(endpoint -> document.put("syslog", endpoint.toString()));
+    return document;
+  }
+}

@@ -1,0 +1,48 @@
+package latchkey.lab;
+
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import latchkey.lab.wan.Wan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a lab runs. It is written before anything is launched, so that a lab that never came up can
+ * be taken down too.
+ *
+ * @param guardPorts see {@link Ports}
+ * @param owner the process with which the lab ends, if there is one
+ */
+record Plan(
+    Map<String, Launch> processes,
+    List<Wan.Route> routes,
+    long wanRoundTripMs,
+    List<Integer> guardPorts,
+    @Nullable Pid owner) {
+
+  /**
+   * How to run one process.
+   *
+   * @param runDir what it keeps in memory-backed storage, which a reboot loses
+   */
+  record Launch(List<String> command, @Nullable String runDir) {}
+
+  static Plan read(LabFolder folder) {
+    if (!Files.exists(folder.plan())) {
+      throw new IllegalArgumentException("there is no lab in " + folder.dir());
+    }
+    return JsonFiles.read(folder.plan(), Plan.class);
+  }
+
+  void write(LabFolder folder) {
+    JsonFiles.write(folder.plan(), this);
+  }
+
+  Launch launch(String id) {
+    Launch launch = processes.get(id);
+    if (launch == null) {
+      throw new IllegalArgumentException("the lab has no process " + id);
+    }
+    return launch;
+  }
+}

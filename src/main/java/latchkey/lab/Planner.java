@@ -1,0 +1,79 @@
+package latchkey.lab;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import latchkey.config.ClusterFolder;
+import latchkey.config.Init;
+import latchkey.config.ProcessConfig;
+import latchkey.config.StoreConfig;
+import latchkey.config.Topology;
+import latchkey.link.Identity;
+import latchkey.link.Identity.Kind;
+import latchkey.model.Settings;
+import org.jspecify.annotations.Nullable;
+
+/** Writes everything that a new lab needs on disk, as {@code init} would, and launches nothing. */
+final class Planner {
+  private Planner() {}
+
+  static void prepare(LabFolder lab, LabOptions options, Ports ports, @Nullable Pid owner)
+      throws IOException {
+    options.check();
+    long roundTripMs = Settings.parseDuration(options.wanRoundTrip()).toMillis();
+    String text = LabTopology.text(options, ports);
+    lab.clear();
+    Topology topology = Topology.read(Files.writeString(lab.topology(), text));
+    List<Identity> cluster =
+        Stream.concat(
+                topology.members().stream().map(Topology.Member::identity),
+                topology.servers().stream().map(Topology.Server::identity))
+            .toList();
+    for (String id : options.pins().keySet()) {
+      if (!id.equals(Keeper.ID) && cluster.stream().noneMatch(each -> each.id().equals(id))) {
+        Files.delete(lab.topology());
+        throw new IllegalArgumentException("--pin: the lab has no process " + id);
+      }
+    }
+    ClusterFolder folder = lab.cluster();
+    Init.write(topology, folder);
+    lab.createControls();
+
+    var processes = new LinkedHashMap<String, Plan.Launch>();
+    List<String> keeper =
+        command(options.pins(), Keeper.ID, "tool", Keeper.class.getName(), lab.dir().toString());
+    processes.put(Keeper.ID, new Plan.Launch(keeper, null));
+    for (Identity process : cluster) {
+      processes.put(process.id(), launch(process, folder.config(process.id()), options.pins()));
+    }
+    new Plan(processes, LabTopology.routes(topology), roundTripMs, ports.guards(), owner)
+        .write(lab);
+  }
+
+  private static Plan.Launch launch(Identity process, Path config, Map<String, String> pins)
+      throws IOException {
+    String flags = process.kind() == Kind.SERVER ? "server" : "member";
+    String role = ProcessConfig.role(process.kind());
+    return new Plan.Launch(
+        command(
+            pins, process.id(), flags, "latchkey.cli.Main", role, "--config", config.toString()),
+        process.kind() == Kind.STORE ? StoreConfig.read(config).runDir().toString() : null);
+  }
+
+  private static List<String> command(
+      Map<String, String> pins, String id, String flags, String... arguments) {
+    var command = new ArrayList<String>();
+    String cpus = pins.get(id);
+    if (cpus != null) {
+      command.addAll(List.of("taskset", "--cpu-list", cpus));
+    }
+    command.addAll(Processes.java(flags));
+    command.addAll(List.of(arguments));
+    return command;
+  }
+}

@@ -1,0 +1,26 @@
+package latchkey.lab.demo;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import latchkey.client.HttpsTransport;
+import latchkey.lab.Lab;
+import latchkey.lab.LabOptions;
+
+/** Starts a lab, tells the story on it, and stops it. */
+public final class Demo {
+  private Demo() {}
+
+  /** Throws at the first wrong answer. */
+  public static void run(Path dir, Narrator tell) throws IOException {
+    tell.chapter("Three regions, 80 ms apart: west, central and east");
+    var options = new LabOptions().wanRtt("80ms");
+    tell.act(
+        "3 directory members, 9 store members and 6 servers start", () -> Lab.up(dir, options));
+    try (Lab lab = Lab.open(dir);
+        var transport = new HttpsTransport(Path.of(lab.file().ca()), 1)) {
+      new Story(lab, transport, tell).run();
+      tell.chapter("The end");
+      tell.act("Every process stops", lab::down);
+    }
+  }
+}
