@@ -19,5 +19,15 @@ public enum Answer {
   /** The load process was out of sockets, so nothing was sent. */
   NOT_SENT,
   /** A reply that cannot be read, or whose attributes do not suit the platform. Always wrong. */
-  MALFORMED
+  MALFORMED;
+
+  /** Whether a client takes this as the end of the matter, and asks no other server. */
+  public boolean isVerdict() {
+    return this == YES || this == NO || this == MALFORMED;
+  }
+
+  /** Whether the request may yet take effect without the client hearing of it. */
+  public boolean leavesDoubt() {
+    return this == UNKNOWN || this == TIMEOUT || this == BROKEN;
+  }
 }

@@ -17,4 +17,10 @@ public record Call(
     String reason,
     String id,
     long index)
-    implements Timed {}
+    implements Timed {
+
+  /** This call on a clock that reads so much more. */
+  public Call shifted(long byUs) {
+    return new Call(server, dueUs + byUs, heldUs, tookUs, answer, status, reason, id, index);
+  }
+}

@@ -7,6 +7,9 @@ package latchkey.drill.history;
  * @param name the subject's name or id, which need not ever have been issued
  */
 public record Mark(Kind kind, Subject subject, String name) {
+  public static Mark revoke(Subject subject, String name) {
+    return new Mark(Kind.REVOKE, subject, name);
+  }
 
   /** What a mark does. */
   public enum Kind {

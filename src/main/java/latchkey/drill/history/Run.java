@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * The facts that every entry of a history refers to. All files of one run hold equal ones.
  *
+ * @param scalePpm the scale in parts per million
  * @param startEpochUs the wall-clock time of time zero
  * @param durationUs when arrivals end; sessions then wind down, and last probes follow
  * @param commands the workload's command lines, followed by the line that probes use
@@ -12,7 +13,7 @@ import java.util.List;
 public record Run(
     String workload,
     long seed,
-    double scale,
+    long scalePpm,
     long startEpochUs,
     long warmupUs,
     long durationUs,
@@ -22,6 +23,10 @@ public record Run(
     List<Principal> principals,
     List<Device> devices,
     List<String> commands) {
+
+  public double scale() {
+    return scalePpm / 1e6;
+  }
 
   /** The cluster's settings that bear on what a right answer is. */
   public record Limits(

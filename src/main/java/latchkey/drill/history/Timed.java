@@ -15,7 +15,7 @@ public interface Timed {
 
   Answer answer();
 
-  /** The server's stated reason: its message to a device, or its problem code. Often empty. */
+  /** The code of the server's stated reason, or its message if that has no code. Often empty. */
   String reason();
 
   default long sentUs() {

@@ -1,18 +1,16 @@
 package latchkey.drill.workload;
 
-import java.util.OptionalDouble;
-
 /**
  * One fault of a workload. Keys that its action does not take hold their defaults.
  *
  * @param peer the other end of a cut link, or -1
- * @param forS how long until it is undone; without this a cut, kill or pause lasts to the end
+ * @param lengthS how long until it is undone, which may be infinite
  */
 public record Fault(
     double atS,
     Action action,
     int region,
-    OptionalDouble forS,
+    double lengthS,
     int peer,
     boolean oneWay,
     Role role,

@@ -1,0 +1,194 @@
+package latchkey.drill.faults;
+
+import static latchkey.drill.history.Clock.micros;
+import static latchkey.drill.history.FaultSpan.NEVER;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+import latchkey.drill.history.Clock;
+import latchkey.drill.history.FaultSpan;
+import latchkey.drill.workload.Fault;
+import latchkey.drill.workload.Fault.Action;
+import latchkey.drill.workload.Fault.Role;
+import latchkey.drill.workload.Workload;
+import latchkey.lab.Lab;
+
+/**
+ * Causes a workload's faults in a lab, each on a thread of its own so that a slow one delays no
+ * other. Floods of marks are the load's to send.
+ */
+public final class Faults {
+  private final Lab lab;
+  private final Workload workload;
+  private final Clock clock;
+  private final Targets targets;
+  private final Cuts cuts;
+  private final Disks disks;
+  private final Queue<FaultSpan> spans = new ConcurrentLinkedQueue<>();
+
+  /** Keeps its copies of disks in the given folder. */
+  public Faults(Lab lab, Workload workload, Clock clock, Path copies) {
+    this.lab = lab;
+    this.workload = workload;
+    this.clock = clock;
+    this.targets = new Targets(lab);
+    this.cuts = new Cuts(lab);
+    this.disks = new Disks(lab.file(), copies);
+  }
+
+  /** Returns when the last fault has been caused and, if that is due within the run, undone. */
+  public List<FaultSpan> run() throws InterruptedException, ExecutionException {
+    var seeds = new SplittableRandom(workload.seed());
+    keepCopies();
+    var tasks = new ArrayList<Callable<Fault>>();
+    for (Fault fault : workload.faults()) {
+      var random = seeds.split();
+      tasks.add(
+          () -> {
+            clock.sleepUntil(micros(fault.atS()));
+            cause(fault, random);
+            return fault;
+          });
+    }
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (var task : threads.invokeAll(tasks)) {
+        task.get();
+      }
+    }
+    return List.copyOf(spans);
+  }
+
+  /**
+   * Copies, during the warm-up, every disk that a fault may put back. A member is paused meanwhile,
+   * so that its copy is one that a crash could have left, and the history shows that pause.
+   */
+  private void keepCopies() throws InterruptedException {
+    var restoring =
+        workload.faults().stream()
+            .filter(fault -> fault.action() == Action.ROLLBACK || fault.replayShare() > 0)
+            .toList();
+    if (restoring.isEmpty()) {
+      return;
+    }
+    double firstS = workload.faults().stream().mapToDouble(Fault::atS).min().orElseThrow();
+    clock.sleepUntil(micros(Math.min(workload.warmupS(), firstS) * 0.8));
+    var copied = new ArrayList<String>();
+    for (Fault fault : restoring) {
+      for (String id : targets.candidates(fault)) {
+        if (!copied.contains(id)) {
+          copied.add(id);
+          keepCopy(id, fault.role());
+        }
+      }
+    }
+  }
+
+  private void keepCopy(String id, Role role) {
+    if (role == Role.SERVER) {
+      disks.keepCopy(id);
+      return;
+    }
+    var ids = List.of(id);
+    long beginUs = clock.nowUs();
+    lab.pause(ids);
+    long appliedUs = clock.nowUs();
+    disks.keepCopy(id);
+    long undoUs = clock.nowUs();
+    lab.resume(ids);
+    spans.add(
+        new FaultSpan(
+            Action.PAUSE,
+            targets.regionOf(id),
+            -1,
+            false,
+            ids,
+            beginUs,
+            appliedUs,
+            undoUs,
+            clock.nowUs()));
+  }
+
+  private void cause(Fault fault, RandomGenerator random) throws InterruptedException {
+    switch (fault.action()) {
+      case CUT_REGION, CUT_LINK ->
+          span(fault, List.of(), () -> cuts.cut(fault), () -> cuts.heal(fault));
+      case KILL, PAUSE, WIPE, ROLLBACK -> hit(fault, targets.takeOne(fault, random), random);
+      case RESTART_STORM -> hit(fault, targets.takeAll(targets.candidates(fault)), random);
+      case MARK_FLOOD -> {}
+    }
+  }
+
+  private void hit(Fault fault, List<String> ids, RandomGenerator random)
+      throws InterruptedException {
+    if (ids.isEmpty()) {
+      throw new IllegalStateException(
+          "the fault at "
+              + fault.atS()
+              + " s found no process that another fault had left running");
+    }
+    if (fault.action() == Action.PAUSE) {
+      span(fault, ids, () -> lab.pause(ids), () -> release(ids, () -> lab.resume(ids)));
+    } else {
+      Runnable kill =
+          () -> {
+            lab.kill(ids, fault.reboot());
+            tamper(fault, ids, random);
+          };
+      span(fault, ids, kill, () -> release(ids, () -> lab.start(ids)));
+    }
+  }
+
+  private void release(List<String> ids, Runnable revive) {
+    revive.run();
+    targets.release(ids);
+  }
+
+  private void tamper(Fault fault, List<String> ids, RandomGenerator random) {
+    var shuffled = new ArrayList<>(ids);
+    Collections.shuffle(shuffled, random);
+    double wipeShare = fault.action() == Action.WIPE ? 1 : fault.deleteShare();
+    double rollBackShare = fault.action() == Action.ROLLBACK ? 1 : fault.replayShare();
+    int wiped = (int) Math.round(ids.size() * wipeShare);
+    shuffled.stream().limit(wiped).forEach(disks::wipe);
+    shuffled.stream()
+        .skip(wiped)
+        .limit(Math.round(ids.size() * rollBackShare))
+        .forEach(disks::rollBack);
+  }
+
+  private void span(Fault fault, List<String> ids, Runnable apply, Runnable undo)
+      throws InterruptedException {
+    long beginUs = clock.nowUs();
+    apply.run();
+    long appliedUs = clock.nowUs();
+    long undoUs = NEVER;
+    long undoneUs = NEVER;
+    if (fault.atS() + fault.lengthS() <= workload.durationS()) {
+      clock.sleepUntil(beginUs + micros(fault.lengthS()));
+      undoUs = clock.nowUs();
+      undo.run();
+      undoneUs = clock.nowUs();
+    }
+    int region = ids.isEmpty() ? fault.region() : targets.regionOf(ids.getFirst());
+    spans.add(
+        new FaultSpan(
+            fault.action(),
+            region,
+            fault.peer(),
+            fault.oneWay(),
+            ids,
+            beginUs,
+            appliedUs,
+            undoUs,
+            undoneUs));
+  }
+}

@@ -1,0 +1,60 @@
+package latchkey.drill.load.client;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import latchkey.api.ChangeReply;
+import latchkey.api.Json;
+import latchkey.api.Problem;
+import latchkey.api.SignInReply;
+import latchkey.api.TokenReply;
+import latchkey.client.Client;
+import latchkey.client.NoAnswerException;
+import latchkey.client.Transport.Request;
+import latchkey.client.Transport.Response;
+import latchkey.drill.history.Answer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** What one HTTPS request came to, in the history's terms. */
+record Heard<T>(Answer answer, String reason, @Nullable T reply) {
+  static <T> Heard<T> from(Response response, Class<T> shape) {
+    int status = response.status();
+    try {
+      if (status == 200) {
+        return new Heard<>(Answer.YES, "", Json.readReply(response.body(), shape));
+      }
+      String code = String.valueOf(Json.readReply(response.body(), Problem.class).code());
+      Answer answer =
+          switch (status) {
+            case 429, 503 -> Answer.UNAVAILABLE;
+            case 504 -> Answer.UNKNOWN;
+            default -> status / 100 == 4 ? Answer.NO : Answer.MALFORMED;
+          };
+      return new Heard<>(answer, code, null);
+    } catch (JacksonException e) {
+      return new Heard<>(Answer.MALFORMED, "not the API's JSON", null);
+    }
+  }
+
+  static <T> Heard<T> nothing(Throwable failure, Request request, long tookUs) {
+    RuntimeException cause = Client.unwrap(failure);
+    if (!(cause instanceof NoAnswerException silence)) {
+      throw cause;
+    }
+    boolean late = tookUs >= MICROSECONDS.convert(request.timeout());
+    Answer answer = late ? Answer.TIMEOUT : silence.sent() ? Answer.BROKEN : Answer.UNREACHED;
+    return new Heard<>(answer, "", null);
+  }
+
+  String id() {
+    return switch (reply) {
+      case SignInReply signIn -> signIn.id();
+      case TokenReply token -> token.id();
+      case null, default -> "";
+    };
+  }
+
+  long index() {
+    return reply instanceof ChangeReply change && change.index() != null ? change.index() : 0;
+  }
+}

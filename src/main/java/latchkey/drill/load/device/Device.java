@@ -1,0 +1,82 @@
+package latchkey.drill.load.device;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static latchkey.drill.history.Clock.SECOND;
+
+import java.net.InetAddress;
+import java.util.BitSet;
+import java.util.random.RandomGenerator;
+import latchkey.drill.load.plan.Servers;
+import latchkey.drill.load.plan.Stage;
+import latchkey.drill.workload.Workload;
+import latchkey.lab.LabFile;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated device: its habits, its terminals and the server that it keeps to. */
+final class Device {
+  final int position;
+  final String name;
+  final Profile profile;
+  final int region;
+  final InetAddress address;
+  final byte[] key;
+  final Servers servers;
+  final long timeoutUs;
+  final boolean singleConnect;
+  final boolean sendsStops;
+
+  /** The connection that a single-connect device keeps. */
+  @Nullable TacacsConnection connection;
+
+  private final boolean spreads;
+  private final BitSet busyTerminals = new BitSet();
+  private int server;
+  private int lastTask;
+
+  Device(Stage stage, int position) {
+    Workload workload = stage.plan().workload();
+    LabFile.Device facts = stage.plan().lab().devices().get(position);
+    this.position = position;
+    name = facts.name();
+    profile = Profile.of(facts.platform());
+    region = stage.plan().region(facts.region());
+    address = InetAddress.ofLiteral(facts.address());
+    key = facts.secret().getBytes(UTF_8);
+    servers = stage.plan().servers(region);
+    timeoutUs = stage.random().nextInt(3, 6) * SECOND;
+    spreads = stage.chance(workload.spreadShare());
+    singleConnect = stage.chance(workload.singleConnectShare()) && !spreads;
+    sendsStops = !stage.chance(workload.noStopShare());
+    server = servers.any(stage.random());
+  }
+
+  int chooseServer(RandomGenerator random) {
+    return spreads ? servers.any(random) : server;
+  }
+
+  boolean keepsTo(int candidate) {
+    return server == candidate;
+  }
+
+  /** Many exchanges fail at once, and the device moves on only for the first. */
+  void moveOnFrom(int failed) {
+    if (server == failed) {
+      server = servers.after(failed);
+    }
+  }
+
+  /** The lowest free number, so that ports are soon used again, as on a real device. */
+  int takeTerminal() {
+    int terminal = busyTerminals.nextClearBit(1);
+    busyTerminals.set(terminal);
+    return terminal;
+  }
+
+  void freeTerminal(int terminal) {
+    busyTerminals.clear(terminal);
+  }
+
+  int nextTask() {
+    return ++lastTask;
+  }
+}

@@ -1,0 +1,130 @@
+package latchkey.drill.load.device;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import latchkey.api.TokenReply;
+import latchkey.drill.history.Run;
+import latchkey.drill.history.Session;
+import latchkey.drill.history.Session.Protocol;
+import latchkey.drill.load.client.Accounts;
+import latchkey.drill.load.client.Accounts.Holder;
+import latchkey.drill.load.client.Api;
+import latchkey.drill.load.plan.Plan;
+import latchkey.drill.load.plan.Stage;
+import latchkey.drill.workload.Workload;
+
+/** The client's side of a session: it picks who and from where, and gets the token. */
+final class Minter {
+  private static final int UNAUTHORIZED = 401;
+
+  private final Stage stage;
+  private final Plan plan;
+  private final Api api;
+  private final Accounts accounts;
+  private final Network network;
+  private final Phrasebook phrasebook;
+
+  /** By region and principal, the server that the client keeps to. */
+  private final int[][] servers;
+
+  Minter(Stage stage, Api api, Accounts accounts, Network network) {
+    this.stage = stage;
+    this.plan = stage.plan();
+    this.api = api;
+    this.accounts = accounts;
+    this.network = network;
+    this.phrasebook = new Phrasebook(plan.commands());
+    this.servers = new int[Workload.REGIONS][];
+    Arrays.setAll(
+        servers,
+        region ->
+            IntStream.range(0, plan.principalCount())
+                .map(_ -> plan.servers(region).any(stage.random()))
+                .toArray());
+  }
+
+  /** Hands over the shell if a token comes. Otherwise the session is recorded and over. */
+  void mint(Traffic.Target target, boolean probing, long dueUs, Consumer<Shell> then) {
+    Holder holder = accounts.drawBusy(stage.random());
+    if (holder == null) {
+      return;
+    }
+    int home = target.device().region;
+    boolean remote = !probing && stage.chance(plan.workload().crossRegionShare());
+    int region = remote ? plan.otherRegion(home, stage.random()) : home;
+    int principal = holder.principal();
+    int server = servers[region][principal];
+    stage.recorder().begin();
+    api.mint(
+        holder.signIn().credential(),
+        target.device().name,
+        server,
+        dueUs,
+        result -> {
+          if (result.calls().getFirst().status() == 0) {
+            servers[region][principal] = plan.servers(region).after(server);
+          }
+          if (result.last().status() == UNAUTHORIZED) {
+            accounts.lose(holder);
+          }
+          minted(target, probing, holder, region, result, then);
+        });
+  }
+
+  private void minted(
+      Traffic.Target target,
+      boolean probing,
+      Holder holder,
+      int region,
+      Api.Result<TokenReply> result,
+      Consumer<Shell> then) {
+    Device device = target.device();
+    TokenReply token = result.reply();
+    Run.Principal user = plan.principal(holder.principal());
+    var login =
+        new Login(
+            device,
+            user.name(),
+            user.role().equals("operator") ? 15 : 1,
+            remoteAddress(holder.principal(), region),
+            device.takeTerminal(),
+            token == null ? "" : token.token());
+    Dialect dialect =
+        target.protocol() == Protocol.RADIUS
+            ? new RadiusDialect(network, stage.random(), login)
+            : new TacacsDialect(network, phrasebook, stage.random(), login);
+    var session =
+        new Session(
+            probing,
+            holder.principal(),
+            holder.signIn().id(),
+            device.position,
+            target.protocol(),
+            region,
+            login.remoteAddress(),
+            dialect.port(),
+            result.calls(),
+            new ArrayList<>());
+    var shell = new Shell(stage, network, login, dialect, session);
+    if (token == null || !stage.isOpenAt(stage.nowUs())) {
+      shell.release();
+    } else {
+      then.accept(shell);
+    }
+  }
+
+  /** A principal has one machine in each region, and each region one jump host. */
+  private String remoteAddress(int principal, int region) {
+    if (stage.chance(plan.workload().jumpHostShare())) {
+      return "192.0.2." + (region + 1);
+    }
+    return "10."
+        + (region << 6 | principal >> 16)
+        + "."
+        + (principal >> 8 & 255)
+        + "."
+        + (principal & 255);
+  }
+}

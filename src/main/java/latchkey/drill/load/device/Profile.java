@@ -1,0 +1,107 @@
+package latchkey.drill.load.device;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import latchkey.drill.history.Session.Protocol;
+import latchkey.tacacs.Arguments;
+
+/**
+ * How each platform speaks TACACS+. This is written from the devices' side, apart from the broker's
+ * own profiles, so that a mistake in those shows.
+ */
+enum Profile {
+  IOS(Protocol.TACACS_ASCII, 0.55, "tty%d", "service=shell cmd*"),
+  IOSXR(Protocol.TACACS_ASCII, 0.15, "/dev/vty%d", "service=shell cmd*"),
+  EOS(Protocol.TACACS_ASCII, 0.20, "vty%d", "service=shell cmd*"),
+  JUNOS(Protocol.TACACS_ASCII, 0.10, "", "service=junos-exec"),
+  NXOS(Protocol.TACACS_PAP, 0.90, "0", "service=shell cmd= shell:roles*"),
+  LINUX(Protocol.TACACS_PAP, 0.10, "pts/%d", "service=shell cmd=");
+
+  private static final int MOST_VALUE_BYTES = 240;
+
+  final Protocol protocol;
+
+  /** Of the sessions that use its protocol. */
+  final double share;
+
+  private final String portForm;
+  private final String exec;
+
+  Profile(Protocol protocol, double share, String portForm, String exec) {
+    this.protocol = protocol;
+    this.share = share;
+    this.portForm = portForm;
+    this.exec = exec;
+  }
+
+  static Profile of(String platform) {
+    return Stream.of(values())
+        .filter(profile -> profile.label().equals(platform))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("a drill knows no platform " + platform));
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** The port of everything after the login, on the terminal with this number. */
+  String port(int terminal) {
+    return portForm.replace("%d", Integer.toString(terminal));
+  }
+
+  String loginPort(int terminal) {
+    return switch (this) {
+      case EOS -> "ssh";
+      case LINUX -> "UNK";
+      default -> port(terminal);
+    };
+  }
+
+  Arguments exec() {
+    return Arguments.of(exec.split(" ", -1));
+  }
+
+  /** Whether the device would open a shell of this privilege on an exec reply with these. */
+  boolean accepts(Arguments reply, int privilege) {
+    boolean level = Integer.toString(privilege).equals(reply.first("priv-lvl"));
+    return switch (this) {
+      case IOS -> level && reply.first("shell:roles") == null;
+      case EOS -> level && reply.all().stream().noneMatch(it -> it.startsWith("shell:roles="));
+      case IOSXR -> level || reply.first("task") != null;
+      case NXOS -> reply.first("shell:roles") != null;
+      case JUNOS -> reply.first("local-user-name") != null;
+      case LINUX -> level;
+    };
+  }
+
+  /** The arguments with which the device asks about a command line. */
+  Arguments command(String line) {
+    List<String> words = Stream.of(line.split(" ", -1)).filter(word -> !word.isEmpty()).toList();
+    String program = words.getFirst();
+    if (this == IOS && program.equals("do")) {
+      program = "do-exec";
+    } else if (this == LINUX && !program.startsWith("/")) {
+      program = "/usr/bin/" + program;
+    }
+    var arguments = new ArrayList<>(List.of("service=shell", "cmd=" + program));
+    words.stream().skip(1).forEach(word -> arguments.add("cmd-arg=" + word));
+    if (this != LINUX) {
+      arguments.add(this == IOSXR ? "cmd-arg=" : "cmd-arg=<cr>");
+    }
+    return new Arguments(List.copyOf(arguments));
+  }
+
+  /** The argument that names a command line in its accounting record, cut to fit. */
+  static String recorded(String line) {
+    var kept = CharBuffer.wrap(line);
+    UTF_8.newEncoder().encode(kept, ByteBuffer.allocate(MOST_VALUE_BYTES), true);
+    return "cmd=" + line.substring(0, kept.position()) + " <cr>";
+  }
+}

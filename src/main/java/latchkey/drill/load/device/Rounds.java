@@ -1,0 +1,124 @@
+package latchkey.drill.load.device;
+
+import static java.util.stream.Collectors.toSet;
+import static latchkey.drill.history.Clock.MILLISECOND;
+import static latchkey.drill.history.Clock.SECOND;
+
+import java.util.Arrays;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Exchange;
+import latchkey.drill.history.Exchange.Kind;
+import latchkey.drill.load.plan.Servers;
+import latchkey.drill.load.plan.Stage;
+import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Probes one login on every server of its region, round after round. */
+final class Rounds {
+  /** Ends every pause between rounds in time for a last round after the run. */
+  private static final long LAST_ROUND_US = 2_500 * MILLISECOND;
+
+  private static final Set<String> UNSURE =
+      Stream.of(Refusal.values())
+          .filter(it -> it.httpStatus() >= 500)
+          .map(Refusal::code)
+          .collect(toSet());
+
+  private final Shell shell;
+  private final Stage stage;
+  private final Servers servers;
+  private final @Nullable Exchange[] latest;
+  private final boolean[] waiting;
+
+  Rounds(Shell shell) {
+    this.shell = shell;
+    this.stage = shell.stage;
+    this.servers = shell.device.servers;
+    this.latest = new Exchange[servers.count()];
+    this.waiting = new boolean[servers.count()];
+  }
+
+  /** Calls back once no probe is in flight, so that none can cross the session's stop record. */
+  void whenQuiet(Runnable then) {
+    if (IntStream.range(0, waiting.length).anyMatch(slot -> waiting[slot])) {
+      stage.reactor().after(20 * MILLISECOND, () -> whenQuiet(then));
+    } else {
+      then.run();
+    }
+  }
+
+  /** Probes at this pace until the condition holds before a round, or the run is over. */
+  void until(Pace pace, BooleanSupplier done, Runnable then) {
+    pace.join(servers.count());
+    Runnable end =
+        () -> {
+          pace.leave(servers.count());
+          then.run();
+        };
+    // By now everything that one change hit has joined, and a crowd's first rounds are spread out.
+    stage.reactor().after(0, () -> after(stage.upTo(pace.crowdingUs()), pace, done, end));
+  }
+
+  /** Whether the latest answer of any server is a permit, or it has given none yet. */
+  boolean anyPermits() {
+    return Arrays.stream(latest).anyMatch(probe -> probe == null || probe.answer() == Answer.YES);
+  }
+
+  /**
+   * Whether every server has denied a probe sent since then. A denial for want of a lease, or past
+   * the ceiling, does not show that the server has the mark.
+   */
+  boolean allDeniedSince(long sinceUs) {
+    return Arrays.stream(latest)
+        .allMatch(
+            probe ->
+                probe != null
+                    && probe.sentUs() >= sinceUs
+                    && probe.answer() == Answer.NO
+                    && !UNSURE.contains(probe.reason()));
+  }
+
+  private void after(long delayUs, Pace pace, BooleanSupplier done, Runnable end) {
+    long lastUs = stage.plan().durationUs() + LAST_ROUND_US;
+    if (stage.nowUs() >= lastUs) {
+      end.run();
+      return;
+    }
+    long dueUs = stage.nowUs() + delayUs;
+    stage
+        .reactor()
+        .at(
+            dueUs < lastUs ? dueUs : lastUs + stage.upTo(SECOND),
+            () -> {
+              if (done.getAsBoolean()) {
+                end.run();
+              } else {
+                round();
+                after(pace.roundUs(), pace, done, end);
+              }
+            });
+  }
+
+  private void round() {
+    int command = stage.plan().probeCommand();
+    for (int i = 0; i < servers.count(); i++) {
+      int slot = i;
+      if (!waiting[slot]) {
+        waiting[slot] = true;
+        shell.askOnly(
+            servers.get(slot),
+            shell.dialect.request(Kind.PROBE, command),
+            Kind.PROBE,
+            command,
+            probe -> {
+              waiting[slot] = false;
+              latest[slot] = probe;
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package latchkey.drill.load.device;
+
+import static latchkey.drill.history.Clock.SECOND;
+import static latchkey.tacacs.AccountingRequest.START;
+import static latchkey.tacacs.AccountingRequest.STOP;
+
+import java.util.random.RandomGenerator;
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Clock;
+import latchkey.drill.history.Exchange.Kind;
+import latchkey.drill.history.Session.Protocol;
+import latchkey.drill.load.device.TacacsConnection.Conversation;
+import latchkey.tacacs.AccountingReply;
+import latchkey.tacacs.AccountingRequest;
+import latchkey.tacacs.Arguments;
+import latchkey.tacacs.AuthenticationContinue;
+import latchkey.tacacs.AuthenticationReply;
+import latchkey.tacacs.AuthenticationStart;
+import latchkey.tacacs.AuthorizationReply;
+import latchkey.tacacs.AuthorizationRequest;
+import latchkey.tacacs.Body;
+import latchkey.tacacs.Caller;
+import org.jspecify.annotations.Nullable;
+
+/** A session's requests in TACACS+, as its platform words them. */
+final class TacacsDialect implements Dialect {
+  private final Network network;
+  private final Phrasebook phrasebook;
+  private final RandomGenerator random;
+  private final Login login;
+  private final Profile profile;
+  private final Caller atLogin;
+  private final Caller caller;
+
+  /** What tells this shell's records from others'. Junos numbers each shell's tasks from 1. */
+  private final String task;
+
+  TacacsDialect(Network network, Phrasebook phrasebook, RandomGenerator random, Login login) {
+    this.network = network;
+    this.phrasebook = phrasebook;
+    this.random = random;
+    this.login = login;
+    profile = login.device().profile;
+    atLogin = new Caller(login.user(), profile.loginPort(login.terminal()), login.remoteAddress());
+    caller = new Caller(login.user(), profile.port(login.terminal()), login.remoteAddress());
+    task = (profile == Profile.JUNOS ? "session_pid=" : "task_id=") + login.device().nextTask();
+  }
+
+  @Override
+  public boolean sends(Kind kind) {
+    return switch (kind) {
+      case LOOK_UP -> profile == Profile.LINUX;
+      case EXEC -> profile != Profile.LINUX;
+      case COMMAND, PROBE -> profile != Profile.JUNOS;
+      default -> true;
+    };
+  }
+
+  @Override
+  public String port() {
+    return caller.port();
+  }
+
+  @Override
+  public Request request(Kind kind, int command) {
+    Body opening =
+        switch (kind) {
+          case REDEEM, RESEND, REUSE -> start();
+          case LOOK_UP -> new AuthorizationRequest(atLogin, profile.exec());
+          case EXEC -> new AuthorizationRequest(caller, profile.exec());
+          case COMMAND, PROBE ->
+              new AuthorizationRequest(caller, phrasebook.asked(profile, command));
+          case START_RECORD -> shellRecord(START, "start_time=", "cmd=login");
+          case STOP_RECORD -> shellRecord(STOP, "stop_time=", "cmd=logout");
+          case COMMAND_RECORD -> record(STOP, "stop_time=", phrasebook.recorded(command));
+        };
+    int sessionId = random.nextInt();
+    boolean exec = kind == Kind.EXEC || kind == Kind.LOOK_UP;
+    Conversation conversation = (reply, flight) -> hear(reply, exec, flight);
+    return (server, alone, flight) ->
+        TacacsConnection.to(network, login.device(), server, alone)
+            .begin(sessionId, opening, conversation, flight);
+  }
+
+  /**
+   * Now and then IOS leaves the user for the server to ask, and IOS XR sends the password at once.
+   */
+  private Body start() {
+    if (profile.protocol == Protocol.TACACS_PAP) {
+      return AuthenticationStart.pap(atLogin, login.token());
+    }
+    boolean quirk = random.nextInt(4) == 0;
+    return AuthenticationStart.ascii(
+        quirk && profile == Profile.IOS
+            ? new Caller("", atLogin.port(), login.remoteAddress())
+            : atLogin,
+        quirk && profile == Profile.IOSXR ? login.token() : "");
+  }
+
+  private Body shellRecord(int flag, String time, String junosCommand) {
+    return profile == Profile.JUNOS
+        ? record(flag, time, junosCommand)
+        : new AccountingRequest(flag, caller, Arguments.of(task, stamp(time), "service=shell"));
+  }
+
+  private Body record(int flag, String time, String command) {
+    if (profile == Profile.JUNOS) {
+      return new AccountingRequest(
+          flag,
+          new Caller(login.user(), "", ""),
+          Arguments.of("task_id=1", task, stamp(time), "service=shell", command));
+    }
+    return new AccountingRequest(
+        flag, caller, Arguments.of(task, stamp(time), "service=shell", command));
+  }
+
+  private static String stamp(String name) {
+    return name + Clock.epochUs() / SECOND;
+  }
+
+  private @Nullable Body hear(Body body, boolean exec, Flight flight) {
+    switch (body) {
+      case AuthenticationReply reply -> {
+        return hearLogin(reply, flight);
+      }
+      case AuthorizationReply reply -> hearAuthorization(reply, exec, flight);
+      case AccountingReply reply ->
+          flight.end(
+              reply.status() == AccountingReply.Status.SUCCESS ? Answer.YES : Answer.UNAVAILABLE,
+              reply.message());
+      default -> flight.end(Answer.MALFORMED, "not a reply");
+    }
+    return null;
+  }
+
+  private @Nullable Body hearLogin(AuthenticationReply reply, Flight flight) {
+    boolean prompts = profile.protocol == Protocol.TACACS_ASCII;
+    switch (reply.status()) {
+      case PASS -> flight.end(Answer.YES, "");
+      case FAIL -> flight.end(Answer.NO, reply.message());
+      case ERROR -> flight.end(Answer.UNAVAILABLE, reply.message());
+      case GET_USER, GET_PASSWORD -> {
+        if (prompts) {
+          boolean user = reply.status() == AuthenticationReply.Status.GET_USER;
+          return new AuthenticationContinue(user ? login.user() : login.token(), false);
+        }
+        flight.end(Answer.MALFORMED, "a prompt in a PAP login");
+      }
+      case GET_DATA, RESTART -> flight.end(Answer.MALFORMED, "a login ended in " + reply.status());
+    }
+    return null;
+  }
+
+  private void hearAuthorization(AuthorizationReply reply, boolean exec, Flight flight) {
+    switch (reply.status()) {
+      case PASS_ADD, PASS_REPLACE -> {
+        if (!exec || profile.accepts(reply.arguments(), login.privilege())) {
+          flight.end(Answer.YES, "");
+        } else {
+          flight.end(Answer.MALFORMED, profile + " cannot use " + reply.arguments().all());
+        }
+      }
+      case FAIL -> flight.end(Answer.NO, reply.message());
+      case ERROR -> flight.end(Answer.UNAVAILABLE, reply.message());
+    }
+  }
+}

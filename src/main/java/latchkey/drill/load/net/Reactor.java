@@ -1,0 +1,114 @@
+package latchkey.drill.load.net;
+
+import static latchkey.drill.history.Clock.SECOND;
+
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import latchkey.drill.history.Clock;
+import latchkey.drill.history.Lateness;
+
+/**
+ * One thread that runs timers and sockets. Only {@link #execute}, {@link #stop} and {@link #ended}
+ * may be called from other threads.
+ */
+public final class Reactor implements Executor {
+  /** So that a backlog of timers cannot keep answers unread, and make them look slow. */
+  private static final int TIMERS_PER_POLL = 32;
+
+  private record Timer(long dueUs, Runnable task) implements Comparable<Timer> {
+    @Override
+    public int compareTo(Timer other) {
+      return Long.compare(dueUs, other.dueUs);
+    }
+  }
+
+  final Poller poller = new Poller();
+  private final Clock clock;
+  private final long measureFromUs;
+  private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final Delays delays = new Delays();
+  private final CompletableFuture<Lateness> ended = new CompletableFuture<>();
+  private volatile boolean polling;
+  private boolean stopping;
+
+  private Reactor(Clock clock, long measureFromUs) {
+    this.clock = clock;
+    this.measureFromUs = measureFromUs;
+  }
+
+  /** Starts a thread, whose lateness counts from the given time. */
+  public static Reactor start(String name, Clock clock, long measureFromUs) {
+    var reactor = new Reactor(clock, measureFromUs);
+    Thread.ofPlatform().name(name).daemon().start(reactor::run);
+    return reactor;
+  }
+
+  public long nowUs() {
+    return clock.nowUs();
+  }
+
+  /** A time that has passed means at once, and does not count as this thread's lateness. */
+  public void at(long dueUs, Runnable task) {
+    timers.add(new Timer(Math.max(dueUs, nowUs()), task));
+  }
+
+  public void after(long delayUs, Runnable task) {
+    timers.add(new Timer(nowUs() + delayUs, task));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    inbox.add(task);
+    if (polling) {
+      poller.wake();
+    }
+  }
+
+  public void stop() {
+    execute(() -> stopping = true);
+  }
+
+  /** Completes once the thread has stopped, exceptionally if a task threw. */
+  public CompletableFuture<Lateness> ended() {
+    return ended;
+  }
+
+  private void run() {
+    try {
+      while (!stopping) {
+        runDueTimers();
+        long idleUs = timers.isEmpty() ? SECOND : Math.max(0, timers.element().dueUs - nowUs());
+        // Raised before the inbox is looked at, so a task is either seen here or wakes the poll.
+        polling = true;
+        poller.poll(inbox.isEmpty() ? idleUs : 0);
+        polling = false;
+        for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
+          task.run();
+        }
+      }
+      ended.complete(delays.summary());
+    } catch (RuntimeException | Error e) {
+      ended.completeExceptionally(e);
+    } finally {
+      poller.closeAll();
+    }
+  }
+
+  private void runDueTimers() {
+    for (int i = 0; i < TIMERS_PER_POLL && !timers.isEmpty(); i++) {
+      long lateUs = nowUs() - timers.element().dueUs;
+      if (lateUs < 0) {
+        return;
+      }
+      Timer timer = timers.remove();
+      if (timer.dueUs >= measureFromUs) {
+        delays.add(lateUs);
+      }
+      timer.task.run();
+    }
+  }
+}
