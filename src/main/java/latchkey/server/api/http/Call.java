@@ -1,0 +1,72 @@
+package latchkey.server.api.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One request. Its body is empty until the endpoint has admitted it and it has arrived. */
+public final class Call {
+  private static final String BEARER = "Bearer ";
+
+  private final QueryStringDecoder target;
+  private final @Nullable String authorization;
+  private final InetSocketAddress peer;
+  private final List<InputStream> chunks = new ArrayList<>(1);
+  private long bodyBytes;
+
+  Call(HttpRequest head, InetSocketAddress peer) {
+    this.target = new QueryStringDecoder(head.uri());
+    this.authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    this.peer = peer;
+  }
+
+  String path() {
+    return target.rawPath();
+  }
+
+  /** The address that the request came from. */
+  public String source() {
+    return peer.getAddress().getHostAddress();
+  }
+
+  public String bearer() {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new Rejection(401, "credential_required", "Send 'Authorization: Bearer CREDENTIAL'.");
+    }
+    return authorization.substring(BEARER.length()).strip();
+  }
+
+  public Map<String, List<String>> query() {
+    try {
+      return target.parameters();
+    } catch (IllegalArgumentException e) {
+      throw Rejection.invalid("The query is not percent-encoded correctly.");
+    }
+  }
+
+  /** It can be read once. */
+  public InputStream body() {
+    return new SequenceInputStream(Collections.enumeration(chunks));
+  }
+
+  long bodyBytes() {
+    return bodyBytes;
+  }
+
+  void append(ByteBuf chunk) {
+    bodyBytes += chunk.readableBytes();
+    chunks.add(new ByteArrayInputStream(ByteBufUtil.getBytes(chunk)));
+  }
+}

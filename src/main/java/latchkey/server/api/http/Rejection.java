@@ -1,0 +1,62 @@
+package latchkey.server.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import latchkey.api.Outcome;
+import latchkey.api.Problem;
+import latchkey.api.Problem.Flaw;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Ends a request with a problem document. */
+public final class Rejection extends RuntimeException {
+  private final transient Problem problem;
+
+  public Rejection(int status, String code, String detail) {
+    this(status, code, detail, null, null);
+  }
+
+  public Rejection(
+      int status,
+      String code,
+      String detail,
+      @Nullable Outcome outcome,
+      @Nullable List<Flaw> errors) {
+    super(detail, null, false, false);
+    String title = HttpResponseStatus.valueOf(status).reasonPhrase();
+    problem = new Problem(title, status, code, detail, outcome, errors);
+  }
+
+  public static Rejection invalid(String detail) {
+    return new Rejection(400, "invalid_request", detail);
+  }
+
+  public Problem problem() {
+    return problem;
+  }
+
+  Reply reply() {
+    return new Reply(
+        problem.status(), "application/problem+json", StreamedJson.object(this::fields));
+  }
+
+  private void fields(JsonGenerator json) {
+    json.writeStringProperty("title", problem.title());
+    json.writeNumberProperty("status", problem.status());
+    json.writeStringProperty("code", problem.code());
+    json.writeStringProperty("detail", problem.detail());
+    if (problem.outcome() != null) {
+      json.writeStringProperty("outcome", problem.outcome().word());
+    }
+    if (problem.errors() != null) {
+      json.writeArrayPropertyStart("errors");
+      for (Flaw flaw : problem.errors()) {
+        json.writeStartObject();
+        json.writeStringProperty("pointer", flaw.pointer());
+        json.writeStringProperty("detail", flaw.detail());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package latchkey.server.api.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import latchkey.runtime.Metrics;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds a request's endpoint, and turns whatever that does into a counted reply. */
+final class Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  private record Series(String path, int status) {}
+
+  private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Map<Series, LongAdder> counters = new ConcurrentHashMap<>();
+  private final Metrics metrics;
+
+  Router(List<Endpoint> endpoints, Metrics metrics) {
+    endpoints.forEach(endpoint -> this.endpoints.put(endpoint.path(), endpoint));
+    this.metrics = metrics;
+  }
+
+  Endpoint find(HttpMethod method, Call call) {
+    Endpoint endpoint = endpoints.get(call.path());
+    if (endpoint == null) {
+      throw new Rejection(404, "no_such_path", "The API has no such path.");
+    }
+    if (!endpoint.method().equals(method.name())) {
+      throw new Rejection(405, "wrong_method", "This path takes " + endpoint.method() + ".");
+    }
+    return endpoint;
+  }
+
+  /** The future never fails. */
+  static CompletableFuture<Reply> answer(Endpoint endpoint, Call call) {
+    try {
+      return endpoint.answer().apply(call).exceptionally(Router::replyTo);
+    } catch (RuntimeException e) {
+      return completedFuture(replyTo(e));
+    }
+  }
+
+  static Reply replyTo(Throwable thrown) {
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    if (cause instanceof Rejection rejection) {
+      return rejection.reply();
+    }
+    LOG.error("an API request failed", cause);
+    return new Rejection(500, "internal_error", "The server failed; its log says why.").reply();
+  }
+
+  FullHttpResponse respond(Call call, Reply reply) {
+    Endpoint endpoint = endpoints.get(call.path());
+    count(new Series(endpoint == null ? "other" : endpoint.path(), reply.status()));
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.status()),
+            Unpooled.wrappedBuffer(reply.body()));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    if (reply.status() == 401) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    } else if (reply.status() == 405 && endpoint != null) {
+      response.headers().set(HttpHeaderNames.ALLOW, endpoint.method());
+    }
+    return response;
+  }
+
+  private void count(Series series) {
+    counters.computeIfAbsent(series, this::counter).increment();
+  }
+
+  private LongAdder counter(Series series) {
+    String[] labels = {"path", series.path(), "status", Integer.toString(series.status())};
+    return metrics.counter("latchkey_api_requests_total", "HTTPS requests answered.", labels);
+  }
+}

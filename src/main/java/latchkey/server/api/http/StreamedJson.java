@@ -1,0 +1,61 @@
+package latchkey.server.api.http;
+
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * JSON without data binding, for the small requests that a server must answer as soon as it starts.
+ */
+public final class StreamedJson {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private StreamedJson() {}
+
+  /** An object with the fields that the callback writes. */
+  public static byte[] object(Consumer<JsonGenerator> fields) {
+    var out = new ByteArrayOutputStream(256);
+    try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), out)) {
+      json.writeStartObject();
+      fields.accept(json);
+      json.writeEndObject();
+    }
+    return out.toByteArray();
+  }
+
+  /** Reads an object whose fields are strings with these names. A null counts as absent. */
+  public static Map<String, String> strings(InputStream body, List<String> names) {
+    try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw Rejection.invalid("The body must be a JSON object.");
+      }
+      var fields = new HashMap<String, String>();
+      for (String name = json.nextName(); name != null; name = json.nextName()) {
+        if (!names.contains(name)) {
+          throw Rejection.invalid("The only fields here are " + String.join(", ", names) + ".");
+        }
+        JsonToken value = json.nextToken();
+        if (value != JsonToken.VALUE_NULL
+            && (value != JsonToken.VALUE_STRING || fields.put(name, json.getString()) != null)) {
+          throw Rejection.invalid("'" + name + "' must be a string, given once.");
+        }
+      }
+      if (json.nextToken() != null) {
+        throw Rejection.invalid("The body goes on after its JSON object.");
+      }
+      return fields;
+    } catch (JacksonException e) {
+      throw Rejection.invalid("The body is not valid JSON.");
+    }
+  }
+}
