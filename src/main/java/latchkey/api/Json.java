@@ -5,8 +5,8 @@ import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -16,20 +16,18 @@ import tools.jackson.databind.json.JsonMapper;
  * from it.
  */
 public final class Json {
-  private static final JsonMapper MAPPER = configure(JsonMapper.builder()).build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .changeDefaultPropertyInclusion(
+              all -> all.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
 
   private Json() {}
-
-  /** Gives a mapper for another syntax the same names and the same strictness. */
-  public static <B extends MapperBuilder<?, B>> B configure(B builder) {
-    return builder
-        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .changeDefaultPropertyInclusion(all -> all.withValueInclusion(JsonInclude.Include.NON_NULL))
-        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
-  }
 
   public static byte[] write(Object value) {
     return MAPPER.writeValueAsBytes(value);
@@ -42,6 +40,11 @@ public final class Json {
   /** An unknown field is an error here: a misspelt one would silently change what is asked. */
   public static <T> @Nullable T readRequest(InputStream json, Class<T> shape) {
     return MAPPER.readValue(json, shape);
+  }
+
+  /** As strict as {@link #readRequest}. */
+  public static <T> T bind(JsonNode tree, Class<T> shape) {
+    return MAPPER.treeToValue(tree, shape);
   }
 
   /** An unknown field is skipped here, so that a server may be newer than its client. */

@@ -33,9 +33,18 @@ final class Commands {
   private static Map<String, Supplier<Object>> all() {
     var all = new LinkedHashMap<String, Supplier<Object>>();
     // For engineers and jobs.
+    all.put("login", () -> new LoginCommand());
+    all.put("logout", () -> new LogoutCommand());
+    all.put("token", () -> new TokenCommand());
 
     // For operators.
     all.put("init", () -> new InitCommand());
+    all.put("revoke", () -> new MarkCommand.Revoke());
+    all.put("lock", () -> new MarkCommand.Lock());
+    all.put("unlock", () -> new MarkCommand.Unlock());
+    all.put("apply", () -> new ApplyCommand());
+    all.put("new", () -> new NewCommand());
+    all.put("status", () -> new StatusCommand());
 
     // For trying it out.
     all.put("demo", () -> new DemoCommand());

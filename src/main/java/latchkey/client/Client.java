@@ -135,7 +135,8 @@ public final class Client {
     };
   }
 
-  private static boolean anotherServerMayDo(RuntimeException failure) {
+  /** Whether a failure is the server's rather than the request's. */
+  public static boolean anotherServerMayDo(RuntimeException failure) {
     return !(failure instanceof ProblemException error) || error.problem().status() >= 500;
   }
 

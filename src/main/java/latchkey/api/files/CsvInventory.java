@@ -1,0 +1,87 @@
+package latchkey.api.files;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.api.RecordKind;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvSchema;
+
+/** Reads devices from a table, one a row. Rows above its header, and empty rows, are skipped. */
+final class CsvInventory {
+  private static final String SEPARATORS = ",;\t";
+  private static final int HEADER_WITHIN_LINES = 20;
+
+  private final Path file;
+  private final EstateFiles estate;
+  private @Nullable Columns columns;
+  private int line = 1;
+
+  private CsvInventory(Path file, EstateFiles estate) {
+    this.file = file;
+    this.estate = estate;
+  }
+
+  static void read(Path file, EstateFiles estate) throws IOException {
+    for (char separator : SEPARATORS.toCharArray()) {
+      if (new CsvInventory(file, estate).readIfSeparatedBy(separator)) {
+        return;
+      }
+    }
+    estate.error(
+        new Origin(file, 1),
+        "No header row names both a 'name' and an 'address' column, between commas, semicolons or tabs, in UTF-8.");
+  }
+
+  /** False if this separator shows no header. */
+  private boolean readIfSeparatedBy(char separator) throws IOException {
+    CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
+    try (InputStream in = Files.newInputStream(file);
+        JsonParser rows = new CsvMapper().reader(schema).createParser(in)) {
+      while ((columns != null || line <= HEADER_WITHIN_LINES) && rows.nextToken() != null) {
+        row(cells(rows));
+      }
+    } catch (JacksonException e) {
+      if (columns != null) {
+        estate.error(
+            new Origin(file, line),
+            "From about here, a quote is not closed or the text is not UTF-8.");
+      }
+    }
+    return columns != null;
+  }
+
+  private List<String> cells(JsonParser rows) {
+    var cells = new ArrayList<String>();
+    while (rows.nextToken() == JsonToken.VALUE_STRING) {
+      if (cells.isEmpty()) {
+        line = rows.currentTokenLocation().getLineNr();
+      }
+      cells.add(rows.getString().strip());
+    }
+    return cells;
+  }
+
+  private void row(List<String> cells) {
+    var origin = new Origin(file, line);
+    if (columns == null) {
+      columns = Columns.in(cells);
+      if (columns != null) {
+        columns.faults().forEach(fault -> estate.error(origin, fault));
+      }
+    } else if (cells.stream().skip(columns.count()).anyMatch(cell -> !cell.isEmpty())) {
+      estate.error(
+          origin,
+          "This row has more cells than the header. Quote a cell that holds the separator.");
+    } else if (!cells.stream().allMatch(String::isEmpty)) {
+      estate.add(RecordKind.DEVICE, columns.device(cells), origin);
+    }
+  }
+}

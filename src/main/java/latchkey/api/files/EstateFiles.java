@@ -1,0 +1,134 @@
+package latchkey.api.files;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import latchkey.api.ChangesRequest;
+import latchkey.api.DeviceSpec;
+import latchkey.api.GrantSpec;
+import latchkey.api.Json;
+import latchkey.api.PrincipalSpec;
+import latchkey.api.Problem.Flaw;
+import latchkey.api.RecordKind;
+import latchkey.api.Removals;
+import latchkey.api.RoleSpec;
+import latchkey.api.ShapeErrors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The records of some files, each with the line that it came from. This checks only their shape.
+ * The server checks their meaning, and {@link #locate} turns its answer back into a line.
+ */
+public final class EstateFiles {
+  private static final Pattern POINTER = Pattern.compile("(/[a-z/]+)/([0-9]+)");
+
+  private final @Nullable String defaultDeviceSecret;
+  private final Map<String, List<Object>> records = new HashMap<>();
+  private final Map<String, List<Origin>> origins = new HashMap<>();
+  private final List<String> errors = new ArrayList<>();
+
+  private EstateFiles(@Nullable String defaultDeviceSecret) {
+    this.defaultDeviceSecret = defaultDeviceSecret;
+  }
+
+  /** Reads each file as its name says. Devices that have no secret get the default, if any. */
+  public static EstateFiles read(List<Path> files, @Nullable String defaultDeviceSecret)
+      throws IOException {
+    var estate = new EstateFiles(defaultDeviceSecret);
+    for (Path file : files) {
+      String name = file.toString().toLowerCase(Locale.ROOT);
+      switch (name.substring(name.lastIndexOf('.') + 1)) {
+        case "yaml", "yml", "json" -> YamlEstate.read(file, estate);
+        case "csv", "tsv", "txt" -> CsvInventory.read(file, estate);
+        default -> estate.errors.add(file + ": The name must end in .yaml or .csv.");
+      }
+    }
+    return estate;
+  }
+
+  /** Each as {@code FILE:LINE: what is wrong}. With any of these, the records are incomplete. */
+  public List<String> errors() {
+    return List.copyOf(errors);
+  }
+
+  public ChangesRequest request(String requestId, boolean dryRun, List<String> prune) {
+    return new ChangesRequest(
+        requestId,
+        dryRun,
+        list("/principals", PrincipalSpec.class),
+        list("/devices", DeviceSpec.class),
+        list("/roles", RoleSpec.class),
+        list("/grants", GrantSpec.class),
+        new Removals(
+            list("/remove/principals", String.class),
+            list("/remove/devices", String.class),
+            list("/remove/roles", String.class),
+            list("/remove/grants", String.class)),
+        prune);
+  }
+
+  /** The flaw as {@code FILE:LINE: what is wrong}. */
+  public String locate(Flaw flaw) {
+    return POINTER
+        .matcher(flaw.pointer() + ": " + flaw.detail())
+        .replaceAll(
+            pointer -> Matcher.quoteReplacement(originOf(pointer.group(1), pointer.group(2))));
+  }
+
+  private String originOf(String list, String position) {
+    List<Origin> known = origins.get(list);
+    return known == null ? list + "/" + position : known.get(Integer.parseInt(position)).toString();
+  }
+
+  void add(RecordKind kind, JsonNode fields, Origin origin) {
+    if (!(fields instanceof ObjectNode record)) {
+      error(origin, "A " + kind.word() + " is a set of named fields, such as 'name: ...'.");
+      return;
+    }
+    if (kind == RecordKind.DEVICE && defaultDeviceSecret != null && !record.hasNonNull("secret")) {
+      record.put("secret", defaultDeviceSecret);
+    }
+    Class<?> shape =
+        switch (kind) {
+          case PRINCIPAL -> PrincipalSpec.class;
+          case DEVICE -> DeviceSpec.class;
+          case ROLE -> RoleSpec.class;
+          case GRANT -> GrantSpec.class;
+        };
+    try {
+      append("/" + kind.plural(), Json.bind(record, shape), origin);
+    } catch (JacksonException e) {
+      error(origin, ShapeErrors.describe(e));
+    }
+  }
+
+  void remove(RecordKind kind, JsonNode name, Origin origin) {
+    if (name.isString()) {
+      append("/remove/" + kind.plural(), name.stringValue(), origin);
+    } else {
+      error(origin, "Under 'remove', give only names.");
+    }
+  }
+
+  void error(Origin origin, String message) {
+    errors.add(origin + ": " + message);
+  }
+
+  private void append(String list, Object record, Origin origin) {
+    records.computeIfAbsent(list, _ -> new ArrayList<>()).add(record);
+    origins.computeIfAbsent(list, _ -> new ArrayList<>()).add(origin);
+  }
+
+  private <T> List<T> list(String list, Class<T> shape) {
+    return records.getOrDefault(list, List.of()).stream().map(shape::cast).toList();
+  }
+}

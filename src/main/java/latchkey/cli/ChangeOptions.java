@@ -1,0 +1,106 @@
+package latchkey.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import latchkey.api.ChangeReply;
+import latchkey.api.Diff;
+import latchkey.api.Outcome;
+import latchkey.client.Client;
+import latchkey.client.NoAnswerException;
+import latchkey.client.ProblemException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the commands that change the directory share: the request id, and the three outcomes. */
+final class ChangeOptions {
+  static final String EXIT_CODES =
+      "%nExits 0 if saved, 3 if refused, 4 if the outcome is unknown, and 1 on an error.";
+
+  private record Report(
+      Outcome outcome,
+      String requestId,
+      @Nullable Long index,
+      @Nullable Diff diff,
+      @Nullable String detail) {}
+
+  /** One request for a change. */
+  interface Submission {
+    CompletableFuture<ChangeReply> send(Client client, String credential, String requestId);
+  }
+
+  @Option(
+      names = "--retry",
+      paramLabel = "ID",
+      description = "Ask again about a change whose outcome was unknown.")
+  private @Nullable String retryId;
+
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final Output output = new Output();
+
+  /** Sends the change, prints what became of it, and returns the exit code. */
+  int submit(Submission submission) throws IOException {
+    String requestId = requireNonNullElse(retryId, Client.newRequestId());
+    ChangeReply reply = send(submission, requestId);
+    // A refusal speaks for this attempt alone: the first one may still apply.
+    Outcome outcome =
+        retryId != null && reply.outcome() == Outcome.REFUSED ? Outcome.UNKNOWN : reply.outcome();
+    String verdict =
+        switch (outcome) {
+          case SAVED -> "Saved at index " + reply.index() + ".";
+          case CHECKED -> "This was a dry run. Nothing was changed.";
+          case REFUSED -> "Refused: " + reply.detail();
+          case UNKNOWN ->
+              "Unknown: %s%nRun the same command again with --retry %s"
+                  .formatted(reply.detail(), requestId);
+        };
+    output.report(
+        new Report(outcome, requestId, reply.index(), reply.diff(), reply.detail()),
+        reply.diff() == null ? verdict : describe(reply.diff()) + verdict);
+    return exitCode(outcome);
+  }
+
+  void warn(String text) {
+    output.warn(text);
+  }
+
+  static int exitCode(Outcome outcome) {
+    return switch (outcome) {
+      case SAVED, CHECKED -> 0;
+      case REFUSED -> 3;
+      case UNKNOWN -> 4;
+    };
+  }
+
+  private ChangeReply send(Submission submission, String requestId) throws IOException {
+    try (Connection connection = cluster.connect()) {
+      String credential;
+      try {
+        credential = connection.credential();
+      } catch (NoAnswerException | ProblemException e) {
+        if (!Client.anotherServerMayDo(e)) {
+          throw e;
+        }
+        return new ChangeReply(Outcome.REFUSED, null, null, e.getMessage());
+      }
+      return Connection.await(submission.send(connection.client(), credential, requestId));
+    }
+  }
+
+  private static String describe(Diff diff) {
+    var text = new StringBuilder();
+    for (Diff.Entry entry : diff.entries()) {
+      String fields = entry.fields().isEmpty() ? "" : ": " + String.join(", ", entry.fields());
+      text.append("%-6s %s %s%s%n".formatted(entry.action(), entry.kind(), entry.name(), fields));
+    }
+    int unlisted = diff.added() + diff.changed() + diff.removed() - diff.entries().size();
+    if (unlisted > 0) {
+      text.append("and %d more%n".formatted(unlisted));
+    }
+    return text
+        + "%d added, %d changed, %d removed, %d unchanged.%n"
+            .formatted(diff.added(), diff.changed(), diff.removed(), diff.unchanged());
+  }
+}

@@ -1,0 +1,97 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import latchkey.lab.LabFile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which cluster a command talks to, and as whom. */
+final class ClusterOptions {
+  @Option(
+      names = "--server",
+      split = ",",
+      paramLabel = "URL",
+      defaultValue = "${env:LATCHKEY_SERVERS}",
+      description =
+          "Servers to try, in order (default: LATCHKEY_SERVERS, or those of the last login).")
+  private @Nullable List<URI> servers;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      defaultValue = "${env:LATCHKEY_CA}",
+      description =
+          "The PEM that signs their certificates (default: LATCHKEY_CA, or as at the last login).")
+  private @Nullable Path ca;
+
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description =
+          "Sign in as a job, with the key in this file (default: the key in LATCHKEY_KEY, if set).")
+  private @Nullable Path keyFile;
+
+  @Option(
+      names = "--lab",
+      paramLabel = "DIR",
+      description = "Use the servers and the keys of the lab in this folder.")
+  private @Nullable Path labDir;
+
+  @Option(
+      names = "--region",
+      paramLabel = "NAME",
+      description = "With --lab: use only this region's servers.")
+  private @Nullable String labRegion;
+
+  Optional<LabFile> lab() {
+    return Optional.ofNullable(labDir).map(dir -> LabFile.read(dir.resolve("lab.json")));
+  }
+
+  /** The job key that the caller gave, if any. */
+  Optional<String> key() throws IOException {
+    return keyFile != null
+        ? Optional.of(Secrets.inFile(keyFile))
+        : Optional.ofNullable(System.getenv("LATCHKEY_KEY"))
+            .map(String::strip)
+            .filter(key -> !key.isEmpty());
+  }
+
+  /** Connects as the given key, or else as the lab's admin, or else as the last login. */
+  Connection connect() throws IOException {
+    return connect(LabFile::adminKey);
+  }
+
+  Connection connect(Function<LabFile, String> labKey) throws IOException {
+    Optional<LabFile> lab = lab();
+    if (lab.isPresent()) {
+      List<LabFile.Server> known =
+          labRegion == null ? lab.get().servers() : lab.get().region(labRegion).servers();
+      List<URI> urls = known.stream().map(server -> URI.create(server.api())).toList();
+      return new Connection(
+          urls, Path.of(lab.get().ca()), key().orElseGet(() -> labKey.apply(lab.get())));
+    }
+    if (labRegion != null) {
+      throw new IllegalArgumentException("--region needs --lab");
+    }
+    List<URI> urls = servers != null ? servers : lastLogin().servers();
+    for (URI url : urls) {
+      if (!"https".equals(url.getScheme()) || url.getHost() == null) {
+        throw new IllegalArgumentException("a server is written https://HOST:PORT, not " + url);
+      }
+    }
+    return new Connection(urls, ca != null ? ca : Path.of(lastLogin().ca()), key().orElse(null));
+  }
+
+  private static SavedSignIn lastLogin() throws IOException {
+    return SavedSignIn.load()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "not signed in. Run: latchkey login USER --server URL --ca FILE"));
+  }
+}

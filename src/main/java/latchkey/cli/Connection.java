@@ -1,0 +1,65 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import latchkey.api.SignInReply;
+import latchkey.api.SignInRequest;
+import latchkey.client.Client;
+import latchkey.client.HttpsTransport;
+import org.jspecify.annotations.Nullable;
+
+/** A command's way to the cluster. */
+final class Connection implements AutoCloseable {
+  private final List<URI> servers;
+  private final Path ca;
+  private final @Nullable String key;
+  private final HttpsTransport transport;
+  private final Client client;
+
+  Connection(List<URI> servers, Path ca, @Nullable String key) throws IOException {
+    this.servers = servers;
+    this.ca = ca;
+    this.key = key;
+    transport = new HttpsTransport(ca, 1);
+    client = new Client(transport, servers);
+  }
+
+  Client client() {
+    return client;
+  }
+
+  /** From a fresh sign-in if there is a key, and otherwise from the last login. */
+  String credential() throws IOException {
+    if (key != null) {
+      return await(client.signIn(SignInRequest.withKey(key))).credential();
+    }
+    return SavedSignIn.load()
+        .orElseThrow(() -> new IllegalStateException("not signed in. Run: latchkey login USER"))
+        .signIn()
+        .credential();
+  }
+
+  /** Signs in, and keeps the sign-in and these servers for later commands. */
+  SignInReply logIn(SignInRequest request) throws IOException {
+    SignInReply signIn = await(client.signIn(request));
+    SavedSignIn.of(servers, ca, signIn).save();
+    return signIn;
+  }
+
+  static <T> T await(CompletableFuture<T> reply) {
+    try {
+      return reply.join();
+    } catch (CompletionException e) {
+      throw Client.unwrap(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

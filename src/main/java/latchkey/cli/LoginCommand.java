@@ -1,0 +1,82 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import latchkey.api.SignInReply;
+import latchkey.api.SignInRequest;
+import latchkey.client.Client;
+import latchkey.lab.LabFile;
+import latchkey.model.Totp;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code latchkey login}. */
+@Command(
+    description = {
+      "Sign in, and keep the sign-in for later commands.",
+      "Asks for a password and a code; with no terminal, reads them as two lines of standard input. A job gives a key instead of USER."
+    })
+final class LoginCommand implements Callable<Integer> {
+  private record Report(String id, Instant expiresAt) {}
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "USER",
+      description = "With --lab: any of its engineers or jobs, or admin.")
+  private @Nullable String user;
+
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    try (Connection connection = cluster.connect()) {
+      SignInReply signIn = connection.logIn(request());
+      output.report(
+          new Report(signIn.id(), signIn.expiresAt()),
+          "Signed in until " + signIn.expiresAt() + " (" + signIn.id() + ").");
+    }
+    return 0;
+  }
+
+  private SignInRequest request() throws IOException {
+    if (user == null) {
+      return SignInRequest.withKey(
+          cluster
+              .key()
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "give USER, or a job's key by --key-file or LATCHKEY_KEY")));
+    }
+    Optional<LabFile> lab = cluster.lab();
+    if (lab.isPresent()) {
+      return asMemberOf(lab.get(), user);
+    }
+    String password = Secrets.ask("Password");
+    String code = Secrets.ask("Code").replace(" ", "");
+    return SignInRequest.withCode(user, password, code, Client.newRequestId());
+  }
+
+  private static SignInRequest asMemberOf(LabFile lab, String name) {
+    for (LabFile.Engineer engineer : lab.engineers()) {
+      if (engineer.name().equals(name)) {
+        String code =
+            Totp.code(
+                Totp.parseSecret(engineer.totpSecret()), Totp.stepAt(System.currentTimeMillis()));
+        return SignInRequest.withCode(name, engineer.password(), code, Client.newRequestId());
+      }
+    }
+    return lab.jobs().stream()
+        .filter(job -> job.name().equals(name))
+        .map(LabFile.Job::key)
+        .findFirst()
+        .or(() -> name.equals("admin") ? Optional.of(lab.adminKey()) : Optional.empty())
+        .map(SignInRequest::withKey)
+        .orElseThrow(() -> new IllegalArgumentException("the lab has no engineer or job " + name));
+  }
+}

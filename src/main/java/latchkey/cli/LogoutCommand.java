@@ -1,0 +1,67 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import latchkey.api.ChangeReply;
+import latchkey.api.MarkSpec;
+import latchkey.api.MarksRequest;
+import latchkey.api.Outcome;
+import latchkey.api.SignInReply;
+import latchkey.api.SubjectKind;
+import latchkey.client.Client;
+import latchkey.client.ProblemException;
+import latchkey.model.Refusal;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code latchkey logout}. */
+@Command(
+    description = "Revoke your sign-in, with its tokens and logins, and delete it from disk.",
+    footer = {
+      "",
+      "Unless the revocation is saved (exit 0), the sign-in stays on disk so that you can try again."
+    })
+final class LogoutCommand implements Callable<Integer> {
+  private static final Set<String> ALREADY_DEAD =
+      Set.of(
+          Refusal.REVOKED.code(),
+          Refusal.SIGN_IN_EXPIRED.code(),
+          Refusal.LOCKED.code(),
+          Refusal.BAD_SIGN_IN.code());
+
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    SavedSignIn saved = SavedSignIn.load().orElse(null);
+    ChangeReply reply =
+        saved == null ? new ChangeReply(Outcome.SAVED, null, null, null) : revoke(saved);
+    if (reply.outcome() == Outcome.SAVED) {
+      Files.deleteIfExists(SavedSignIn.file());
+      output.report(reply, "Signed out.");
+    } else {
+      output.report(reply, "Not signed out: " + reply.detail());
+    }
+    return ChangeOptions.exitCode(reply.outcome());
+  }
+
+  private static ChangeReply revoke(SavedSignIn saved) throws IOException {
+    SignInReply signIn = saved.signIn();
+    var mark = MarkSpec.of("revoke", SubjectKind.SIGN_IN, signIn.id(), "logout");
+    try (var connection = new Connection(saved.servers(), Path.of(saved.ca()), null)) {
+      return Connection.await(
+          connection
+              .client()
+              .mark(signIn.credential(), new MarksRequest(Client.newRequestId(), List.of(mark))));
+    } catch (ProblemException e) {
+      if (ALREADY_DEAD.contains(e.problem().code())) {
+        return new ChangeReply(Outcome.SAVED, null, null, null);
+      }
+      throw e;
+    }
+  }
+}

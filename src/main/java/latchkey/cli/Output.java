@@ -1,0 +1,26 @@
+package latchkey.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import latchkey.api.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code --json} option, and the printing that it decides. */
+final class Output {
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  void report(Object value, String text) {
+    requireNonNull(command).commandLine().getOut().println(json ? Json.pretty(value) : text);
+  }
+
+  void warn(String text) {
+    requireNonNull(command).commandLine().getErr().println(text);
+  }
+}

@@ -1,0 +1,54 @@
+package latchkey.cli;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import latchkey.api.Json;
+import latchkey.api.SignInReply;
+import tools.jackson.core.JacksonException;
+
+/** What {@code latchkey login} leaves on disk, readable by its owner alone. */
+record SavedSignIn(int version, List<URI> servers, String ca, SignInReply signIn) {
+  private static final int VERSION = 1;
+
+  static SavedSignIn of(List<URI> servers, Path ca, SignInReply signIn) {
+    return new SavedSignIn(VERSION, servers, ca.toAbsolutePath().toString(), signIn);
+  }
+
+  static Path file() {
+    String home = System.getenv("LATCHKEY_HOME");
+    String userHome = requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
+    Path folder = home != null ? Path.of(home) : Path.of(userHome, ".config", "latchkey");
+    return folder.toAbsolutePath().resolve("sign-in.json");
+  }
+
+  static Optional<SavedSignIn> load() throws IOException {
+    try {
+      SavedSignIn saved = Json.readReply(Files.readAllBytes(file()), SavedSignIn.class);
+      if (saved == null || saved.version() != VERSION) {
+        throw new IOException(file() + " is from another release. Delete it, and sign in again.");
+      }
+      return Optional.of(saved);
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (JacksonException e) {
+      throw new IOException(file() + " is damaged. Delete it, and sign in again.", e);
+    }
+  }
+
+  void save() throws IOException {
+    Path folder = requireNonNull(file().getParent());
+    Files.createDirectories(folder);
+    Path draft = Files.createTempFile(folder, "sign-in", ".draft", Secrets.OWNER_ONLY);
+    Files.write(draft, Json.write(this));
+    Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);
+  }
+}

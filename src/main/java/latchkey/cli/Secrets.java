@@ -1,0 +1,52 @@
+package latchkey.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.Console;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Locale;
+
+/** The ways a secret reaches a command. None is its command line, which other users can read. */
+final class Secrets {
+  static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+  private static final Path STANDARD_INPUT = Path.of("/proc/self/fd/0");
+  private static final BufferedReader INPUT =
+      new BufferedReader(new InputStreamReader(System.in, UTF_8));
+
+  private Secrets() {}
+
+  /** Asks without echo at a terminal. Anywhere else, reads the next line of standard input. */
+  static String ask(String what) throws IOException {
+    Console console = System.console();
+    String answer;
+    if (console != null) {
+      char[] typed = console.readPassword("%s: ", what);
+      answer = typed == null ? null : new String(typed);
+    } else if (Files.isSymbolicLink(STANDARD_INPUT)
+        && Files.readSymbolicLink(STANDARD_INPUT).toString().matches("/dev/(pts|tty).*")) {
+      throw new IOException("cannot hide what you type while the output is redirected");
+    } else {
+      answer = INPUT.readLine();
+    }
+    if (answer == null || answer.isEmpty()) {
+      throw new IOException("no " + what.toLowerCase(Locale.ROOT) + " was given");
+    }
+    return answer;
+  }
+
+  static String inFile(Path file) throws IOException {
+    String secret = Files.readString(file).replace("\uFEFF", "").strip();
+    if (secret.isEmpty() || secret.lines().count() > 1) {
+      throw new IOException(file + " must hold one line, with the secret alone");
+    }
+    return secret;
+  }
+}

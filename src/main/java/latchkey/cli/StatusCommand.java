@@ -1,0 +1,60 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import latchkey.api.ClusterReply;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code latchkey status}. */
+@Command(description = "Show every region and process.")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    try (Connection connection = cluster.connect()) {
+      ClusterReply reply = Connection.await(connection.client().cluster(connection.credential()));
+      output.report(reply, describe(reply));
+    }
+    return 0;
+  }
+
+  static String describe(ClusterReply cluster) {
+    var text = new StringBuilder();
+    for (ClusterReply.Region region : cluster.regions()) {
+      text.append(region.name()).append(": ").append(region.state());
+      if (region.confirmationAgeMs() != null && region.ceilingLeftMs() != null) {
+        text.append(
+            ", mark index %d, confirmed %s ago, %s to the ceiling"
+                .formatted(
+                    region.markIndex(),
+                    time(region.confirmationAgeMs()),
+                    time(region.ceilingLeftMs())));
+      }
+      text.append('\n');
+      for (ClusterReply.Node node : region.processes()) {
+        String index = node.markIndex() == null ? "" : "mark index " + node.markIndex();
+        String waiting = node.waitingFor() == null ? "" : "waits for " + node.waitingFor();
+        text.append(
+                ("  %-22s %-12s %s"
+                        .formatted(node.id(), node.state(), (index + "  " + waiting).strip()))
+                    .stripTrailing())
+            .append('\n');
+      }
+    }
+    return text + "Seen from " + cluster.seenFrom() + ".";
+  }
+
+  private static String time(long ms) {
+    var time = Duration.ofMillis(Math.max(0, ms));
+    if (time.toHours() > 0) {
+      return "%dh%02dm".formatted(time.toHours(), time.toMinutesPart());
+    }
+    return time.toSeconds() >= 10
+        ? "%dm%02ds".formatted(time.toMinutes(), time.toSecondsPart())
+        : time.toMillis() + "ms";
+  }
+}

@@ -1,0 +1,35 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import latchkey.api.TokenReply;
+import latchkey.lab.LabFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code latchkey token}. */
+@Command(description = "Print a token, to type once as your password on a device.")
+final class TokenCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "DEVICE",
+      description = "The device's name. With --lab, the token is the first job's.")
+  private String device = "";
+
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    try (Connection connection = cluster.connect(TokenCommand::firstJobKey)) {
+      TokenReply token =
+          Connection.await(connection.client().mint(connection.credential(), device));
+      output.report(token, token.token());
+    }
+    return 0;
+  }
+
+  private static String firstJobKey(LabFile lab) {
+    return lab.jobs().isEmpty() ? lab.adminKey() : lab.jobs().getFirst().key();
+  }
+}
