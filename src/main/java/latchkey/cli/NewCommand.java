@@ -37,7 +37,7 @@ final class NewCommand {
               + Passwords.MAX_LENGTH
               + " characters");
     }
-    if (System.console() != null && !password.equals(Secrets.ask("Again"))) {
+    if (Secrets.areTyped() && !password.equals(Secrets.ask("Again"))) {
       throw new IllegalArgumentException("the two passwords differ");
     }
     var random = new SecureRandom();

@@ -1,9 +1,9 @@
 package latchkey.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedReader;
-import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
@@ -25,10 +25,9 @@ final class Secrets {
 
   /** Asks without echo at a terminal. Anywhere else, reads the next line of standard input. */
   static String ask(String what) throws IOException {
-    Console console = System.console();
     String answer;
-    if (console != null) {
-      char[] typed = console.readPassword("%s: ", what);
+    if (areTyped()) {
+      char[] typed = requireNonNull(System.console()).readPassword("%s: ", what);
       answer = typed == null ? null : new String(typed);
     } else if (Files.isSymbolicLink(STANDARD_INPUT)
         && Files.readSymbolicLink(STANDARD_INPUT).toString().matches("/dev/(pts|tty).*")) {
@@ -40,6 +39,11 @@ final class Secrets {
       throw new IOException("no " + what.toLowerCase(Locale.ROOT) + " was given");
     }
     return answer;
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // Java 25 again gives no console without a terminal.
+  static boolean areTyped() {
+    return System.console() != null;
   }
 
   static String inFile(Path file) throws IOException {

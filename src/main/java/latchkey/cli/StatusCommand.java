@@ -38,10 +38,8 @@ final class StatusCommand implements Callable<Integer> {
       for (ClusterReply.Node node : region.processes()) {
         String index = node.markIndex() == null ? "" : "mark index " + node.markIndex();
         String waiting = node.waitingFor() == null ? "" : "waits for " + node.waitingFor();
-        text.append(
-                ("  %-22s %-12s %s"
-                        .formatted(node.id(), node.state(), (index + "  " + waiting).strip()))
-                    .stripTrailing())
+        String notes = (index + "  " + waiting).strip();
+        text.append("  %-22s %-12s %s".formatted(node.id(), node.state(), notes).stripTrailing())
             .append('\n');
       }
     }

@@ -16,7 +16,7 @@ import tools.jackson.dataformat.csv.CsvSchema;
 
 /** Reads devices from a table, one a row. Rows above its header, and empty rows, are skipped. */
 final class CsvInventory {
-  private static final String SEPARATORS = ",;\t";
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final int HEADER_WITHIN_LINES = 20;
 
   private final Path file;
@@ -30,7 +30,7 @@ final class CsvInventory {
   }
 
   static void read(Path file, EstateFiles estate) throws IOException {
-    for (char separator : SEPARATORS.toCharArray()) {
+    for (char separator : SEPARATORS) {
       if (new CsvInventory(file, estate).readIfSeparatedBy(separator)) {
         return;
       }

@@ -2,13 +2,13 @@ package latchkey.server.api.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import latchkey.link.Transport;
 import latchkey.runtime.Metrics;
 
 /**
@@ -53,14 +54,14 @@ public final class HttpsListener implements AutoCloseable {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     threads =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
+            threadCount, new DefaultThreadFactory("api", true), Transport.ioHandlers());
     // The limit on connections bounds this pool's queue: each has one task at a time.
     handshakes =
         Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("api-handshake", true));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory((ChannelFactory<ServerSocketChannel>) Transport::newServerSocket)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
                 new ChannelInitializer<>() {

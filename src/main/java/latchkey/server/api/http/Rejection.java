@@ -5,6 +5,7 @@ import java.util.List;
 import latchkey.api.Outcome;
 import latchkey.api.Problem;
 import latchkey.api.Problem.Flaw;
+import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -28,7 +29,7 @@ public final class Rejection extends RuntimeException {
   }
 
   public static Rejection invalid(String detail) {
-    return new Rejection(400, "invalid_request", detail);
+    return new Rejection(400, Refusal.INVALID.code(), detail);
   }
 
   public Problem problem() {

@@ -1,0 +1,333 @@
+openapi: 3.1.0
+info:
+  title: Latchkey
+  version: "1"
+  description: Sign in, mint tokens, write marks and change the estate. Any server of any region answers.
+security:
+  - signIn: []
+paths:
+  /v1/sign-ins:
+    post:
+      operationId: signIn
+      summary: Trade a password and a code, or a job's key, for a sign-in.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignInRequest"}}}
+      responses:
+        "200":
+          description: Signed in.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    post:
+      operationId: mint
+      summary: Mint a single-use token for one device.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "200":
+          description: Minted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/marks:
+    post:
+      operationId: mark
+      summary: Revoke, lock or unlock, all or nothing. For admins, but anyone may revoke their own sign-in.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MarksRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/changes:
+    post:
+      operationId: apply
+      summary: Add, replace and remove principals, devices, roles and grants, all or nothing. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangesRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/locks:
+    get:
+      operationId: locks
+      summary: The locks that stand on one subject. For admins. Give exactly one parameter.
+      parameters:
+        - {name: principal, in: query, schema: {type: string}}
+        - {name: device, in: query, schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The standing locks, if any.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LocksReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: Every region and process, as far as this server can see them.
+      responses:
+        "200":
+          description: The cluster.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: This server's state.
+      security: []
+      responses:
+        "200":
+          description: Its state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StatusReply"}}}
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the process is alive.
+      security: []
+      responses:
+        "200": {description: It is., content: {text/plain: {}}}
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether this server is current or cut, and so can answer devices.
+      security: []
+      responses:
+        "200": {description: It is., content: {text/plain: {}}}
+        "503": {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Counters and gauges, in Prometheus's text format.
+      security: []
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
+components:
+  securitySchemes:
+    signIn: {type: http, scheme: bearer, description: The credential of a sign-in.}
+  responses:
+    Saved:
+      description: Saved on a directory majority or, for a dry run, checked.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ChangeReply"}}}
+    Refused:
+      description: Refused. This attempt will never apply.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unknown:
+      description: Unknown. Send the same request again, with the same request id.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Problem:
+      description: An RFC 9457 problem document.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    SignInRequest:
+      type: object
+      description: Either key alone, or user, password and code.
+      properties:
+        user: {type: string}
+        password: {type: string}
+        code: {type: string, pattern: "^[0-9]{6}$"}
+        request_id: {type: string, description: Random. A retry with it gets the same sign-in.}
+        key: {type: string}
+    SignInReply:
+      type: object
+      required: [credential, id, expires_at]
+      properties:
+        credential: {type: string}
+        id: {type: string}
+        expires_at: {type: string, format: date-time}
+    TokenRequest:
+      type: object
+      required: [device]
+      properties:
+        device: {type: string}
+    TokenReply:
+      type: object
+      required: [token, id, user, expires_at]
+      properties:
+        token: {type: string}
+        id: {type: string}
+        user: {type: string}
+        expires_at: {type: string, format: date-time}
+    MarksRequest:
+      type: object
+      required: [request_id, marks]
+      properties:
+        request_id: {type: string, description: "Random, and the same in each retry."}
+        marks: {type: array, minItems: 1, maxItems: 5000, items: {$ref: "#/components/schemas/MarkSpec"}}
+    MarkSpec:
+      type: object
+      description: Names exactly one subject. A principal, a device and a key can be locked.
+      required: [kind]
+      properties:
+        kind: {type: string, enum: [revoke, lock, unlock]}
+        principal: {type: string}
+        device: {type: string}
+        sign_in: {type: string}
+        key: {type: string}
+        token: {type: string}
+        lock: {type: integer, description: "For an unlock, the index of the lock to release. By default, those that stand."}
+        reason: {type: string}
+    ChangesRequest:
+      type: object
+      required: [request_id]
+      properties:
+        request_id: {type: string, description: "Random, and the same in each retry."}
+        dry_run: {type: boolean}
+        principals: {type: array, items: {$ref: "#/components/schemas/PrincipalSpec"}}
+        devices: {type: array, items: {$ref: "#/components/schemas/DeviceSpec"}}
+        roles: {type: array, items: {$ref: "#/components/schemas/RoleSpec"}}
+        grants: {type: array, items: {$ref: "#/components/schemas/GrantSpec"}}
+        remove: {$ref: "#/components/schemas/Removals"}
+        prune:
+          type: array
+          description: Lists that are complete in this request. What they lack is removed.
+          items: {type: string, enum: [principals, devices, roles, grants]}
+    PrincipalSpec:
+      type: object
+      description: Secrets that are left out stay as they are.
+      required: [name, kind]
+      properties:
+        name: {type: string}
+        kind: {type: string, enum: [engineer, job]}
+        groups: {type: array, items: {type: string}}
+        admin: {type: boolean}
+        password_hash: {type: string, description: Argon2id in PHC form.}
+        totp_secret: {type: string, description: Base32.}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+    Key:
+      type: object
+      required: [id, hash]
+      properties:
+        id: {type: string}
+        hash: {type: string, description: The key's SHA-256 in hexadecimal.}
+    DeviceSpec:
+      type: object
+      required: [name, address, platform, region, secret]
+      properties:
+        name: {type: string}
+        address: {type: string, description: An IPv4 or IPv6 address or prefix.}
+        platform: {type: string, enum: [ios, iosxr, nxos, eos, junos, linux]}
+        region: {type: string}
+        groups: {type: array, items: {type: string}}
+        secret: {type: string}
+        second_secret: {type: string}
+        require_message_authenticator: {type: boolean, default: true}
+        disconnect_port: {type: integer}
+    RoleSpec:
+      type: object
+      required: [name, privilege, rules]
+      properties:
+        name: {type: string}
+        privilege: {type: integer, minimum: 0, maximum: 15}
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+    Rule:
+      type: object
+      description: An RE2 pattern under exactly one of the two.
+      properties:
+        permit: {type: string}
+        deny: {type: string}
+    GrantSpec:
+      type: object
+      required: [name, principal_groups, device_groups, role]
+      properties:
+        name: {type: string}
+        principal_groups: {type: array, items: {type: string}}
+        device_groups: {type: array, items: {type: string}}
+        role: {type: string}
+    Removals:
+      type: object
+      properties:
+        principals: {type: array, items: {type: string}}
+        devices: {type: array, items: {type: string}}
+        roles: {type: array, items: {type: string}}
+        grants: {type: array, items: {type: string}}
+    ChangeReply:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {type: string, enum: [saved, checked]}
+        index: {type: integer, description: Where in the directory it took effect.}
+        diff: {$ref: "#/components/schemas/Diff"}
+        detail: {type: string}
+    Diff:
+      type: object
+      required: [added, changed, removed, unchanged, entries]
+      properties:
+        added: {type: integer}
+        changed: {type: integer}
+        removed: {type: integer}
+        unchanged: {type: integer}
+        entries: {type: array, description: Up to 1000 of each action., items: {$ref: "#/components/schemas/Entry"}}
+    Entry:
+      type: object
+      required: [action, kind, name, fields]
+      properties:
+        action: {type: string, enum: [add, change, remove]}
+        kind: {type: string, enum: [principal, device, role, grant]}
+        name: {type: string}
+        fields: {type: array, items: {type: string}}
+    LocksReply:
+      type: object
+      required: [locks]
+      properties:
+        locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
+    Lock:
+      type: object
+      required: [index, cause]
+      properties:
+        index: {type: integer}
+        cause: {type: string, enum: [operator, wrong-codes]}
+    StatusReply:
+      type: object
+      required: [state, mark_index, confirmation_age_ms]
+      properties:
+        state: {type: string, enum: [current, cut, unsure, stale]}
+        mark_index: {type: integer}
+        confirmation_age_ms: {type: integer}
+    ClusterReply:
+      type: object
+      required: [seen_from, regions]
+      properties:
+        seen_from: {type: string}
+        regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
+    Region:
+      type: object
+      required: [name, state, processes]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [current, cut, stale, unreachable]}
+        mark_index: {type: integer}
+        confirmation_age_ms: {type: integer}
+        ceiling_left_ms: {type: integer}
+        processes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      type: object
+      required: [id, role, state]
+      properties:
+        id: {type: string}
+        role: {type: string, enum: [directory, store, server]}
+        state: {type: string, enum: [leader, follower, waiting, unreachable, current, cut, unsure, stale]}
+        mark_index: {type: integer}
+        waiting_for: {type: string}
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code: {type: string, description: Stable. docs/api.md lists the codes.}
+        detail: {type: string}
+        outcome: {type: string, enum: [refused, unknown]}
+        errors: {type: array, items: {$ref: "#/components/schemas/Flaw"}}
+    Flaw:
+      type: object
+      required: [pointer, detail]
+      properties:
+        pointer: {type: string, description: "Into the request, such as /devices/3."}
+        detail: {type: string}

@@ -1,0 +1,165 @@
+package latchkey.server.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import latchkey.api.ChangesRequest;
+import latchkey.api.Diff;
+import latchkey.api.RecordKind;
+import latchkey.api.Removals;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.EstateEditor;
+import latchkey.model.Grant;
+import latchkey.model.Names;
+import latchkey.model.Prefix;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+
+/** The edits that a request asks for, checked against an estate, and the difference they make. */
+final class ChangePlan {
+  private final Estate before;
+  private final List<Edit> edits = new ArrayList<>();
+  private final Flaws flaws = new Flaws();
+
+  /** For each kind, the names that the request speaks of, with the pointer to where it does. */
+  private final Map<RecordKind, Map<String, String>> named = new EnumMap<>(RecordKind.class);
+
+  private final Map<Prefix, String> addresses = new HashMap<>();
+  private final Diff diff;
+
+  ChangePlan(ChangesRequest request, String caller, Estate before, Specs specs) {
+    this.before = before;
+    put(request, specs);
+    remove(requireNonNullElse(request.remove(), new Removals(null, null, null, null)));
+    flaws.rejectIfAny();
+    Specs.listed(request.prune(), "prune").stream().distinct().forEach(this::prune);
+
+    var editor = new EstateEditor(before);
+    edits.forEach(editor::apply);
+    Estate after = editor.done();
+    if (!after.isAdmin(caller)) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "This would take away your own admin right, and might leave no admin. Have another admin do it.");
+    }
+    diff = Differences.between(before, after, kind -> names(kind).keySet());
+  }
+
+  List<Edit> edits() {
+    return edits;
+  }
+
+  Diff diff() {
+    return diff;
+  }
+
+  private void put(ChangesRequest request, Specs specs) {
+    flaws.each(
+        "/principals",
+        request.principals(),
+        (spec, at) -> {
+          edits.addAll(specs.principal(spec));
+          claim(RecordKind.PRINCIPAL, Names.fold(spec.name()), at);
+        });
+    flaws.each("/devices", request.devices(), (spec, at) -> put(specs.device(spec), at));
+    flaws.each(
+        "/roles",
+        request.roles(),
+        (spec, at) -> {
+          // Named first, so that a flaw in a role is not reported again for each of its grants.
+          claim(RecordKind.ROLE, Names.fold(Specs.required(spec.name(), "name")), at);
+          edits.add(new Edit.PutRole(Specs.role(spec)));
+        });
+    flaws.each("/grants", request.grants(), (spec, at) -> put(Specs.grant(spec), at));
+  }
+
+  private void put(Device device, String at) {
+    claim(RecordKind.DEVICE, device.name(), at);
+    String other = addresses.putIfAbsent(device.prefix(), at);
+    if (other != null) {
+      throw Refused.invalid("The device at " + other + " has the same address.");
+    }
+    edits.add(new Edit.PutDevice(device));
+  }
+
+  private void put(Grant grant, String at) {
+    claim(RecordKind.GRANT, grant.name(), at);
+    if (!names(RecordKind.ROLE).containsKey(grant.role())
+        && !before.policy().roles().containsKey(grant.role())) {
+      throw Refused.invalid("There is no role " + grant.role() + ".");
+    }
+    edits.add(new Edit.PutGrant(grant));
+  }
+
+  private void remove(Removals removals) {
+    flaws.each(
+        "/remove/principals",
+        removals.principals(),
+        (name, at) -> remove(RecordKind.PRINCIPAL, Names.principal(name), at));
+    flaws.each(
+        "/remove/devices",
+        removals.devices(),
+        (name, at) -> remove(RecordKind.DEVICE, Names.device(name), at));
+    flaws.each(
+        "/remove/roles",
+        removals.roles(),
+        (name, at) -> remove(RecordKind.ROLE, Names.label("role", name), at));
+    flaws.each(
+        "/remove/grants",
+        removals.grants(),
+        (name, at) -> remove(RecordKind.GRANT, Names.label("grant", name), at));
+  }
+
+  private void remove(RecordKind kind, String name, String at) {
+    claim(kind, name, at);
+    edits.add(
+        switch (kind) {
+          case PRINCIPAL -> new Edit.RemovePrincipal(name);
+          case DEVICE -> new Edit.RemoveDevice(name);
+          case ROLE -> new Edit.RemoveRole(name);
+          case GRANT -> new Edit.RemoveGrant(name);
+        });
+  }
+
+  private void prune(String list) {
+    RecordKind kind =
+        RecordKind.ofPlural(list)
+            .orElseThrow(
+                () ->
+                    Refused.invalid(
+                        "What can be pruned is principals, devices, roles and grants."));
+    if (names(kind).values().stream().allMatch(at -> at.startsWith("/remove"))) {
+      throw Refused.invalid("No " + list + " are given, so pruning would remove them all.");
+    }
+    Stream<String> present =
+        switch (kind) {
+          case PRINCIPAL -> before.accounts().values().map(account -> account.principal().name());
+          case DEVICE -> before.devices().values().map(Device::name);
+          case ROLE -> before.policy().roles().keySet().stream();
+          case GRANT -> before.policy().grants().keySet().stream();
+        };
+    present
+        .filter(name -> !names(kind).containsKey(name))
+        .sorted()
+        .forEach(name -> remove(kind, name, "/prune"));
+  }
+
+  private void claim(RecordKind kind, String name, String at) {
+    String earlier = names(kind).putIfAbsent(name, at);
+    if (earlier != null) {
+      throw Refused.invalid("The " + kind.word() + " " + name + " is also at " + earlier + ".");
+    }
+  }
+
+  private Map<String, String> names(RecordKind kind) {
+    return named.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+  }
+}

@@ -1,0 +1,208 @@
+package latchkey.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import latchkey.api.DeviceSpec;
+import latchkey.api.GrantSpec;
+import latchkey.api.MarkSpec;
+import latchkey.api.PrincipalSpec;
+import latchkey.api.RoleSpec;
+import latchkey.api.SubjectKind;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Enrolment;
+import latchkey.model.Grant;
+import latchkey.model.JobKey;
+import latchkey.model.Keyring;
+import latchkey.model.Keyring.Purpose;
+import latchkey.model.Layout;
+import latchkey.model.Mark;
+import latchkey.model.Names;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Principal;
+import latchkey.model.Refused;
+import latchkey.model.Rights;
+import latchkey.model.Role;
+import latchkey.model.Subject;
+import latchkey.model.Totp;
+import latchkey.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the records of one request into the model's, sealing their secrets. JSON may leave out any
+ * field, so nothing here trusts one to be present. What is not valid throws {@link Refused}.
+ */
+final class Specs {
+  private static final int MAX_SECRET_BYTES = 255;
+
+  private final Keyring keyring;
+  private final Layout layout;
+  private final Map<String, Bytes> sealedSecrets = new HashMap<>();
+
+  Specs(Keyring keyring, Layout layout) {
+    this.keyring = keyring;
+    this.layout = layout;
+  }
+
+  static <T> T required(@Nullable T value, String field) {
+    if (value == null) {
+      throw Refused.invalid("'" + field + "' is missing.");
+    }
+    return value;
+  }
+
+  static <T> List<T> listed(@Nullable List<T> values, String field) {
+    if (values != null && values.stream().anyMatch(Objects::isNull)) {
+      throw Refused.invalid("'" + field + "' has an empty item.");
+    }
+    return requireNonNullElse(values, List.of());
+  }
+
+  static Mark mark(MarkSpec spec) {
+    List<SubjectKind> named =
+        Arrays.stream(SubjectKind.values()).filter(kind -> spec.named(kind) != null).toList();
+    if (named.size() != 1) {
+      throw Refused.invalid(
+          "A mark names exactly one of principal, device, sign_in, key and token.");
+    }
+    if (spec.lock() != null && spec.lock() < 1) {
+      throw Refused.invalid("'lock' is the index that the lock was saved at.");
+    }
+    return new Mark(
+        choice(Mark.Kind.values(), spec.kind()),
+        subject(named.getFirst(), requireNonNull(spec.named(named.getFirst()))),
+        requireNonNullElse(spec.lock(), 0L));
+  }
+
+  static Subject subject(SubjectKind kind, String name) {
+    return Subject.parse(Subject.Kind.valueOf(kind.name()), name);
+  }
+
+  List<Edit> principal(PrincipalSpec spec) {
+    var principal =
+        new Principal(
+            required(spec.name(), "name"),
+            choice(Principal.Kind.values(), spec.kind()),
+            listed(spec.groups(), "groups"),
+            requireNonNullElse(spec.admin(), false));
+    boolean enrols = spec.passwordHash() != null || spec.totpSecret() != null;
+    if (principal.kind() == Principal.Kind.JOB ? enrols : spec.keys() != null) {
+      throw Refused.invalid(
+          "An engineer has a password_hash and a totp_secret, and a job has keys.");
+    }
+    var edits = new ArrayList<Edit>(List.of(new Edit.PutPrincipal(principal)));
+    if (enrols) {
+      byte[] codeSecret = Totp.parseSecret(required(spec.totpSecret(), "totp_secret"));
+      var enrolment =
+          new Enrolment(
+              required(spec.passwordHash(), "password_hash"),
+              keyring.seal(Purpose.CODE_SECRET, codeSecret));
+      edits.add(new Edit.PutEnrolment(principal.name(), enrolment));
+    }
+    if (spec.keys() != null) {
+      List<JobKey.Stored> keys =
+          listed(spec.keys(), "keys").stream().map(key -> key(principal.name(), key)).toList();
+      edits.add(new Edit.PutKeys(principal.name(), keys));
+    }
+    return edits;
+  }
+
+  private static JobKey.Stored key(String job, PrincipalSpec.Key spec) {
+    Subject key = Subject.parse(Subject.Kind.KEY, required(spec.id(), "id"));
+    if (!key.principal().equals(job)) {
+      throw Refused.invalid("The id " + key.id() + " is that of another job's key.");
+    }
+    if (!required(spec.hash(), "hash").matches("\\p{XDigit}{64}")) {
+      throw Refused.invalid("A key's hash is its SHA-256, as 64 hexadecimal digits.");
+    }
+    return new JobKey.Stored(key.serial(), new Bytes(HexFormat.of().parseHex(spec.hash())));
+  }
+
+  Device device(DeviceSpec spec) {
+    String region = Names.fold(required(spec.region(), "region"));
+    if (layout.indexOf(region) < 0) {
+      throw Refused.invalid(
+          "A region is one of "
+              + layout.regions().stream().map(Layout.Region::name).collect(Collectors.joining(", "))
+              + ".");
+    }
+    return new Device(
+        required(spec.name(), "name"),
+        prefix(required(spec.address(), "address")),
+        Platform.parse(required(spec.platform(), "platform")),
+        region,
+        listed(spec.groups(), "groups"),
+        Stream.concat(
+                Stream.of(required(spec.secret(), "secret")),
+                Stream.ofNullable(spec.secondSecret()))
+            .map(secret -> sealedSecrets.computeIfAbsent(secret, this::seal))
+            .toList(),
+        requireNonNullElse(spec.requireMessageAuthenticator(), true),
+        requireNonNullElse(spec.disconnectPort(), 0));
+  }
+
+  /** An interface's address with its mask would make every neighbour pass for this device. */
+  private static Prefix prefix(String address) {
+    Prefix prefix = Prefix.parse(address);
+    String host = address.split("/", 2)[0];
+    if (!Prefix.parse(host).equals(prefix.shortenedTo(Prefix.MAX_LENGTH))) {
+      throw Refused.invalid(
+          "Write %s for this device alone, or %s for its whole network.".formatted(host, prefix));
+    }
+    return prefix;
+  }
+
+  private Bytes seal(String secret) {
+    byte[] bytes = secret.getBytes(UTF_8);
+    if (bytes.length == 0 || bytes.length > MAX_SECRET_BYTES) {
+      throw Refused.invalid("A secret has 1 to " + MAX_SECRET_BYTES + " bytes.");
+    }
+    return keyring.seal(Purpose.DEVICE_SECRET, bytes);
+  }
+
+  static Role role(RoleSpec spec) {
+    var role =
+        new Role(
+            required(spec.name(), "name"),
+            required(spec.privilege(), "privilege"),
+            listed(spec.rules(), "rules").stream().map(Specs::rule).toList());
+    Rights.check(role);
+    return role;
+  }
+
+  private static Role.Rule rule(RoleSpec.Rule spec) {
+    if ((spec.permit() == null) == (spec.deny() == null)) {
+      throw Refused.invalid("A rule has either 'permit' or 'deny'.");
+    }
+    return new Role.Rule(spec.permit() != null, requireNonNullElse(spec.permit(), spec.deny()));
+  }
+
+  static Grant grant(GrantSpec spec) {
+    return new Grant(
+        required(spec.name(), "name"),
+        listed(required(spec.principalGroups(), "principal_groups"), "principal_groups"),
+        listed(required(spec.deviceGroups(), "device_groups"), "device_groups"),
+        required(spec.role(), "role"));
+  }
+
+  private static <K extends Enum<K>> K choice(K[] kinds, @Nullable String word) {
+    List<String> words = Arrays.stream(kinds).map(kind -> Names.fold(kind.name())).toList();
+    int at = words.indexOf(Names.fold(required(word, "kind")));
+    if (at < 0) {
+      throw Refused.invalid("'kind' is one of " + String.join(", ", words) + ".");
+    }
+    return kinds[at];
+  }
+}

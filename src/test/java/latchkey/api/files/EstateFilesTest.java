@@ -1,0 +1,202 @@
+package latchkey.api.files;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import latchkey.api.ChangesRequest;
+import latchkey.api.DeviceSpec;
+import latchkey.api.GrantSpec;
+import latchkey.api.Problem.Flaw;
+import latchkey.api.RoleSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EstateFilesTest {
+  private static final String CSV =
+      """
+      name,address,platform,region,groups,secret
+      r1,192.0.2.1,ios,west,core edge,0123
+      """;
+  private static final DeviceSpec R1 =
+      DeviceSpec.of("r1", "192.0.2.1", "ios", "west", List.of("core", "edge"), "0123");
+
+  @TempDir Path dir;
+
+  @Test
+  void yamlGivesEveryList() throws IOException {
+    ChangesRequest request =
+        request(
+            "estate.yaml",
+            """
+            principals:
+              - {name: alice, kind: engineer, groups: [noc], admin: true}
+            devices:
+              - {name: r1, address: 192.0.2.1, platform: ios, region: west, groups: [core, edge], secret: 0123}
+            ---
+            roles:
+              - name: viewer
+                privilege: 1
+                rules:
+                  - deny: show run.*
+                  - permit: show .*
+            grants:
+              - {name: noc, principal_groups: [noc], device_groups: ["*"], role: viewer}
+            remove:
+              devices: [1.10]
+              roles:
+            """);
+
+    assertThat(request.principals().getFirst().admin()).isTrue();
+    assertThat(request.devices()).containsExactly(R1);
+    assertThat(request.roles())
+        .containsExactly(
+            new RoleSpec(
+                "viewer",
+                1,
+                List.of(RoleSpec.Rule.denying("show run.*"), RoleSpec.Rule.permitting("show .*"))));
+    assertThat(request.grants())
+        .containsExactly(new GrantSpec("noc", List.of("noc"), List.of("*"), "viewer"));
+    assertThat(request.remove().devices()).containsExactly("1.10");
+  }
+
+  @Test
+  void anchorsAndMergesAreFollowed() throws IOException {
+    ChangesRequest request =
+        request(
+            "estate.yaml",
+            """
+            devices:
+              - &first {name: r0, address: 192.0.2.0, platform: ios, region: west, groups: [core, edge], secret: &s 0123}
+              - {<<: *first, name: r1, address: 192.0.2.1, secret: *s}
+            """);
+    assertThat(request.devices().getLast()).isEqualTo(R1);
+  }
+
+  @Test
+  void everyMisshapenRecordIsReportedWithItsLine() throws IOException {
+    assertThat(
+            errors(
+                "a.yaml",
+                """
+            roles:
+              - name: a
+                privilege: high
+              - name: b
+                rule: []
+            principals:
+              - alice
+              - {name: bob, groups: noc}
+            device: []
+            """))
+        .containsExactly(
+            "a.yaml:2: 'privilege' must be a whole number.",
+            "a.yaml:4: There is no field 'rule' here. The fields are name, privilege, rules.",
+            "a.yaml:7: A principal is a set of named fields, such as 'name: ...'.",
+            "a.yaml:8: 'groups' must be a list.",
+            "a.yaml:9: There is no list 'device'. Use principals, devices, roles and grants, or remove.");
+  }
+
+  @Test
+  void aSyntaxErrorDoesNotQuoteTheSecretOnItsLine() throws IOException {
+    assertThat(errors("a.yaml", "devices:\n  - secret: hunter2: oops\n"))
+        .singleElement()
+        .asString()
+        .startsWith("a.yaml:2: This is not valid YAML")
+        .doesNotContain("hunter2");
+  }
+
+  @Test
+  void aMissingDashDoesNotMergeTwoRecords() throws IOException {
+    assertThat(errors("a.yaml", "roles:\n  - name: a\n    name: b\n"))
+        .containsExactly("a.yaml:3: 'name' is given twice. Is a '- ' missing before it?");
+  }
+
+  @Test
+  void csvReadsTheSameHoweverASpreadsheetSavesIt() throws IOException {
+    for (String text :
+        List.of(
+            CSV,
+            "\uFEFF" + CSV.replace("\n", "\r\n"),
+            CSV.replace(',', ';'),
+            CSV.replace(',', '\t'),
+            CSV.replace(",", " , "),
+            "sep=,\nInventory, spring,,,,\n\n" + CSV + ",,,,,\n\n",
+            CSV.replace("name,address", "Name,\"ADDRESS\"")
+                .replace("core edge", "\"core, edge\""))) {
+      assertThat(request("a.csv", text).devices()).as(text).containsExactly(R1);
+    }
+    assertThat(read("a.csv", CSV.getBytes(UTF_16)).request("id", false, List.of()).devices())
+        .containsExactly(R1);
+  }
+
+  @Test
+  void aNetBoxExportGivesHostsNotSubnets() throws IOException {
+    assertThat(
+            request(
+                    "netbox.csv",
+                    """
+            Name,Status,Site,Role,Manufacturer,Platform,Region,IP Address,Tags
+            r1,Active,AMS 1,Core Router,Cisco,Cisco IOS-XE,West,192.0.2.1/24,"PCI scope,gold"
+            """)
+                .devices())
+        .containsExactly(
+            DeviceSpec.of(
+                "r1",
+                "192.0.2.1",
+                "ios",
+                "west",
+                List.of("pci-scope", "gold", "role-core-router", "site-ams-1"),
+                "default"));
+  }
+
+  @Test
+  void csvThatCannotBeReadSaysWhy() throws IOException {
+    assertThat(errors("a.csv", "host,ip\nr1,192.0.2.1\n"))
+        .singleElement()
+        .asString()
+        .contains("No header row");
+    assertThat(errors("a.csv", CSV + "r2,192.0.2.2,ios,west,core,edge,0123\n"))
+        .singleElement()
+        .asString()
+        .startsWith("a.csv:3: This row has more cells");
+    assertThat(errors("a.csv", CSV + "r2,\"192.0.2.2\n"))
+        .singleElement()
+        .asString()
+        .startsWith("a.csv:3:")
+        .contains("quote");
+    assertThat(read("a.csv", CSV.replace("0123", "clé secrète").getBytes(ISO_8859_1)).errors())
+        .singleElement()
+        .asString()
+        .contains("UTF-8");
+  }
+
+  @Test
+  void aServersFindingIsTracedToItsLines() throws IOException {
+    EstateFiles files = read("a.csv", (CSV + "\n" + "r1,192.0.2.2,ios,west,,x\n").getBytes(UTF_8));
+    Path file = dir.resolve("a.csv");
+    assertThat(files.locate(new Flaw("/devices/1", "The device r1 is also at /devices/0.")))
+        .isEqualTo(file + ":4: The device r1 is also at " + file + ":2.");
+  }
+
+  private ChangesRequest request(String name, String text) throws IOException {
+    EstateFiles files = read(name, text.getBytes(UTF_8));
+    assertThat(files.errors()).as(text).isEmpty();
+    return files.request("id", false, List.of());
+  }
+
+  private List<String> errors(String name, String text) throws IOException {
+    return read(name, text.getBytes(UTF_8)).errors().stream()
+        .map(error -> error.replace(dir + "/", ""))
+        .toList();
+  }
+
+  private EstateFiles read(String name, byte[] bytes) throws IOException {
+    return EstateFiles.read(List.of(Files.write(dir.resolve(name), bytes)), "default");
+  }
+}

@@ -1,0 +1,106 @@
+package latchkey.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import latchkey.api.ChangeReply;
+import latchkey.api.Json;
+import latchkey.api.MarkSpec;
+import latchkey.api.MarksRequest;
+import latchkey.api.Outcome;
+import latchkey.api.Problem;
+import latchkey.api.SubjectKind;
+import latchkey.client.Transport.Response;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClientTest {
+  private enum Server {
+    SAVES,
+    REFUSES,
+    DOUBTS,
+    IS_DOWN,
+    HANGS,
+    FORBIDS,
+    IS_A_BROKEN_PROXY
+  }
+
+  private final List<String> asked = new ArrayList<>();
+  private final Set<String> bodies = new HashSet<>();
+
+  @ParameterizedTest
+  @CsvSource({
+    "SAVES, SAVED",
+    "REFUSES IS_DOWN SAVES, SAVED",
+    "HANGS DOUBTS SAVES, SAVED",
+    "REFUSES IS_DOWN, REFUSED",
+    "IS_DOWN IS_DOWN, REFUSED",
+    "DOUBTS REFUSES, UNKNOWN",
+    "HANGS REFUSES IS_DOWN, UNKNOWN",
+    "REFUSES DOUBTS, UNKNOWN",
+    "DOUBTS FORBIDS, UNKNOWN",
+    "IS_A_BROKEN_PROXY REFUSES, UNKNOWN"
+  })
+  void aChangeIsRefusedOnlyIfNoAttemptCanApply(String servers, Outcome outcome) {
+    assertThat(revoke(client(servers)).outcome()).isEqualTo(outcome);
+    assertThat(asked).containsExactly(servers.split(" "));
+    assertThat(bodies).as("every attempt has the same request id").hasSize(1);
+  }
+
+  @Test
+  void aWrongRequestIsNotTakenToAnotherServer() {
+    assertThatThrownBy(() -> revoke(client("FORBIDS SAVES")))
+        .hasCauseInstanceOf(ProblemException.class);
+    assertThat(asked).containsExactly("FORBIDS");
+  }
+
+  @Test
+  void theClientKeepsToTheServerThatAnswered() {
+    Client client = client("IS_DOWN SAVES");
+    revoke(client);
+    revoke(client);
+    assertThat(asked).containsExactly("IS_DOWN", "SAVES", "SAVES");
+  }
+
+  private static ChangeReply revoke(Client client) {
+    var mark = MarkSpec.of("revoke", SubjectKind.PRINCIPAL, "alice", null);
+    return client.mark("credential", new MarksRequest(Client.newRequestId(), List.of(mark))).join();
+  }
+
+  private Client client(String servers) {
+    return new Client(this::answer, Stream.of(servers.split(" ")).map(URI::create).toList());
+  }
+
+  private CompletableFuture<Response> answer(URI server, Transport.Request request) {
+    asked.add(server.toString());
+    bodies.add(new String(request.body(), UTF_8));
+    return switch (Server.valueOf(server.toString())) {
+      case SAVES ->
+          completedFuture(
+              new Response(200, "{\"outcome\":\"saved\",\"index\":7,\"new\":1}".getBytes(UTF_8)));
+      case REFUSES -> problem(503, Outcome.REFUSED);
+      case DOUBTS -> problem(504, Outcome.UNKNOWN);
+      case FORBIDS -> problem(403, null);
+      case IS_DOWN -> failedFuture(new NoAnswerException(server, false, "refused"));
+      case HANGS -> failedFuture(new NoAnswerException(server, true, "no answer"));
+      case IS_A_BROKEN_PROXY -> completedFuture(new Response(503, "<html>".getBytes(UTF_8)));
+    };
+  }
+
+  private static CompletableFuture<Response> problem(int status, Outcome outcome) {
+    return completedFuture(
+        new Response(
+            status, Json.write(new Problem("title", status, "code", "detail", outcome, null))));
+  }
+}

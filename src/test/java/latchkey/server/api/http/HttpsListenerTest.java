@@ -1,0 +1,228 @@
+package latchkey.server.api.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import latchkey.client.HttpsTransport;
+import latchkey.client.NoAnswerException;
+import latchkey.client.Transport.Request;
+import latchkey.link.Authority;
+import latchkey.runtime.Metrics;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpsListenerTest {
+  private static final Authority AUTHORITY = Authority.create("test");
+  private static final Limits PATIENT = new Limits(100, 60_000, 60_000);
+  private static final String ECHO = "POST /echo HTTP/1.1\r\nAuthorization: bearer good\r\n";
+  private static final String CLOSING = "GET /hello HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+  @TempDir Path dir;
+  private final Metrics metrics = new Metrics();
+  private HttpsListener listener;
+
+  @AfterEach
+  void stop() {
+    listener.close();
+  }
+
+  @Test
+  void aConnectionIsKeptThroughAnswersAndRejections() throws Exception {
+    start(PATIENT);
+    try (var transport = transportTrusting(AUTHORITY)) {
+      assertThat(status(transport, "/echo", "good", 100)).isEqualTo(200);
+      assertThat(status(transport, "/echo", "good", 101)).isEqualTo(413);
+      assertThat(status(transport, "/echo", null, 10)).isEqualTo(401);
+      assertThat(status(transport, "/nothing", "good", 10)).isEqualTo(404);
+      assertThat(status(transport, "/hello", "good", 10)).isEqualTo(405);
+      assertThat(status(transport, "/echo", "good", 0)).isEqualTo(200);
+      assertThat(metrics.scrape())
+          .contains(
+              "latchkey_api_connections 1\n",
+              "{path=\"/echo\",status=\"200\"} 2\n",
+              "{path=\"other\",status=\"404\"} 1\n");
+    }
+  }
+
+  @Test
+  void aClientInTheMiddleOfALargeBodyStillLearnsWhyItWasTurnedAway() throws Exception {
+    start(PATIENT);
+    try (var transport = transportTrusting(AUTHORITY)) {
+      assertThat(status(transport, "/echo", null, 20 << 20)).isEqualTo(401);
+      assertThat(status(transport, "/echo", "good", 20 << 20)).isEqualTo(413);
+    }
+  }
+
+  @Test
+  void aLargeBodyIsRefusedBeforeAnyOfItIsSent() throws Exception {
+    start(new Limits(100, 2_000, 60_000));
+    assertThat(converse(ECHO + "Expect: 100-continue\r\nContent-Length: 9000000000\r\n\r\n"))
+        .startsWith("HTTP/1.1 413")
+        .contains("application/problem+json", "\"code\":\"body_too_large\"");
+  }
+
+  @Test
+  void aChunkedBodyHasTheSameLimit() throws Exception {
+    start(PATIENT);
+    String head = ECHO + "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String sixty = "3c\r\n" + "x".repeat(60) + "\r\n";
+    assertThat(converse(head + sixty + "0\r\n\r\n")).endsWith("x".repeat(60));
+    assertThat(converse(head + sixty + sixty + "0\r\n\r\n")).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void whatIsNotHttpGetsAProblemAndIsClosed() throws Exception {
+    start(PATIENT);
+    assertThat(converse("what is this\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(converse(ECHO + "X: " + "x".repeat(9000) + "\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(converse(ECHO + "Content-Length: many\r\n\r\n")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void aPipelinedRequestIsNeverAnsweredOutOfOrder() throws Exception {
+    start(PATIENT);
+    assertThat(converse(ECHO + "Content-Length: 3\r\n\r\nabc" + CLOSING))
+        .containsOnlyOnce("HTTP/1.1")
+        .endsWith("abc");
+  }
+
+  @Test
+  void slowClientsAreDropped() throws Exception {
+    start(new Limits(100, 2_000, 60_000));
+    assertThat(converse("GET /hello HT")).isEmpty();
+    assertThat(converse(ECHO + "Content-Length: 50\r\n\r\nonly this")).isEmpty();
+  }
+
+  @Test
+  void idleClientsAreDropped() throws Exception {
+    start(new Limits(100, 5_000, 200));
+    assertThat(converse("GET /hello HTTP/1.1\r\n\r\n")).endsWith("hello");
+  }
+
+  @Test
+  void connectionsPastTheLimitAreClosedWithoutHarmToTheRest() throws Exception {
+    start(new Limits(1, 60_000, 60_000));
+    try (var first = transportTrusting(AUTHORITY);
+        var second = transportTrusting(AUTHORITY)) {
+      assertThat(status(first, "/echo", "good", 1)).isEqualTo(200);
+      assertThat(noAnswer(() -> status(second, "/echo", "good", 1)).sent()).isFalse();
+      assertThat(status(first, "/echo", "good", 1)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void theTransportSendsNothingToAServerOfAnotherAuthority() throws Exception {
+    start(PATIENT);
+    try (var transport = transportTrusting(Authority.create("other"))) {
+      assertThat(noAnswer(() -> status(transport, "/echo", "good", 1)).sent()).isFalse();
+    }
+  }
+
+  @Test
+  void theTransportChecksTheServersName() throws Exception {
+    start(PATIENT, "elsewhere.example");
+    try (var transport = transportTrusting(AUTHORITY)) {
+      assertThat(noAnswer(() -> status(transport, "/echo", "good", 1)).sent()).isFalse();
+    }
+  }
+
+  @Test
+  void aRequestLeftUnansweredMayHaveArrived() throws Exception {
+    start(PATIENT);
+    try (var transport = transportTrusting(AUTHORITY)) {
+      status(transport, "/echo", "good", 1);
+      var request = new Request("/silence", null, null, Duration.ofMillis(100));
+      assertThat(noAnswer(() -> transport.send(url(), request).join()).sent()).isTrue();
+    }
+  }
+
+  private void start(Limits limits) throws IOException {
+    start(limits, "127.0.0.1");
+  }
+
+  private void start(Limits limits, String host) throws IOException {
+    var endpoints =
+        List.of(
+            Endpoint.get("/hello", _ -> completedFuture(Reply.text("hello"))),
+            Endpoint.get("/silence", _ -> new CompletableFuture<>()),
+            new Endpoint(
+                "POST",
+                "/echo",
+                call -> call.bearer().equals("good") ? 100 : 0,
+                HttpsListenerTest::echo));
+    var tls =
+        SslContextBuilder.forServer(AUTHORITY.issueForApi("server", List.of(host)).keyManager())
+            .build();
+    listener =
+        new HttpsListener(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            tls,
+            endpoints,
+            limits,
+            metrics);
+  }
+
+  private static CompletableFuture<Reply> echo(Call call) {
+    try {
+      return completedFuture(Reply.json(call.body().readAllBytes()));
+    } catch (IOException e) {
+      return failedFuture(e);
+    }
+  }
+
+  private URI url() {
+    return URI.create("https://127.0.0.1:" + listener.port());
+  }
+
+  private HttpsTransport transportTrusting(Authority authority) throws IOException {
+    Path folder = Files.createTempDirectory(dir, "ca");
+    authority.root().write(folder.resolve("ca.pem"), folder.resolve("ca.key"));
+    return new HttpsTransport(folder.resolve("ca.pem"), 1);
+  }
+
+  private int status(HttpsTransport transport, String path, String credential, int bodyBytes) {
+    return transport
+        .send(url(), new Request(path, credential, new byte[bodyBytes], Duration.ofSeconds(30)))
+        .join()
+        .status();
+  }
+
+  private static NoAnswerException noAnswer(Runnable call) {
+    return (NoAnswerException) catchThrowable(call::run).getCause();
+  }
+
+  /** Sends the text, and returns all that the server says until it closes the connection. */
+  private String converse(String text) throws Exception {
+    var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    trusted.setCertificateEntry("ca", AUTHORITY.certificate());
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(trusted);
+    var tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    try (Socket socket =
+        tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), listener.port())) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(text.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}
