@@ -1,0 +1,74 @@
+package latchkey.drill.check;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Change;
+
+/** Checks the answers to changes: P5 and P8. What their marks then do is checked where they hit. */
+record ChangeCheck(Cluster cluster, Judge judge) {
+
+  void check(List<Change> changes) {
+    for (var change : changes) {
+      for (var call : change.calls()) {
+        var request = cluster.request(change, Operation.of(change), Need.DIRECTORY, call);
+        judge.weigh(request, new Duty.Permit(), Revocation.NONE);
+        if (Answers.mayHaveArrived(call)
+            && cluster.region(request.region()).surelyCut.contain(request.when())) {
+          checkInCut(request);
+        }
+      }
+    }
+  }
+
+  private void checkInCut(Request request) {
+    var answer = request.answer();
+    if (answer == Answer.YES) {
+      judge.test(Check.P5, request, false, "saved without a directory majority");
+    }
+    boolean visible = answer == Answer.UNAVAILABLE || answer == Answer.UNKNOWN;
+    if (visible
+        || answer == Answer.YES
+        || !cluster.servers.mayBeAway(request.timed().server(), request.when())) {
+      judge.test(
+          Check.P8,
+          request,
+          visible,
+          "a change in a cut region was neither refused nor reported unknown");
+    }
+  }
+
+  /** A log that has lost nothing gives a later change a higher index. */
+  void checkOrder(List<Submission> changes) {
+    var saved = changes.stream().filter(Submission::isSaved).toList();
+    var earlier =
+        new ArrayDeque<>(
+            saved.stream().sorted(Comparator.comparingLong(Submission::savedUs)).toList());
+    Submission highest = null;
+    for (var change :
+        saved.stream().sorted(Comparator.comparingLong(Submission::submittedUs)).toList()) {
+      while (!earlier.isEmpty() && earlier.getFirst().savedUs() < change.submittedUs()) {
+        var next = earlier.removeFirst();
+        highest = highest == null || next.index() > highest.index() ? next : highest;
+      }
+      if (highest != null) {
+        var before = highest;
+        judge
+            .findings()
+            .test(
+                Check.P5,
+                change.index() > before.index(),
+                () ->
+                    new Example(
+                        "the directory used an index again",
+                        List.of(
+                            "earlier: " + before,
+                            "later: " + change,
+                            "faults: "
+                                + cluster.faults.near(
+                                    new Span(before.savedUs(), change.savedUs())))));
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package latchkey.drill.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import latchkey.drill.history.Change;
+import latchkey.drill.history.Entry;
+import latchkey.drill.history.FaultSpan;
+import latchkey.drill.history.History;
+import latchkey.drill.history.Lateness;
+import latchkey.drill.history.Session;
+import latchkey.drill.history.SignIn;
+import latchkey.drill.history.Usage;
+
+/**
+ * Checks every answer in a history.
+ *
+ * <p>The history is streamed, never held. One pass collects sign-ins, changes and faults. Then, for
+ * a share of the devices at a time, one pass gathers each line's logins and another judges the
+ * sessions. Lines never span devices, so memory depends on the share and not on the run's length.
+ */
+public final class Checker {
+  private static final int SESSIONS_PER_SHARE = 2_000_000;
+
+  private final History history;
+  private final List<SignIn> signIns = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>();
+  private final List<FaultSpan> faults = new ArrayList<>();
+  private final Marks marks = new Marks();
+  private long sessions;
+
+  private Checker(History history) {
+    this.history = history;
+  }
+
+  /** Judges the whole history, warm-up included. */
+  public static Outcome check(History history) {
+    return check(history, SESSIONS_PER_SHARE);
+  }
+
+  static Outcome check(History history, int sessionsPerShare) {
+    var checker = new Checker(history);
+    history.forEach(checker::collect);
+    return checker.judge(Math.max(1, Math.ceilDiv(checker.sessions, sessionsPerShare)));
+  }
+
+  private void collect(Entry entry) {
+    switch (entry) {
+      case Session _ -> sessions++;
+      case SignIn signIn -> signIns.add(signIn);
+      case FaultSpan fault -> faults.add(fault);
+      case Change change -> {
+        changes.add(change);
+        marks.learn(change);
+      }
+      case Usage _, Lateness _ -> {}
+    }
+  }
+
+  private Outcome judge(long shares) {
+    var cluster = new Cluster(history.run(), faults);
+    var credentials = new Credentials(cluster, marks, signIns);
+    var lines = new Lines(history.run());
+    var findings = new Findings();
+    var judge =
+        new Judge(
+            cluster,
+            Floods.reconciling(cluster, marks),
+            new Evidence(cluster, credentials, lines),
+            findings);
+    var sessionCheck = new SessionCheck(cluster, credentials, judge);
+
+    for (long share = 0; share < shares; share++) {
+      long current = share;
+      lines.clear();
+      forEachSession(
+          session -> {
+            if (current == 0) {
+              cluster.servers.learn(session);
+            }
+            if (session.device() % shares == current && !session.exchanges().isEmpty()) {
+              lines.of(session).add(Login.of(session, credentials.ofToken(session)));
+            }
+          });
+      lines.findBars();
+      forEachSession(
+          session -> {
+            if (session.device() % shares == current) {
+              sessionCheck.check(session, lines);
+            }
+          });
+    }
+    sessionCheck.enforcement.finish();
+    new SignInCheck(cluster, marks, judge).check(signIns);
+    var changeCheck = new ChangeCheck(cluster, judge);
+    changeCheck.check(changes);
+    changeCheck.checkOrder(marks.changes());
+    cluster
+        .servers
+        .neverBack()
+        .forEach(
+            server ->
+                findings.test(
+                    Check.P11,
+                    false,
+                    () ->
+                        new Example(
+                            "a server never answered again",
+                            List.of(history.run().servers().get(server).id()))));
+    return new Outcome(
+        findings,
+        sessionCheck.timeToDeny,
+        cluster.servers.restartToAnswerMaxUs(),
+        judge.reconciling());
+  }
+
+  private void forEachSession(Consumer<Session> action) {
+    history.forEach(
+        entry -> {
+          if (entry instanceof Session session) {
+            action.accept(session);
+          }
+        });
+  }
+}

@@ -1,0 +1,126 @@
+package latchkey.drill.check;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.drill.history.Call;
+import latchkey.drill.history.Entry;
+import latchkey.drill.history.FaultSpan;
+import latchkey.drill.history.Run;
+import latchkey.drill.history.Session;
+import latchkey.drill.history.Timed;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as the faults left it: what it owed a request, and what excuses it. */
+final class Cluster {
+  final Run run;
+  final Faults faults;
+  final Servers servers;
+  private final List<Region> regions;
+  private final long[] directoryFaultsUs;
+
+  Cluster(Run run, List<FaultSpan> spans) {
+    this.run = run;
+    faults = new Faults(run, spans);
+    servers = new Servers(faults);
+    regions =
+        IntStream.range(0, run.regions().size())
+            .mapToObj(region -> new Region(region, faults))
+            .toList();
+    directoryFaultsUs =
+        spans.stream().filter(Region::hitsDirectory).mapToLong(FaultSpan::beginUs).toArray();
+  }
+
+  Region region(int region) {
+    return regions.get(region);
+  }
+
+  int regionOf(Timed timed) {
+    return run.servers().get(timed.server()).region();
+  }
+
+  int homeOf(Session session) {
+    return run.devices().get(session.device()).region();
+  }
+
+  /** A request about a session's device. */
+  Request request(Session session, Operation operation, Need need, Timed timed, Span when) {
+    return new Request(operation, need, timed, regionOf(timed), homeOf(session), when, session);
+  }
+
+  /** A request that concerns no device. */
+  Request request(Entry owner, Operation operation, Need need, Call call) {
+    return new Request(operation, need, call, regionOf(call), regionOf(call), Span.of(call), owner);
+  }
+
+  /** P6: when a mark saved at this time binds both regions that a request passes through. */
+  long deadlineUs(Request request, long savedUs) {
+    if (savedUs == Times.NEVER) {
+      return Times.NEVER;
+    }
+    return Math.max(
+        region(request.region()).deadlineUs(savedUs), region(request.home()).deadlineUs(savedUs));
+  }
+
+  boolean directoryHitDuring(Span when) {
+    return Arrays.stream(directoryFaultsUs).anyMatch(us -> when.contains(new Span(us, us)));
+  }
+
+  boolean surelyStale(Request request) {
+    return region(request.home()).surelyStale.contain(request.when());
+  }
+
+  /** What, among the faults, can make a server say no to this request. */
+  @Nullable Cause explainDenial(Request request) {
+    if (request.need() == Need.DIRECTORY || request.need().isRecord()) {
+      return null;
+    }
+    if (mayBeStale(request)) {
+      return Cause.CEILING;
+    }
+    if (request.need() != Need.LINE) {
+      return null;
+    }
+    var when = request.when();
+    boolean unsure =
+        region(request.region()).storeMayBeDown.overlap(when)
+            || region(request.home()).storeMayBeDown.overlap(when)
+            || mayMissHome(request)
+            || servers.pausedDuring(request.timed().server(), when);
+    return unsure ? Cause.FAULT : null;
+  }
+
+  /** Whether a fault can have left this request with neither a yes nor a no. */
+  boolean explainsSilence(Request request) {
+    var when = Span.of(request.timed());
+    if (servers.mayBeAway(request.timed().server(), when)) {
+      return true;
+    }
+    if (!Answers.mayHaveArrived(request.timed())) {
+      return false;
+    }
+    var region = region(request.region());
+    return switch (request.need()) {
+      case LINE -> false;
+      case AUDIT -> mayMissHome(request);
+      case DIRECTORY -> region.directoryMayStall.overlap(when);
+      case NEW_TOKEN, RECEIPT, LEASE, STOP ->
+          region.storeMayStall.overlap(when)
+              || region(request.home()).storeMayStall.overlap(when)
+              || mayMissHome(request)
+              || mayBeStale(request);
+    };
+  }
+
+  private boolean mayBeStale(Request request) {
+    return region(request.region()).mayBeStale.overlap(request.when())
+        || region(request.home()).mayBeStale.overlap(request.when());
+  }
+
+  /** A home region that is behind decides nothing for a sender that is ahead of it. */
+  private boolean mayMissHome(Request request) {
+    return request.forwarded()
+        && (region(request.region()).mayBeCutFrom(request.home(), request.when())
+            || region(request.home()).mayBeBehind.overlap(request.when()));
+  }
+}

@@ -1,0 +1,105 @@
+package latchkey.drill.check;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import latchkey.drill.history.FaultSpan;
+import latchkey.drill.history.Run;
+import latchkey.drill.workload.Fault;
+
+/**
+ * A run's faults, and the times at which they did some damage.
+ *
+ * <p>The edges of a fault are known only roughly. So an excuse uses the widest reading ({@link
+ * #possibly}) and an accusation the narrowest ({@link #surely}).
+ */
+record Faults(Run run, List<FaultSpan> all) {
+
+  Spans possibly(Predicate<Damage> condition) {
+    return when(this::widest, condition);
+  }
+
+  Spans surely(Predicate<Damage> condition) {
+    return when(fault -> new Span(fault.appliedUs(), fault.undoUs()), condition);
+  }
+
+  /** The elections that may follow the onset of each fault that does this damage by itself. */
+  Spans electionsAfter(Predicate<Damage> condition) {
+    return Spans.union(
+        all.stream()
+            .filter(fault -> condition.test(new Damage(run, List.of(fault))))
+            .map(fault -> new Span(fault.beginUs(), fault.appliedUs() + Times.ELECTION)));
+  }
+
+  /** The faults whose effects may reach into this time, as text. */
+  String near(Span when) {
+    return all.stream()
+        .filter(fault -> widest(fault).extendedBy(Times.SERVER_START).overlaps(when))
+        .map(fault -> describe(fault))
+        .collect(Collectors.joining("; "));
+  }
+
+  private String describe(FaultSpan fault) {
+    var hit =
+        fault.processes().size() == 1
+            ? fault.processes().getFirst()
+            : run.regions().get(fault.region());
+    var peer = fault.peer() < 0 ? "" : " to " + run.regions().get(fault.peer());
+    return fault.action() + " " + hit + peer + " " + new Span(fault.beginUs(), fault.undoneUs());
+  }
+
+  private Span widest(FaultSpan fault) {
+    if (Damage.groupsHit(fault).findAny().isEmpty()) {
+      return new Span(fault.beginUs(), fault.undoneUs());
+    }
+    var starting = new Span(fault.undoUs(), fault.undoneUs() + Times.MEMBER_START);
+    long peersBackUs =
+        all.stream()
+            .filter(
+                other ->
+                    waitsFor(fault, other)
+                        && new Span(other.beginUs(), other.undoneUs()).overlaps(starting))
+            .mapToLong(FaultSpan::undoneUs)
+            .reduce(fault.undoneUs(), Math::max);
+    return new Span(fault.beginUs(), peersBackUs + Times.MEMBER_START);
+  }
+
+  /** A member that may have forgotten something can need both of its peers to come back. */
+  private static boolean waitsFor(FaultSpan fault, FaultSpan other) {
+    boolean lostDisk =
+        fault.action() == Fault.Action.WIPE || fault.action() == Fault.Action.ROLLBACK;
+    return Damage.groupsHit(fault)
+        .anyMatch(
+            group -> {
+              boolean peerDown = Damage.groupsHit(other).anyMatch(group::equals);
+              return group.equals(Damage.DIRECTORY)
+                  ? lostDisk && (peerDown || Damage.isCut(other))
+                  : fault.action() != Fault.Action.PAUSE && peerDown;
+            });
+  }
+
+  private Spans when(Function<FaultSpan, Span> inForce, Predicate<Damage> condition) {
+    var spans = all.stream().map(inForce).toList();
+    long[] edges =
+        spans.stream()
+            .flatMapToLong(span -> LongStream.of(span.fromUs(), span.toUs()))
+            .sorted()
+            .distinct()
+            .toArray();
+    return Spans.union(
+        IntStream.range(1, edges.length)
+            .mapToObj(i -> new Span(edges[i - 1], edges[i]))
+            .filter(
+                piece -> {
+                  var active =
+                      IntStream.range(0, all.size())
+                          .filter(i -> spans.get(i).contains(piece))
+                          .mapToObj(all::get)
+                          .toList();
+                  return condition.test(new Damage(run, active));
+                }));
+  }
+}

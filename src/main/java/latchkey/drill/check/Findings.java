@@ -1,0 +1,98 @@
+package latchkey.drill.check;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What the checker found. */
+public final class Findings {
+  private static final int EXAMPLES = 3;
+
+  private static final class Counts<K extends Enum<K>> {
+    private final Map<K, long[]> counts;
+
+    Counts(Class<K> keys) {
+      counts = new EnumMap<>(keys);
+    }
+
+    void add(K key) {
+      counts.computeIfAbsent(key, _ -> new long[1])[0]++;
+    }
+
+    long of(K key) {
+      return counts.getOrDefault(key, new long[1])[0];
+    }
+  }
+
+  private final Counts<Check> violations = new Counts<>(Check.class);
+  private final Counts<Check> checked = new Counts<>(Check.class);
+  private final Counts<Cause> denials = new Counts<>(Cause.class);
+  private final Counts<Operation> requests = new Counts<>(Operation.class);
+  private final Counts<Operation> unexplained = new Counts<>(Operation.class);
+  private final Map<String, List<Example>> examples = new LinkedHashMap<>();
+
+  Findings() {}
+
+  /** How many answers broke this check. */
+  public long violations(Check check) {
+    return violations.of(check);
+  }
+
+  /** How many cases could have broken it. */
+  public long checked(Check check) {
+    return checked.of(check);
+  }
+
+  /** How many denials this explains. */
+  public long denials(Cause cause) {
+    return denials.of(cause);
+  }
+
+  /** How many tries there were from time zero on. */
+  public long requests(Operation operation) {
+    return requests.of(operation);
+  }
+
+  /** How many of those got neither yes nor no, with no fault to explain it. */
+  public long unexplained(Operation operation) {
+    return unexplained.of(operation);
+  }
+
+  /** The first few cases of each violated check, and of each operation's unexplained silences. */
+  public Map<String, List<Example>> examples() {
+    return Collections.unmodifiableMap(examples);
+  }
+
+  /** Counts one case, and a violation unless it {@code held}. */
+  void test(Check check, boolean held, Supplier<Example> example) {
+    checked.add(check);
+    if (!held) {
+      violations.add(check);
+      keep(check.key(), example);
+    }
+  }
+
+  void countDenial(Cause cause) {
+    denials.add(cause);
+  }
+
+  void countRequest(Operation operation) {
+    requests.add(operation);
+  }
+
+  void countUnexplained(Operation operation, Supplier<Example> example) {
+    unexplained.add(operation);
+    keep("unexplained " + operation.key(), example);
+  }
+
+  private void keep(String heading, Supplier<Example> example) {
+    var kept = examples.computeIfAbsent(heading, _ -> new ArrayList<>());
+    if (kept.size() < EXAMPLES) {
+      kept.add(example.get());
+    }
+  }
+}

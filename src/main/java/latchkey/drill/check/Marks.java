@@ -1,0 +1,103 @@
+package latchkey.drill.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import latchkey.drill.history.Change;
+import latchkey.drill.history.Mark;
+
+/** Every mark that was tried, by its subject. */
+final class Marks {
+  private record Subject(Mark.Subject kind, String name) {}
+
+  private record Tried(Mark.Kind kind, Submission change) {}
+
+  private final Map<Subject, List<Tried>> bySubject = new HashMap<>();
+  private final List<Submission> changes = new ArrayList<>();
+
+  void learn(Change change) {
+    var submission = Submission.of(changes.size(), change);
+    changes.add(submission);
+    for (var mark : change.marks()) {
+      bySubject
+          .computeIfAbsent(new Subject(mark.subject(), mark.name()), _ -> new ArrayList<>(1))
+          .add(new Tried(mark.kind(), submission));
+    }
+  }
+
+  List<Submission> changes() {
+    return changes;
+  }
+
+  /** Adds the marks on a credential's own id, which kill it whenever it was issued. */
+  Revocation onId(Revocation known, Mark.Subject kind, String id) {
+    var revocation = known;
+    for (var mark : on(kind, id)) {
+      revocation = revocation.with(mark.change(), true);
+    }
+    return revocation;
+  }
+
+  /**
+   * Adds the marks on a principal or device, which kill what was issued before the issuer had them.
+   *
+   * @param issuerHasUs the time by which the issuer has a mark, given when it was saved
+   */
+  Revocation onOwner(
+      Revocation known,
+      Mark.Subject kind,
+      String name,
+      Span issued,
+      LongUnaryOperator issuerHasUs) {
+    var revocation = known;
+    for (var mark : on(kind, name)) {
+      var change = mark.change();
+      if (mark.kind() != Mark.Kind.UNLOCK
+          && issued.fromUs() <= issuerHasUs.applyAsLong(change.savedUs())) {
+        revocation = revocation.with(change, issued.toUs() < change.submittedUs());
+      }
+    }
+    return revocation;
+  }
+
+  /** What the locks on a principal or device demand of a request for something new. */
+  Duty lockDuty(Mark.Subject kind, String name, Span when, LongUnaryOperator inForceUs) {
+    var marks = on(kind, name);
+    Duty duty = new Duty.Permit();
+    for (var lock : marks) {
+      if (lock.kind() != Mark.Kind.LOCK) {
+        continue;
+      }
+      long unlockSubmittedUs = Times.NEVER;
+      long unlockSavedUs = Times.NEVER;
+      for (var unlock : marks) {
+        if (unlock.kind() == Mark.Kind.UNLOCK
+            && unlock.change().triedUs() > lock.change().submittedUs()) {
+          unlockSubmittedUs = Math.min(unlockSubmittedUs, unlock.change().submittedUs());
+          unlockSavedUs = Math.min(unlockSavedUs, unlock.change().savedUs());
+        }
+      }
+      if (new Span(inForceUs.applyAsLong(lock.change().savedUs()), unlockSubmittedUs)
+          .contains(when)) {
+        return new Duty.Revoked("the " + kind + " is locked", lock.change().savedUs());
+      }
+      if (new Span(lock.change().submittedUs(), inForceUs.applyAsLong(unlockSavedUs))
+          .overlaps(when)) {
+        duty = new Duty.Either(Cause.MARK);
+      }
+    }
+    return duty;
+  }
+
+  Stream<String> describe(Mark.Subject kind, String name) {
+    return on(kind, name).stream()
+        .map(mark -> mark.kind() + " " + kind + " " + name + ": " + mark.change());
+  }
+
+  private List<Tried> on(Mark.Subject kind, String name) {
+    return bySubject.getOrDefault(new Subject(kind, name), List.of());
+  }
+}

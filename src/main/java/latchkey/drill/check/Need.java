@@ -1,0 +1,34 @@
+package latchkey.drill.check;
+
+import latchkey.drill.history.Exchange;
+
+/** What a request depends on besides its server, and so which faults can fail it. */
+enum Need {
+  /** An authorization. Whatever else fails, its server must say no in time. */
+  LINE,
+  /** A mint. */
+  NEW_TOKEN,
+  /** A redemption. Only the store may refuse it. */
+  RECEIPT,
+  /** A job's sign-in. */
+  LEASE,
+  /** A code sign-in or a change. */
+  DIRECTORY,
+  /** A start or command record. */
+  AUDIT,
+  /** A stop record, which the store must have too. */
+  STOP;
+
+  static Need of(Exchange exchange) {
+    return switch (exchange.kind()) {
+      case LOOK_UP, EXEC, COMMAND, PROBE -> LINE;
+      case REDEEM, RESEND, REUSE -> RECEIPT;
+      case START_RECORD, COMMAND_RECORD -> AUDIT;
+      case STOP_RECORD -> STOP;
+    };
+  }
+
+  boolean isRecord() {
+    return this == AUDIT || this == STOP;
+  }
+}

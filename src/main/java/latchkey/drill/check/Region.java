@@ -1,0 +1,130 @@
+package latchkey.drill.check;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import latchkey.drill.history.FaultSpan;
+import latchkey.drill.workload.Fault;
+
+/** What the faults mean for one region: when it is excused, and when it is bound. */
+final class Region {
+  /** It may have had no directory majority, or have been catching up after regaining one. */
+  final Spans mayBeBehind;
+
+  final Spans surelyCut;
+  final Spans mayBeStale;
+  final Spans surelyStale;
+
+  /** The first moments at which a region that was past the ceiling must serve again. */
+  final Spans reopened;
+
+  /** A shard may have lacked two members, so that servers had no lease or no lines. */
+  final Spans storeMayBeDown;
+
+  /** A shard may have had no leader. */
+  final Spans storeMayStall;
+
+  /** A request for the directory's leader may have gone unanswered. */
+  final Spans directoryMayStall;
+
+  /** One of its processes, or a directory member, was away or coming back: the test of P11. */
+  final Spans disturbed;
+
+  private final List<Spans> mayBeCutFrom;
+  private final Faults faults;
+
+  Region(int region, Faults faults) {
+    this.faults = faults;
+    var run = faults.run();
+    long ceilingUs = run.limits().ceilingUs();
+    int regions = run.regions().size();
+
+    mayBeBehind =
+        faults
+            .possibly(damage -> damage.mayLackMajority(region))
+            .map(span -> span.extendedBy(Times.TO_HEAL));
+    surelyCut = faults.surely(damage -> damage.surelyLacksMajority(region));
+    mayBeStale =
+        mayBeBehind.map(
+            span -> new Span(span.fromUs() + ceilingUs - Times.LAST_ROUND, span.toUs()));
+    surelyStale = surelyCut.map(span -> new Span(span.fromUs() + ceilingUs, span.toUs()));
+    reopened =
+        Spans.union(
+            mayBeStale.stream()
+                .filter(surelyStale::overlap)
+                .map(span -> new Span(span.toUs(), span.toUs() + Times.TO_HEAL)));
+    mayBeCutFrom =
+        IntStream.range(0, regions)
+            .mapToObj(
+                other ->
+                    faults
+                        .possibly(damage -> !damage.linked(region, other))
+                        .map(span -> span.extendedBy(Times.TO_HEAL)))
+            .toList();
+
+    storeMayBeDown =
+        faults
+            .possibly(damage -> damage.storeMembersDown(region) > 1)
+            .map(span -> span.extendedBy(Times.ELECTION));
+    storeMayStall =
+        storeMayBeDown.plus(faults.electionsAfter(damage -> damage.storeMembersDown(region) > 0));
+
+    // The leader may be anywhere: behind a cut link, or waiting on its own region's store.
+    var elections =
+        faults.electionsAfter(
+            damage ->
+                damage.faults().stream()
+                    .anyMatch(
+                        fault ->
+                            Damage.isCut(fault) || Damage.groupsHit(fault).findAny().isPresent()));
+    var cutLinks =
+        faults.possibly(
+            damage ->
+                damage.hasCutLink(region)
+                    && damage.faults().stream()
+                        .anyMatch(fault -> fault.action() == Fault.Action.CUT_LINK));
+    directoryMayStall =
+        mayBeBehind
+            .plus(elections)
+            .plus(cutLinks.map(span -> span.extendedBy(Times.TO_HEAL)))
+            .plus(storeMayBeDown);
+
+    disturbed =
+        Spans.union(
+            faults.all().stream()
+                .filter(
+                    fault ->
+                        hitsDirectory(fault)
+                            || (fault.region() == region && !fault.processes().isEmpty()))
+                .map(fault -> new Span(fault.beginUs(), fault.undoneUs() + Times.TO_HEAL)));
+  }
+
+  /** P6: when every server of the region must enforce a mark that was saved at this time. */
+  long deadlineUs(long savedUs) {
+    long connectedUs = savedUs + Times.TO_DENY;
+    var behind = mayBeBehind.around(connectedUs);
+    return behind == null ? connectedUs : behind.toUs();
+  }
+
+  /** When the outage that holds up a mark saved at this time was lifted, if there is one. */
+  Optional<Span> outageBefore(long savedUs) {
+    return Optional.ofNullable(mayBeBehind.around(savedUs + Times.TO_DENY))
+        .map(behind -> new Span(behind.fromUs(), healUs(behind)));
+  }
+
+  private long healUs(Span behind) {
+    return faults.all().stream()
+        .filter(fault -> Damage.isCut(fault) || Damage.groupsHit(fault).findAny().isPresent())
+        .mapToLong(FaultSpan::undoUs)
+        .filter(undoUs -> undoUs <= behind.toUs() - Times.TO_HEAL)
+        .reduce(behind.fromUs(), Math::max);
+  }
+
+  boolean mayBeCutFrom(int other, Span when) {
+    return mayBeCutFrom.get(other).overlap(when);
+  }
+
+  static boolean hitsDirectory(FaultSpan fault) {
+    return Damage.groupsHit(fault).anyMatch(Damage.DIRECTORY::equals);
+  }
+}

@@ -1,0 +1,69 @@
+package latchkey.drill.check;
+
+import latchkey.drill.history.Session;
+
+/** Checks one session from its mint to its last record. */
+final class SessionCheck {
+  private final Cluster cluster;
+  private final Credentials credentials;
+  private final Judge judge;
+  private final RedemptionCheck redemptions;
+  private final AuthorizationCheck authorizations;
+  final Enforcement enforcement;
+  final TimeToDeny timeToDeny;
+
+  SessionCheck(Cluster cluster, Credentials credentials, Judge judge) {
+    this.cluster = cluster;
+    this.credentials = credentials;
+    this.judge = judge;
+    redemptions = new RedemptionCheck(cluster, credentials, judge);
+    authorizations = new AuthorizationCheck(cluster, credentials, judge);
+    enforcement = new Enforcement(cluster, judge);
+    timeToDeny = new TimeToDeny(cluster);
+  }
+
+  void check(Session session, Lines lines) {
+    checkMints(session);
+    if (session.exchanges().isEmpty()) {
+      return;
+    }
+    var login = Login.of(session, credentials.ofToken(session));
+    var line = lines.of(session);
+    redemptions.check(session, login, line);
+    var telling = authorizations.check(session, login, line);
+    if (!telling.isEmpty()) {
+      enforcement.check(login.revocation(), telling);
+      timeToDeny.learn(login.revocation(), telling);
+    }
+    for (var exchange : session.exchanges()) {
+      var need = Need.of(exchange);
+      if (need.isRecord()) {
+        judge.weigh(
+            cluster.request(
+                session, Operation.of(session, exchange), need, exchange, Span.of(exchange)),
+            new Duty.Permit(),
+            Revocation.NONE);
+      }
+    }
+  }
+
+  private void checkMints(Session session) {
+    var revocation = credentials.ofSignIn(session);
+    for (var mint : session.mints()) {
+      var request =
+          cluster.request(
+              session, Operation.ofMint(cluster.run, session), Need.NEW_TOKEN, mint, Span.of(mint));
+      var duty =
+          credentials
+              .duty(revocation, request)
+              .and(credentials.lockDuty(session, request))
+              .and(
+                  Duty.byAge(
+                      "sign-in",
+                      credentials.signInOf(session).when(),
+                      cluster.run.limits().signInLifetimeUs(),
+                      request.when()));
+      judge.weigh(request, duty, revocation);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package latchkey.drill.check;
+
+import java.util.Locale;
+import latchkey.drill.history.FaultSpan;
+
+/** The times that the promises name, and those that the checker allows a fault. In microseconds. */
+final class Times {
+  static final long NEVER = FaultSpan.NEVER;
+  static final long SECOND = 1_000_000;
+
+  /** P6: from "saved" until a connected region denies. */
+  static final long TO_DENY = 2 * SECOND;
+
+  /** P6: from regaining a directory majority until a region has caught up. */
+  static final long TO_HEAL = 10 * SECOND;
+
+  /** P2: how long a receipt answers. */
+  static final long RECEIPT = 60 * SECOND;
+
+  /** How long after a stop record another server may permit from its cache. */
+  static final long LINE_CACHE = 5 * SECOND;
+
+  /** How long a group may go without a leader after it loses a member. */
+  static final long ELECTION = 5 * SECOND;
+
+  /** From a member's launch until it counts toward a majority. */
+  static final long MEMBER_START = 5 * SECOND;
+
+  /** From a server's launch until it must answer. */
+  static final long SERVER_START = 60 * SECOND;
+
+  /** How long a server that has just come back may take over its backlog. */
+  static final long BACKLOG = 2 * SECOND;
+
+  /** How far the cluster's idea of an expiry may lie from the drill's. */
+  static final long CLOCK_SLACK = SECOND;
+
+  /** How much older than a cut the last confirmation before it may be. */
+  static final long LAST_ROUND = SECOND;
+
+  private Times() {}
+
+  static String text(long us) {
+    return us >= NEVER ? "never" : String.format(Locale.ROOT, "%.4fs", us / 1e6);
+  }
+}

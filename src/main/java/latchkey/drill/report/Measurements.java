@@ -1,0 +1,107 @@
+package latchkey.drill.report;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import latchkey.drill.check.Answers;
+import latchkey.drill.check.Operation;
+import latchkey.drill.history.Call;
+import latchkey.drill.history.Change;
+import latchkey.drill.history.Entry;
+import latchkey.drill.history.Exchange;
+import latchkey.drill.history.FaultSpan;
+import latchkey.drill.history.History;
+import latchkey.drill.history.Lateness;
+import latchkey.drill.history.Run;
+import latchkey.drill.history.Session;
+import latchkey.drill.history.SignIn;
+import latchkey.drill.history.Timed;
+import latchkey.drill.history.Usage;
+
+/** The rates, waits and costs in a history, gathered in one pass. */
+final class Measurements {
+  final Run run;
+  final Map<Operation, Timeline> operations = new EnumMap<>(Operation.class);
+  final List<FaultSpan> faults = new ArrayList<>();
+  final List<Usage> usage = new ArrayList<>();
+  final List<Lateness> lateness = new ArrayList<>();
+
+  /** By the device's region. */
+  final List<Timeline> redemptions;
+
+  private final List<Gaps> redemptionGaps;
+  private final List<Gaps> authorizationGaps;
+
+  Measurements(History history) {
+    run = history.run();
+    for (var operation : EnumSet.complementOf(EnumSet.of(Operation.PROBE))) {
+      operations.put(operation, new Timeline(run));
+    }
+    redemptions = run.regions().stream().map(_ -> new Timeline(run)).toList();
+    redemptionGaps = run.regions().stream().map(_ -> new Gaps()).toList();
+    authorizationGaps = run.regions().stream().map(_ -> new Gaps()).toList();
+    history.forEach(this::add);
+    faults.sort(Comparator.comparingLong(FaultSpan::beginUs));
+  }
+
+  /** The longest that any one region answered no redemption, or no authorization. */
+  long longestGapMs() {
+    return Stream.concat(redemptionGaps.stream(), authorizationGaps.stream())
+        .mapToLong(gaps -> gaps.longestMs(run))
+        .max()
+        .orElse(0);
+  }
+
+  private void add(Entry entry) {
+    switch (entry) {
+      case Session session -> addSession(session);
+      case SignIn signIn -> addCalls(Operation.SIGN_IN, signIn.calls());
+      case Change change -> addCalls(Operation.of(change), change.calls());
+      case FaultSpan fault -> faults.add(fault);
+      case Usage used -> usage.add(used);
+      case Lateness late -> lateness.add(late);
+    }
+  }
+
+  private void addSession(Session session) {
+    addCalls(Operation.ofMint(run, session), session.mints());
+    int home = run.devices().get(session.device()).region();
+    for (var exchange : session.exchanges()) {
+      var operation = Operation.of(session, exchange);
+      boolean last = Answers.decided(exchange) || !wasRetried(exchange, session);
+      count(operation, exchange, last);
+      if (operation == Operation.REDEEM) {
+        redemptions.get(home).add(exchange, last);
+        redemptionGaps.get(home).add(exchange);
+      } else if (operation == Operation.AUTHORIZE) {
+        authorizationGaps.get(home).add(exchange);
+      }
+    }
+  }
+
+  private void addCalls(Operation operation, List<Call> calls) {
+    for (int i = 0; i < calls.size(); i++) {
+      count(operation, calls.get(i), i == calls.size() - 1);
+    }
+  }
+
+  private void count(Operation operation, Timed attempt, boolean last) {
+    var timeline = operations.get(operation);
+    if (timeline != null) {
+      timeline.add(attempt, last);
+    }
+  }
+
+  private static boolean wasRetried(Exchange exchange, Session session) {
+    return session.exchanges().stream()
+        .anyMatch(
+            other ->
+                other.kind() == exchange.kind()
+                    && other.dueUs() == exchange.dueUs()
+                    && other.attempt() > exchange.attempt());
+  }
+}

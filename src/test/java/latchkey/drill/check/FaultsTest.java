@@ -1,0 +1,164 @@
+package latchkey.drill.check;
+
+import static latchkey.drill.check.Check.P10;
+import static latchkey.drill.check.Check.P11;
+import static latchkey.drill.check.Check.P6;
+import static latchkey.drill.check.Check.P7;
+import static latchkey.drill.check.Check.WRONG_DENIAL;
+import static latchkey.drill.check.Check.WRONG_PERMIT;
+import static latchkey.drill.check.Script.CENTRAL;
+import static latchkey.drill.check.Script.CENTRAL_0;
+import static latchkey.drill.check.Script.EAST;
+import static latchkey.drill.check.Script.EAST_0;
+import static latchkey.drill.check.Script.IOS;
+import static latchkey.drill.check.Script.WEST;
+import static latchkey.drill.check.Script.WEST_0;
+import static latchkey.drill.check.Script.WEST_1;
+import static latchkey.drill.check.Script.us;
+import static latchkey.drill.history.Answer.NO;
+import static latchkey.drill.history.Answer.TIMEOUT;
+import static latchkey.drill.history.Answer.UNAVAILABLE;
+import static latchkey.drill.history.Answer.UNREACHED;
+import static latchkey.drill.history.Answer.YES;
+import static latchkey.drill.history.Exchange.Kind.REDEEM;
+import static latchkey.drill.history.Exchange.Kind.REUSE;
+import static latchkey.drill.workload.Fault.Action.KILL;
+import static latchkey.drill.workload.Fault.Action.WIPE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.drill.workload.Fault;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FaultsTest {
+  private final Script drill = new Script();
+
+  @Test
+  void aCutExplainsNoDenialOrSilenceInsideTheRegion() {
+    drill.cut(WEST, 5, 50);
+    drill.logIn(IOS, 1).command(6, YES).command(7, NO).command(8, TIMEOUT);
+
+    assertThat(drill.violations()).containsExactly(P7, P7, WRONG_DENIAL);
+    assertThat(drill.findings().checked(P7)).isEqualTo(3);
+  }
+
+  @Test
+  void aCutExplainsTheFailureOfAForwardedRequest() {
+    drill.cut(EAST, 5, 50);
+    var shell = drill.logIn(IOS, 1).send(REUSE, 1, 6, EAST_0, UNAVAILABLE).command(7, EAST_0, NO);
+    assertThat(drill.violations()).isEmpty();
+    assertThat(drill.findings().unexplained(Operation.REDEEM_AGAIN)).isZero();
+
+    shell.command(7, CENTRAL_0, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void pastTheCeilingARegionMustRefuse() {
+    drill.ceiling(20).cut(WEST, 5, 50);
+    var shell = drill.logIn(IOS, 1).command(23, YES).command(24.5, NO).command(26, NO);
+    assertThat(drill.violations()).isEmpty();
+
+    shell.command(25.1, YES);
+    assertThat(drill.violations()).containsExactly(P7, WRONG_PERMIT);
+  }
+
+  @Test
+  void aRegionMayNotCloseEarlyOrStayClosedAfterItsHeal() {
+    drill.ceiling(20).cut(WEST, 5, 50);
+    drill.logIn(IOS, 1).command(23, NO).command(59, NO).command(61, NO);
+
+    assertThat(drill.violations()).containsExactly(P7, P7, WRONG_DENIAL, WRONG_DENIAL);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "PAUSE", "WIPE"})
+  void oneStoreMembersLossExplainsNoDenial(Fault.Action action) {
+    drill.hit(action, "west-store-0-0", 5, 15);
+    drill.hit(action, "west-store-1-0", 5, 15);
+    drill.logIn(IOS, 1).command(5.5, NO);
+    assertThat(drill.violations()).containsExactly(P11, WRONG_DENIAL);
+
+    drill.hit(action, "west-store-0-1", 5, 15);
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void oneStoreMembersLossExplainsErrorsOnlyForAnElection() {
+    drill.hit(KILL, "west-store-0-0", 5, 50);
+    drill.token(IOS, 6).send(REDEEM, 0, 6, WEST_0, UNAVAILABLE);
+    assertThat(drill.findings().unexplained(Operation.REDEEM)).isZero();
+
+    drill.token(IOS, 20).send(REDEEM, 0, 20, WEST_0, UNAVAILABLE);
+    assertThat(drill.findings().unexplained(Operation.REDEEM)).isEqualTo(1);
+  }
+
+  @Test
+  void aMemberThatLostItsDiskMayWaitForBothPeers() {
+    drill.hit(KILL, "west-store-0-0", 5, 60);
+    drill.hit(WIPE, "west-store-0-1", 10, 11);
+    drill.logIn(IOS, 1).command(50, NO).command(80, NO);
+
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void aCutAndADeadMemberElsewhereLeaveNoMajority() {
+    drill.cut(CENTRAL, 2, 90);
+    drill.revoke(drill.logIn(IOS, 1).command(20, YES), 9);
+    assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
+
+    drill.hit(KILL, "east-directory", 10, 30);
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void aDeadServerExplainsItsOwnSilenceUntilItAnswers() {
+    drill.hit(KILL, "west-server-0", 5, 10);
+    drill
+        .logIn(IOS, 1)
+        .command(6, UNREACHED)
+        .command(11, UNREACHED)
+        .command(12, YES)
+        .command(20, TIMEOUT)
+        .command(6, WEST_1, TIMEOUT);
+
+    assertThat(drill.findings().unexplained(Operation.AUTHORIZE)).isEqualTo(2);
+    assertThat(drill.outcome().restartToAnswerMaxUs()).isEqualTo(us(2.01));
+  }
+
+  @Test
+  void aServerThatNeverComesBackBreaksP11() {
+    drill.hit(KILL, "west-server-0", 5, 10);
+    drill.logIn(IOS, 1).command(40, UNREACHED);
+
+    assertThat(drill.violations()).containsExactly(P11);
+  }
+
+  @Test
+  void aFloodMayNotStallLoginsAfterTheHeal() {
+    drill.cut(WEST, 5, 50);
+    drill.flood(10);
+    drill.logIn(IOS, 51);
+    assertThat(drill.violations()).isEmpty();
+    assertThat(drill.findings().checked(P10)).isPositive();
+
+    drill.token(IOS, 52).send(REDEEM, 0, 52, WEST_0, TIMEOUT);
+    drill.token(IOS, 70).send(REDEEM, 0, 70, WEST_0, TIMEOUT);
+    assertThat(drill.violations()).containsExactly(P10);
+  }
+
+  @Test
+  void anExampleNamesTheSessionServerMarkAndFault() {
+    drill.hit(KILL, "west-server-0", 10, 11);
+    drill.revoke(drill.logIn(IOS, 1).command(30, YES), 5);
+
+    assertThat(String.join("\n", drill.findings().examples().get("P9").getFirst().context()))
+        .contains(
+            "\"show version\" 30.0000s..30.0100s at west-server-0 -> YES",
+            "backup (read-only) on ios-0",
+            "saved 5.0100s",
+            "KILL west-server-0 10.0000s");
+  }
+}

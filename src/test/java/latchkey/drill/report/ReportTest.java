@@ -1,0 +1,148 @@
+package latchkey.drill.report;
+
+import static latchkey.drill.check.Script.EAST;
+import static latchkey.drill.check.Script.HOSTILE;
+import static latchkey.drill.check.Script.IOS;
+import static latchkey.drill.check.Script.SHOW;
+import static latchkey.drill.check.Script.WEST_0;
+import static latchkey.drill.check.Script.WEST_1;
+import static latchkey.drill.check.Script.us;
+import static latchkey.drill.history.Answer.TIMEOUT;
+import static latchkey.drill.history.Answer.UNAVAILABLE;
+import static latchkey.drill.history.Answer.YES;
+import static latchkey.drill.history.Exchange.Kind.COMMAND;
+import static latchkey.drill.history.Exchange.Kind.REDEEM;
+import static latchkey.drill.workload.Fault.Action.KILL;
+import static latchkey.drill.workload.Fault.Action.PAUSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import latchkey.drill.check.Script;
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Exchange;
+import latchkey.drill.history.Usage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class ReportTest {
+  private final Script drill = new Script();
+
+  @Test
+  void theJsonHasEveryFieldThatOutsideChecksRead() {
+    drill.logIn(IOS, 20).command(21, YES);
+    drill.add(new Usage("load", 2, 30));
+    drill.add(new Usage("load", 3, 40));
+
+    var json = json();
+    assertThat(json.get("passed").asBoolean()).isTrue();
+    assertThat(json.propertyNames())
+        .contains("longest_gap_ms", "restart_to_answer_max_ms", "barred");
+    assertThat(json.get("violations").propertyNames())
+        .contains("P1", "P11", "wrong_permit", "wrong_denial");
+    assertThat(json.get("checked").propertyNames()).contains("P1", "P11");
+    assertThat(json.get("operations").propertyNames())
+        .contains("authorize", "account", "mint", "redeem", "mint_remote", "sign_in", "revoke");
+    assertThat(json.at("/operations/authorize").propertyNames())
+        .contains(
+            "offered_per_s",
+            "answered_per_s",
+            "p50_ms",
+            "p99_ms",
+            "p999_ms",
+            "max_ms",
+            "worst_10s_p99_ms",
+            "timeouts",
+            "unavailable");
+    assertThat(json.get("time_to_deny_ms").propertyNames())
+        .contains("connected_max", "after_heal_max");
+    assertThat(json.get("peak_pss_mb").propertyNames()).contains("server", "store", "directory");
+    assertThat(json.at("/cpu_s/load").asDouble()).isEqualTo(5);
+  }
+
+  @Test
+  void aWaitCountsFromWhenDueAcrossAFailoverAndSkipsTheWarmUp() {
+    drill.hit(PAUSE, "west-server-0", 19, 25);
+    drill
+        .logIn(IOS, 1)
+        .add(new Exchange(COMMAND, SHOW, 0, WEST_0, us(5), 0, 4_000_000, YES, ""))
+        .add(new Exchange(COMMAND, SHOW, 0, WEST_0, us(20), 0, 3_000_000, TIMEOUT, ""))
+        .add(new Exchange(COMMAND, SHOW, 1, WEST_1, us(20), 3_000_000, 1_000, YES, ""));
+
+    var authorize = json().at("/operations/authorize");
+    assertThat(authorize.get("p50_ms").asDouble()).isEqualTo(3001);
+    assertThat(authorize.get("max_ms").asDouble()).isEqualTo(3001);
+    assertThat(authorize.get("timeouts").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void theWorstWindowShowsAStallThatTheOverallP99Hides() {
+    var shell = drill.logIn(IOS, 1);
+    IntStream.range(0, 900).forEach(i -> shell.command(10 + i / 10.0, YES));
+    IntStream.range(0, 3)
+        .forEach(
+            i ->
+                shell.add(new Exchange(COMMAND, SHOW, 0, WEST_1, us(50 + i), 0, 500_000, YES, "")));
+
+    var authorize = json().at("/operations/authorize");
+    assertThat(authorize.get("p99_ms").asDouble()).isBetween(10.0, 10.1);
+    assertThat(authorize.get("worst_10s_p99_ms").asDouble()).isEqualTo(500);
+  }
+
+  @Test
+  void aGapRunsFromTheFirstUnservedRequestToTheNextAnswer() {
+    drill.hit(KILL, "west-store-0-0", 50, 60);
+    drill.logIn(IOS, 20);
+    drill.token(IOS, 50).send(REDEEM, 0, 50, WEST_0, UNAVAILABLE);
+    drill.logIn(IOS, 50.79);
+
+    assertThat(json().get("longest_gap_ms").asInt()).isEqualTo(800);
+  }
+
+  @Test
+  void redemptionsDuringAFloodAreSetBesideThoseBefore() {
+    drill.logIn(IOS, 20);
+    drill.flood(30);
+    drill.token(IOS, 31).add(new Exchange(REDEEM, 0, 0, WEST_0, us(31), 0, 70_000, YES, ""));
+
+    var flood = json().at("/floods/0");
+    assertThat(flood.get("redeem_p99_before_ms").asDouble()).isEqualTo(10);
+    assertThat(flood.get("redeem_p99_during_ms").asDouble()).isEqualTo(70);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NO", "UNAVAILABLE", "TIMEOUT", "MALFORMED"})
+  void aClusterThatPermitsNothingFails(Answer answer) {
+    drill.logIn(IOS, 20).command(21, answer);
+
+    assertThat(Report.of(drill.history()).passed()).isFalse();
+  }
+
+  @Test
+  void anEmptyHistoryFails() {
+    assertThat(Report.of(drill.history()).summary()).contains("FAILED", "nothing was tested");
+  }
+
+  @Test
+  void usersTextStaysTextOnThePageAndInTheTerminal(@TempDir Path dir) throws IOException {
+    drill.cut(EAST, 30, 40);
+    drill.logIn(IOS, 20).send(COMMAND, HOSTILE, 21, WEST_0, YES);
+    var report = Report.of(drill.history());
+
+    assertThat(report.write(dir.resolve("report.json"))).isEqualTo(dir.resolve("report.html"));
+    assertThat(dir.resolve("report.html"))
+        .content()
+        .contains("&lt;script&gt;", "class=\"fault\"", "cut_region east")
+        .doesNotContain("<script", "NaN");
+    assertThat(report.summary()).contains("alert(1)").doesNotContain("\033");
+  }
+
+  private JsonNode json() {
+    return new JsonMapper().readTree(Report.of(drill.history()).json());
+  }
+}
