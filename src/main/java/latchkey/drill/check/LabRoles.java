@@ -19,8 +19,7 @@ final class LabRoles {
   private static final Set<String> FILTERS =
       Set.of(
           "include", "exclude", "begin", "section", "count", "grep", "egrep", "match", "except",
-          "head", "tail", "last", "json", "xml", "no-more", "wc", "uniq", "i", "inc", "ex", "sec",
-          "b");
+          "head", "tail", "last", "json", "xml", "no-more", "wc", "i", "inc", "sec", "b");
   private static final Pattern PART_START = Pattern.compile("(?=[;&|`<>]|\\$\\()");
 
   private LabRoles() {}

@@ -16,7 +16,7 @@ final class Line {
     UNIQUE_PORT,
     /** By user and remote address, so a revoked login bars the rest. */
     SHARED,
-    /** By user alone. Such a device never asks per command, so nothing is barred. */
+    /** On a device that never asks per command, so that a bar would stop nothing. */
     UNBARRED
   }
 
@@ -24,7 +24,10 @@ final class Line {
   record Key(Kind kind, int device, int principal, String remoteAddress, String port) {
     static Key of(Run run, Session session) {
       var platform = run.devices().get(session.device()).platform();
-      if (session.protocol() == Session.Protocol.RADIUS || platform.equals("junos")) {
+      if (session.protocol() == Session.Protocol.RADIUS) {
+        return new Key(Kind.UNBARRED, session.device(), session.principal(), "", session.port());
+      }
+      if (platform.equals("junos")) {
         return new Key(Kind.UNBARRED, session.device(), session.principal(), "", "");
       }
       return platform.equals("ios")

@@ -21,6 +21,7 @@ import latchkey.drill.history.Session;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Timed;
 import latchkey.drill.history.Usage;
+import latchkey.drill.workload.Fault;
 
 /** The rates, waits and costs in a history, gathered in one pass. */
 final class Measurements {
@@ -60,11 +61,37 @@ final class Measurements {
     switch (entry) {
       case Session session -> addSession(session);
       case SignIn signIn -> addCalls(Operation.SIGN_IN, signIn.calls());
-      case Change change -> addCalls(Operation.of(change), change.calls());
+      case Change change -> addChange(change);
       case FaultSpan fault -> faults.add(fault);
       case Usage used -> usage.add(used);
       case Lateness late -> lateness.add(late);
     }
+  }
+
+  /**
+   * A flood is marked like any other fault. Batches that follow each other closely are one flood.
+   */
+  private void addChange(Change change) {
+    addCalls(Operation.of(change), change.calls());
+    if (change.origin() != Change.Origin.FLOOD) {
+      return;
+    }
+    int region = run.servers().get(change.calls().getFirst().server()).region();
+    long fromUs = change.calls().getFirst().dueUs();
+    long toUs = change.calls().getLast().answeredUs();
+    for (var other : List.copyOf(faults)) {
+      if (other.action() == Fault.Action.MARK_FLOOD
+          && other.region() == region
+          && other.beginUs() <= toUs + Timeline.SECOND_US
+          && fromUs <= other.undoneUs() + Timeline.SECOND_US) {
+        faults.remove(other);
+        fromUs = Math.min(fromUs, other.beginUs());
+        toUs = Math.max(toUs, other.undoneUs());
+      }
+    }
+    faults.add(
+        new FaultSpan(
+            Fault.Action.MARK_FLOOD, region, -1, false, List.of(), fromUs, fromUs, toUs, toUs));
   }
 
   private void addSession(Session session) {

@@ -193,7 +193,7 @@ public final class Script {
         new Run(
             "by hand",
             1,
-            1,
+            1_000_000,
             STEP * us(30),
             us(10),
             us(100),

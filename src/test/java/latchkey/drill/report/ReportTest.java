@@ -36,8 +36,8 @@ class ReportTest {
   @Test
   void theJsonHasEveryFieldThatOutsideChecksRead() {
     drill.logIn(IOS, 20).command(21, YES);
-    drill.add(new Usage("load", 2, 30));
-    drill.add(new Usage("load", 3, 40));
+    drill.add(new Usage("load", 2000, 30));
+    drill.add(new Usage("load", 3000, 40));
 
     var json = json();
     assertThat(json.get("passed").asBoolean()).isTrue();
@@ -113,6 +113,18 @@ class ReportTest {
     var flood = json().at("/floods/0");
     assertThat(flood.get("redeem_p99_before_ms").asDouble()).isEqualTo(10);
     assertThat(flood.get("redeem_p99_during_ms").asDouble()).isEqualTo(70);
+  }
+
+  @Test
+  void aFloodsBatchesAreMarkedAsOneFault(@TempDir Path dir) throws IOException {
+    drill.flood(30);
+    drill.flood(31.5);
+    drill.flood(30.8);
+
+    assertThat(Report.of(drill.history()).write(dir.resolve("report.json")))
+        .content()
+        .containsOnlyOnce("mark_flood")
+        .contains("30.0 s: mark_flood east, until 31.5 s");
   }
 
   @ParameterizedTest
