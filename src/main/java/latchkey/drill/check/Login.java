@@ -9,7 +9,7 @@ import latchkey.drill.history.Session;
  * What a session shows of the login that its token may have opened. Each time is {@link
  * Times#NEVER} if it did not come.
  *
- * @param mayOpenUs the send of the first redemption request that was not refused
+ * @param mayOpenUs the send of the first redemption request that may have won the token
  * @param openedUs the first yes to a redemption
  */
 record Login(
@@ -23,8 +23,13 @@ record Login(
   static Login of(Session session, Revocation revocation) {
     long mayOpenUs = Times.NEVER;
     long openedUs = Times.NEVER;
-    for (var copies : Copies.of(session)) {
-      if (copies.mayHaveLoggedIn()) {
+    var requests = Copies.of(session);
+    long spentUs =
+        requests.stream()
+            .mapToLong(copies -> copies.firstAnswerUs(Answer.NO))
+            .reduce(Times.NEVER, Math::min);
+    for (var copies : requests) {
+      if (copies.got(Answer.YES) || (copies.mayHaveLoggedIn() && copies.firstSentUs() <= spentUs)) {
         mayOpenUs = Math.min(mayOpenUs, copies.firstSentUs());
         openedUs = Math.min(openedUs, copies.firstAnswerUs(Answer.YES));
       }

@@ -4,6 +4,8 @@ import static latchkey.drill.check.Check.P6;
 import static latchkey.drill.check.Check.WRONG_DENIAL;
 import static latchkey.drill.check.Check.WRONG_PERMIT;
 import static latchkey.drill.check.Script.CONFIGURE;
+import static latchkey.drill.check.Script.EAST;
+import static latchkey.drill.check.Script.EAST_0;
 import static latchkey.drill.check.Script.IOS;
 import static latchkey.drill.check.Script.JUNOS;
 import static latchkey.drill.check.Script.LINUX;
@@ -12,12 +14,14 @@ import static latchkey.drill.check.Script.SHOW;
 import static latchkey.drill.check.Script.WEST_0;
 import static latchkey.drill.check.Script.WEST_1;
 import static latchkey.drill.history.Answer.NO;
+import static latchkey.drill.history.Answer.TIMEOUT;
 import static latchkey.drill.history.Answer.YES;
 import static latchkey.drill.history.Exchange.Kind.COMMAND;
 import static latchkey.drill.history.Exchange.Kind.EXEC;
 import static latchkey.drill.history.Exchange.Kind.LOOK_UP;
 import static latchkey.drill.history.Exchange.Kind.PROBE;
 import static latchkey.drill.history.Exchange.Kind.REDEEM;
+import static latchkey.drill.history.Exchange.Kind.REUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,16 @@ class LineTest {
   void aLoginThatEndedBeforeItsNeighbourBeganBarsNothing() {
     drill.revoke(drill.logIn(NXOS, 1).stop(2, YES), 5);
     drill.logIn(NXOS, 3).command(6, NO);
+
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void anUnansweredReuseOfARefusedTokenBarsNothing() {
+    drill.cut(EAST, 7, 20);
+    drill.revoke(
+        drill.token(NXOS, 1).send(REDEEM, 0, 6, WEST_0, NO).send(REUSE, 1, 8, EAST_0, TIMEOUT), 2);
+    drill.token(NXOS, 30).send(REDEEM, 0, 30, WEST_0, NO);
 
     assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
   }
