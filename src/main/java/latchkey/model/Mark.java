@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import java.util.List;
+
 /**
  * A revocation, a lock or an unlock.
  *
@@ -23,6 +25,14 @@ public record Mark(Kind kind, Subject subject, long lock) {
     if (lock < 0 || (kind != Kind.UNLOCK && lock != 0)) {
       throw Refused.invalid("Only an unlock names a lock, by its index.");
     }
+  }
+
+  /** Whether these only revoke the principal's own sign-ins and tokens, which anyone may do. */
+  public static boolean allOwnedBy(List<Mark> marks, String principal) {
+    return marks.stream()
+        .map(Mark::subject)
+        .allMatch(
+            subject -> subject.kind().isCredential() && subject.principal().equals(principal));
   }
 
   public static Mark revoke(Subject subject) {

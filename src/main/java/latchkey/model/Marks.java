@@ -37,6 +37,11 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return standing == null ? 0 : standing.lockedAt();
   }
 
+  /** Why this sign-in cannot be used now, or null. Its logins outlive its expiry, not its marks. */
+  public @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
+    return nowMs >= signIn.expiresAtMs() ? Refusal.SIGN_IN_EXPIRED : against(signIn);
+  }
+
   /** Why this sign-in is dead, or null if no mark hits it. */
   public @Nullable Refusal against(SignIn signIn) {
     Refusal refusal =

@@ -28,7 +28,8 @@ public enum Refusal {
   NO_STORE(503, "The device's home region did not answer. Try again."),
   NO_MAJORITY(503, "This region cannot reach a directory majority. Nothing was changed."),
   UNKNOWN_OUTCOME(504, "The directory may or may not have this. Ask again with the same id."),
-  OVERLOADED(503, "The server is busy. Try again.");
+  OVERLOADED(503, "The server is busy. Try again."),
+  INTERNAL(500, "The server failed. Its log says why.");
 
   private final int httpStatus;
   private final String message;

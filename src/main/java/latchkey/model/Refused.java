@@ -2,8 +2,10 @@ package latchkey.model;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A refusal on its way to the caller. The message is fit to show, and holds no secret. */
 public final class Refused extends RuntimeException {
@@ -28,6 +30,27 @@ public final class Refused extends RuntimeException {
   public static @Nullable Refused in(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof Refused refused ? refused : null;
+  }
+
+  /**
+   * Why a future failed. A failure that is no refusal is a bug: it is logged, and decides nothing.
+   */
+  public static Refusal reasonOf(Throwable failure) {
+    Refused refused = in(failure);
+    if (refused == null) {
+      LoggerFactory.getLogger(Refused.class).error("A request failed unexpectedly", failure);
+    }
+    return refused == null ? Refusal.INTERNAL : refused.refusal();
+  }
+
+  /** The same result, except that any refusal which decided nothing becomes this one. */
+  public static <T> CompletableFuture<T> ifUndecided(CompletableFuture<T> result, Refusal instead) {
+    return result.exceptionallyCompose(
+        failure -> {
+          Refused refused = in(failure);
+          boolean undecided = refused != null && refused.refusal().undecided();
+          return CompletableFuture.failedFuture(undecided ? new Refused(instead) : failure);
+        });
   }
 
   public Refusal refusal() {

@@ -1,6 +1,8 @@
 package latchkey.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * One thread of control with its clocks. Tasks run one at a time, in the order given.
@@ -25,6 +27,11 @@ public interface Loop extends Executor {
           every(periodMs, task);
           task.run();
         });
+  }
+
+  /** Starts asynchronous work on the loop. What it throws fails the result. */
+  default <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> work) {
+    return CompletableFuture.supplyAsync(work, this).thenCompose(result -> result);
   }
 
   /** A scheduled task. */

@@ -1,0 +1,24 @@
+package latchkey.feed;
+
+import java.util.List;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.wire.Codec;
+
+/** What takes the directory from one index to the next. */
+public sealed interface Delta {
+  Codec<Delta> CODEC = Codec.of(Delta.class);
+
+  record Marked(List<Mark> marks) implements Delta {}
+
+  record Edited(List<Edit> edits) implements Delta {}
+
+  /** One chunk of a bulk change. It has no effect until the change is switched on. */
+  record Staged(long bulk, List<Edit> edits) implements Delta {}
+
+  record SwitchedOn(long bulk) implements Delta {}
+
+  record Discarded(long bulk) implements Delta {}
+
+  record HorizonMoved(long horizon) implements Delta {}
+}

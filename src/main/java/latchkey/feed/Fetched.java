@@ -1,0 +1,4 @@
+package latchkey.feed;
+
+/** The reply to a follower that said what it wants. */
+public record Fetched(Page page) {}

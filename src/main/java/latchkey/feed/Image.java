@@ -1,0 +1,129 @@
+package latchkey.feed;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.EstateEditor;
+import latchkey.model.Fingerprints;
+import latchkey.model.Marks;
+import latchkey.wire.Codec;
+
+/** A whole view, in parts. Equal views have the same parts, whichever process cuts them. */
+public final class Image {
+  private sealed interface Content {
+    record Horizon(long horizon) implements Content {}
+
+    record Edits(List<Edit> edits) implements Content {}
+
+    record Standings(List<Marks.Standing> standings) implements Content {}
+
+    record Credentials(List<long[]> buckets) implements Content {}
+
+    record Chunk(long bulk, List<Edit> edits) implements Content {}
+  }
+
+  private static final Codec<Content> CODEC = Codec.of(Content.class);
+  private static final int RECORDS_PER_PART = 2000;
+  private static final int LONGS_PER_PART = 32_768;
+  private static final int ROLES_PER_PART = 4;
+
+  private final long index;
+  private final List<Supplier<Content>> parts = new ArrayList<>();
+
+  /** Cheap: a part is encoded only when it is asked for, on whichever thread asks. */
+  public Image(View view) {
+    index = view.index();
+    Estate estate = view.estate();
+    parts.add(() -> new Content.Horizon(view.marks().horizon()));
+    addEdits(estate.accounts().buckets(), account -> account.edits().stream());
+    addEdits(estate.devices().buckets(), device -> Stream.of(new Edit.PutDevice(device)));
+    List<Edit> roles =
+        estate.policy().roles().values().stream().<Edit>map(Edit.PutRole::new).toList();
+    cut(roles, _ -> 1, ROLES_PER_PART, Content.Edits::new);
+    List<Edit> grants =
+        estate.policy().grants().values().stream().<Edit>map(Edit.PutGrant::new).toList();
+    cut(grants, _ -> 1, RECORDS_PER_PART, Content.Edits::new);
+    cut(
+        view.marks().standings().buckets(),
+        Collection::size,
+        RECORDS_PER_PART,
+        some -> new Content.Standings(some.stream().flatMap(Collection::stream).toList()));
+    cut(
+        view.marks().credentials().buckets(),
+        bucket -> bucket.length,
+        LONGS_PER_PART,
+        Content.Credentials::new);
+    view.staged()
+        .forEach(
+            (bulk, chunks) ->
+                chunks.forEach(chunk -> parts.add(() -> new Content.Chunk(bulk, chunk))));
+  }
+
+  public long index() {
+    return index;
+  }
+
+  public int partCount() {
+    return parts.size();
+  }
+
+  public Page.Part part(int number) {
+    return new Page.Part(index, number, parts.size(), CODEC.encode(parts.get(number).get()));
+  }
+
+  public List<Page.Part> allParts() {
+    return IntStream.range(0, parts.size()).mapToObj(this::part).toList();
+  }
+
+  /** The view that all these parts, in order, are the image of. */
+  public static View assemble(List<Page.Part> parts) {
+    var editor = new EstateEditor(Estate.EMPTY);
+    var standings = new ArrayList<Marks.Standing>();
+    var credentials = new ArrayList<long[]>();
+    var staged = new TreeMap<Long, List<List<Edit>>>();
+    long horizon = 0;
+    for (Page.Part part : parts) {
+      switch (CODEC.decode(part.bytes())) {
+        case Content.Horizon content -> horizon = content.horizon();
+        case Content.Edits content -> content.edits().forEach(editor::apply);
+        case Content.Standings content -> standings.addAll(content.standings());
+        case Content.Credentials content -> credentials.addAll(content.buckets());
+        case Content.Chunk(long bulk, List<Edit> edits) ->
+            staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
+      }
+    }
+    Marks marks = Marks.of(horizon, standings, Fingerprints.ofBuckets(credentials));
+    return new View(parts.getFirst().index(), editor.done(), marks, staged);
+  }
+
+  private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {
+    cut(
+        buckets,
+        Collection::size,
+        RECORDS_PER_PART,
+        some ->
+            new Content.Edits(some.stream().flatMap(Collection::stream).flatMap(edits).toList()));
+  }
+
+  private <T> void cut(
+      List<T> items, Function<T, Integer> weight, int perPart, Function<List<T>, Content> content) {
+    int from = 0;
+    int weighed = 0;
+    for (int to = 1; to <= items.size(); to++) {
+      weighed += weight.apply(items.get(to - 1));
+      if (weighed >= perPart || to == items.size()) {
+        List<T> some = items.subList(from, to);
+        parts.add(() -> content.apply(some));
+        from = to;
+        weighed = 0;
+      }
+    }
+  }
+}

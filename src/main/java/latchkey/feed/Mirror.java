@@ -1,0 +1,122 @@
+package latchkey.feed;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Mark;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+
+/**
+ * One process's copy of the directory's state. It moves only forward, and only from one view that
+ * the directory really had to a later one, so its index says exactly which marks it holds.
+ *
+ * <p>One thread changes it. Any may call {@link #view} and {@link #touches}.
+ */
+public final class Mirror {
+  /** Told of each move, after it is made. */
+  public interface Listener {
+    /** The view is now one index further, by this encoded delta. */
+    void stepped(View view, byte[] delta);
+
+    /** The view was replaced as a whole. */
+    void jumped(View view);
+  }
+
+  private static final Codec<Page.Part> PARTS = Codec.of(Page.Part.class);
+
+  private final Touches touches = new Touches();
+  private final List<Listener> listeners = new ArrayList<>();
+  private final List<Page.Part> collected = new ArrayList<>();
+  private volatile View view = View.EMPTY;
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public View view() {
+    return view;
+  }
+
+  public long index() {
+    return view.index();
+  }
+
+  public Touches touches() {
+    return touches;
+  }
+
+  public Want want() {
+    long image = collected.isEmpty() ? 0 : collected.getFirst().index();
+    return new Want(index(), image, collected.size());
+  }
+
+  /** Takes what fits, and ignores what is old, repeated or beyond a gap. */
+  public void accept(Page page) {
+    switch (page) {
+      case Page.Deltas deltas -> {
+        while (deltas.after() <= index() && index() < deltas.reach()) {
+          byte[] delta = deltas.deltas().get((int) (index() - deltas.after()));
+          take(view.after(Delta.CODEC.decode(delta)), delta);
+        }
+      }
+      case Page.Part part -> collect(part);
+    }
+  }
+
+  /** Moves by a step that was worked out from the present view and this delta. */
+  public void take(View.Step step, byte[] delta) {
+    View next = step.view();
+    for (Mark mark : step.marks()) {
+      touches.touch(mark.subject(), next.index());
+    }
+    if (next.marks().horizon() != view.marks().horizon()) {
+      touches.touchEverything(next.index());
+    }
+    view = next;
+    if (!collected.isEmpty() && collected.getFirst().index() <= next.index()) {
+      collected.clear();
+    }
+    listeners.forEach(listener -> listener.stepped(next, delta));
+  }
+
+  public void jumpTo(View next) {
+    collected.clear();
+    touches.touchEverything(next.index());
+    view = next;
+    listeners.forEach(listener -> listener.jumped(next));
+  }
+
+  /**
+   * For a member's snapshot, a half-collected image included: every member must finish it alike.
+   */
+  public FrozenPart freeze() {
+    View frozen = view;
+    var unfinished = List.copyOf(collected);
+    return out -> {
+      PARTS.writeAll(new Image(frozen).allParts(), out);
+      PARTS.writeAll(unfinished, out);
+    };
+  }
+
+  public void restore(DataInputStream in) throws IOException {
+    jumpTo(Image.assemble(PARTS.readAll(in)));
+    collected.addAll(PARTS.readAll(in));
+  }
+
+  private void collect(Page.Part part) {
+    if (part.index() <= index()) {
+      return;
+    }
+    if (part.number() == 0) {
+      collected.clear();
+    } else if (part.index() != want().image() || part.number() != collected.size()) {
+      return;
+    }
+    collected.add(part);
+    if (collected.size() == part.count()) {
+      jumpTo(Image.assemble(collected));
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package latchkey.feed;
+
+import java.util.List;
+import latchkey.wire.Codec;
+
+/** A piece of the feed, small enough for one message or one log entry. */
+public sealed interface Page {
+  Codec<Page> CODEC = Codec.of(Page.class);
+
+  /** The encoded deltas at {@code after + 1} and the indexes that follow. */
+  record Deltas(long after, List<byte[]> deltas) implements Page {
+    public long reach() {
+      return after + deltas.size();
+    }
+  }
+
+  /** One of the {@code count} parts of the image of the view at {@code index}. */
+  record Part(long index, int number, int count, byte[] bytes) implements Page {}
+}

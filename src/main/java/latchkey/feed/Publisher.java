@@ -1,0 +1,114 @@
+package latchkey.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import latchkey.runtime.Loop;
+
+/** Serves a mirror to those that follow it: recent deltas if they suffice, or else an image. */
+public final class Publisher implements Mirror.Listener {
+  public static final int PAGE_BYTES = 256 << 10;
+  private static final int TAIL_BYTES = 8 << 20;
+  private static final int BYTES_PER_DELTA = 64;
+  private static final int MAX_IMAGES = 3;
+
+  /** An image is shared by new followers until they would have this much to replay after it. */
+  private static final int IMAGE_LAG_BYTES = 512 << 10;
+
+  /** An image that followers are collecting, with the parts that were encoded so far. */
+  private static final class Offer {
+    final Image image;
+    final Map<Integer, Page.Part> encoded = new HashMap<>();
+    long bytesSince;
+    boolean used;
+
+    Offer(View view) {
+      image = new Image(view);
+    }
+
+    Page.Part part(int number) {
+      used = true;
+      return encoded.computeIfAbsent(number, image::part);
+    }
+  }
+
+  private final Mirror mirror;
+  private final NavigableMap<Long, byte[]> tail = new TreeMap<>();
+  private final Deque<Offer> offers = new ArrayDeque<>();
+  private long tailBytes;
+
+  private Publisher(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  public static Publisher of(Mirror mirror, Loop loop) {
+    var publisher = new Publisher(mirror);
+    mirror.listen(publisher);
+    loop.every(30_000, publisher::dropUnusedImages);
+    return publisher;
+  }
+
+  /** The next page for a follower. It holds no deltas if the follower is not behind. */
+  public Page page(Want want) {
+    if (want.after() >= mirror.index() || tail.containsKey(want.after() + 1)) {
+      return deltas(want.after(), PAGE_BYTES);
+    }
+    for (Offer offer : offers) {
+      if (offer.image.index() == want.image() && want.part() < offer.image.partCount()) {
+        return offer.part(want.part());
+      }
+    }
+    Offer newest = offers.peekLast();
+    if (newest == null
+        || newest.bytesSince > IMAGE_LAG_BYTES
+        || newest.image.index() <= want.after()) {
+      newest = new Offer(mirror.view());
+      offers.addLast(newest);
+      if (offers.size() > MAX_IMAGES) {
+        offers.removeFirst();
+      }
+    }
+    return newest.part(0);
+  }
+
+  /** As many deltas after this index as are at hand, until they pass the size. Perhaps none. */
+  public Page.Deltas deltas(long after, int maxBytes) {
+    var deltas = new ArrayList<byte[]>();
+    int bytes = 0;
+    for (byte[] delta = tail.get(after + 1);
+        delta != null && bytes < maxBytes;
+        delta = tail.get(after + 1 + deltas.size())) {
+      deltas.add(delta);
+      bytes += delta.length;
+    }
+    return new Page.Deltas(after, deltas);
+  }
+
+  @Override
+  public void stepped(View view, byte[] delta) {
+    tail.put(view.index(), delta);
+    tailBytes += delta.length + BYTES_PER_DELTA;
+    offers.forEach(offer -> offer.bytesSince += delta.length + BYTES_PER_DELTA);
+    while (tailBytes > TAIL_BYTES) {
+      tailBytes -= requireNonNull(tail.pollFirstEntry()).getValue().length + BYTES_PER_DELTA;
+    }
+  }
+
+  @Override
+  public void jumped(View view) {
+    tail.clear();
+    tailBytes = 0;
+    offers.clear();
+  }
+
+  private void dropUnusedImages() {
+    offers.removeIf(offer -> !offer.used);
+    offers.forEach(offer -> offer.used = false);
+  }
+}

@@ -1,0 +1,82 @@
+package latchkey.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.EstateEditor;
+import latchkey.model.Mark;
+import latchkey.model.Marks;
+import latchkey.model.Minted;
+import latchkey.model.Policy;
+import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory's state at one index. Immutable, and safe to share between threads.
+ *
+ * @param staged the chunks of each bulk change that is not yet switched on
+ */
+public record View(long index, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
+  public static final View EMPTY = new View(0, Estate.EMPTY, Marks.NONE, Map.of());
+
+  /** A next view, and the marks that came with it, whether written or implied by an edit. */
+  public record Step(View view, List<Mark> marks) {}
+
+  /**
+   * The view at the next index.
+   *
+   * @throws Refused if the edits do not fit; the directory publishes no such delta
+   */
+  public Step after(Delta delta) {
+    return switch (delta) {
+      case Delta.Marked(List<Mark> written) -> step(estate, written, staged);
+      case Delta.Edited(List<Edit> edits) -> edited(List.of(edits), staged);
+      case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
+      case Delta.SwitchedOn(long bulk) -> edited(chunksOf(bulk), without(bulk));
+      case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
+      case Delta.HorizonMoved(long horizon) ->
+          new Step(new View(index + 1, estate, marks.withHorizon(horizon), staged), List.of());
+    };
+  }
+
+  /**
+   * Why this token may not be minted or redeemed: a mark, or the lack of a role. Null if it may.
+   */
+  public @Nullable Refusal against(Minted token) {
+    Refusal refusal = marks.against(token);
+    boolean hasRole =
+        estate.privilege(token.signIn().principal(), token.device()) != Policy.NO_ROLE;
+    return refusal != null || hasRole ? refusal : Refusal.NO_ROLE;
+  }
+
+  public List<List<Edit>> chunksOf(long bulk) {
+    return staged.getOrDefault(bulk, List.of());
+  }
+
+  private Step edited(List<List<Edit>> chunks, Map<Long, List<List<Edit>>> stillStaged) {
+    var editor = new EstateEditor(estate);
+    chunks.forEach(chunk -> chunk.forEach(editor::apply));
+    return step(editor.done(), editor.ended().stream().map(Mark::revoke).toList(), stillStaged);
+  }
+
+  private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {
+    return new Step(new View(index + 1, next, marks.with(written, index + 1), nextStaged), written);
+  }
+
+  private Map<Long, List<List<Edit>>> with(long bulk, List<Edit> edits) {
+    var chunks = new ArrayList<>(chunksOf(bulk));
+    chunks.add(edits);
+    var copy = without(bulk);
+    copy.put(bulk, chunks);
+    return copy;
+  }
+
+  private Map<Long, List<List<Edit>>> without(long bulk) {
+    var copy = new TreeMap<>(staged);
+    copy.remove(bulk);
+    return copy;
+  }
+}

@@ -1,0 +1,10 @@
+package latchkey.feed;
+
+/**
+ * What a mirror needs next.
+ *
+ * @param after its index
+ * @param image the index of the image that it is collecting, or 0
+ * @param part how many parts of that image it has
+ */
+public record Want(long after, long image, int part) {}

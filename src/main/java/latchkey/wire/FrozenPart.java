@@ -1,0 +1,34 @@
+package latchkey.wire;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Some state that no longer changes, which another thread may write out. */
+public interface FrozenPart {
+  void writeTo(DataOutputStream out) throws IOException;
+
+  /** The values as they are now. They must be immutable. */
+  static <T> FrozenPart of(Codec<T> codec, Collection<? extends T> values) {
+    List<T> copy = new ArrayList<>(values);
+    return out -> codec.writeAll(copy, out);
+  }
+
+  static FrozenPart ofLongs(long... values) {
+    return out -> {
+      for (long value : values) {
+        out.writeLong(value);
+      }
+    };
+  }
+
+  static FrozenPart all(FrozenPart... parts) {
+    return out -> {
+      for (FrozenPart part : parts) {
+        part.writeTo(out);
+      }
+    };
+  }
+}
