@@ -1,0 +1,15 @@
+package latchkey.consensus;
+
+import latchkey.wire.Codec;
+
+/** What any member can be asked. */
+sealed interface Call {
+  Codec<Call> CODEC = Codec.of(Call.class);
+
+  record ReadClock() implements Call {}
+
+  record Describe() implements Call {}
+
+  /** An encoded request of the directory's, or of the store's. */
+  record Ask(byte[] request) implements Call {}
+}

@@ -1,0 +1,11 @@
+package latchkey.consensus;
+
+import java.util.Optional;
+
+/**
+ * What a member says of itself.
+ *
+ * @param waitingFor in words for an operator, while it has not caught up with its floor
+ */
+public record MemberStatus(
+    boolean leader, long term, long markIndex, Optional<String> waitingFor) {}

@@ -1,0 +1,287 @@
+package latchkey.consensus;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.runtime.Loop;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's copy of a state machine. As leader it packs commands into entries and stamps each
+ * entry with the group's time. Everything here runs on the loop.
+ */
+public final class Replica<C> implements ReplicatedLog.Listener {
+  /**
+   * How a leader fills its log.
+   *
+   * @param entriesInFlight commands that arrive while this many are uncommitted share the next one
+   * @param tickMs an idle leader appends this often, so that time passes in the log
+   */
+  public record Pace(int entriesInFlight, long tickMs) {}
+
+  /** {@code run} and {@code batch} let the member that appended it find who is waiting. */
+  private record Entry(int version, long run, long batch, long timeMs, List<byte[]> commands) {}
+
+  /** With no command, a barrier. */
+  private record Offered(byte @Nullable [] command, CompletableFuture<Object> result) {}
+
+  /** Of entries and snapshots, and so of every command and every part of the state in them. */
+  private static final int FORMAT_VERSION = 1;
+
+  private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
+  private static final int ENTRY_BYTES = 512 << 10;
+  private static final int MAX_QUEUED = 20_000;
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  private final Loop loop;
+  private final ReplicatedLog log;
+  private final StateMachine<C> machine;
+  private final Codec<C> commands;
+  private final Pace pace;
+  private final long run;
+  private final GroupClock clock;
+  private final Deque<Offered> queue = new ArrayDeque<>();
+  private final Map<Long, List<Offered>> inFlight = new LinkedHashMap<>();
+
+  private Runnable onProgress = () -> {};
+  private Position applied = Position.START;
+  private long timeMs;
+  private long queuedBytes;
+  private long lastBatch;
+  private long appendedAtMs;
+  private boolean flushDue;
+  private boolean elected;
+
+  /** Counts leaderships. A leader serves once an entry of its own has shown it the time and era. */
+  private long reign;
+
+  private long servingReign = -1;
+
+  public Replica(
+      Loop loop,
+      ReplicatedLog log,
+      StateMachine<C> machine,
+      Codec<C> commands,
+      Pace pace,
+      RandomGenerator random) {
+    this.loop = loop;
+    this.log = log;
+    this.machine = machine;
+    this.commands = commands;
+    this.pace = pace;
+    this.run = random.nextLong();
+    this.clock = new GroupClock(loop);
+  }
+
+  /** {@code onProgress} runs after each entry, snapshot and change of leadership. */
+  public void start(Runnable onProgress) {
+    this.onProgress = onProgress;
+    loop.every(pace.tickMs() / 2, this::tick);
+    log.start(this);
+  }
+
+  /** Whether this member believes that it leads. Only a commit proves it. */
+  public boolean isLeader() {
+    return servingReign == reign;
+  }
+
+  /** Changes whenever this member gains or loses the lead. */
+  public long reign() {
+    return reign;
+  }
+
+  public long term() {
+    return applied.term();
+  }
+
+  public @Nullable String waitingFor() {
+    return log.waitingFor();
+  }
+
+  /** The group's time now, and never less than the last entry's. */
+  public long nowMs() {
+    return Math.max(timeMs, clock.nowMs());
+  }
+
+  /**
+   * Commits a command. Fails with {@link Refused} if that is the decision or the queue is full, and
+   * with {@link NotLeaderException} if it may or may not commit.
+   */
+  public CompletableFuture<Object> submit(C command) {
+    return isLeader() ? offer(commands.encode(command)) : failedFuture(new NotLeaderException());
+  }
+
+  /**
+   * Completes once an entry made after this call is applied: this member led a majority since the
+   * call, and holds everything that was committed before it.
+   */
+  public CompletableFuture<Object> barrier() {
+    return isLeader() ? offer(null) : failedFuture(new NotLeaderException());
+  }
+
+  GroupClock clock() {
+    return clock;
+  }
+
+  @Override
+  public void apply(Position position, byte[] bytes) {
+    Entry entry = ENTRIES.decode(bytes);
+    checkVersion(entry.version());
+    timeMs = Math.max(timeMs, entry.timeMs());
+    machine.advance(timeMs);
+    if (position.era() != applied.era()) {
+      machine.enterEra(position.era());
+    }
+    applied = position;
+
+    var results = new ArrayDeque<Object>(entry.commands().size());
+    for (byte[] command : entry.commands()) {
+      try {
+        results.add(machine.apply(commands.decode(command)));
+      } catch (Refused refused) {
+        results.add(refused);
+      }
+    }
+    List<Offered> waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
+    if (waiting != null) {
+      servingReign = reign;
+      for (Offered offered : waiting) {
+        Object result = offered.command() == null ? Done.DONE : results.remove();
+        if (result instanceof Refused refused) {
+          offered.result().completeExceptionally(refused);
+        } else {
+          offered.result().complete(result);
+        }
+      }
+      flushSoon();
+    }
+    onProgress.run();
+  }
+
+  @Override
+  public void leading(boolean leading) {
+    elected = leading;
+    reign++;
+    var dropped = new ArrayList<Offered>();
+    inFlight.values().forEach(dropped::addAll);
+    dropped.addAll(queue);
+    inFlight.clear();
+    queue.clear();
+    queuedBytes = 0;
+    fail(dropped);
+    tick();
+    onProgress.run();
+  }
+
+  @Override
+  public ReplicatedLog.Frozen freeze() {
+    Position position = applied;
+    long frozenAtMs = timeMs;
+    FrozenPart state = machine.freeze();
+    return stream -> {
+      var out = new DataOutputStream(stream);
+      out.writeInt(FORMAT_VERSION);
+      out.writeLong(position.term());
+      out.writeLong(position.index());
+      out.writeLong(frozenAtMs);
+      state.writeTo(out);
+      out.flush();
+    };
+  }
+
+  @Override
+  public void restore(InputStream stream) throws IOException {
+    var in = new DataInputStream(stream);
+    checkVersion(in.readInt());
+    applied = new Position(in.readLong(), in.readLong());
+    timeMs = in.readLong();
+    machine.restore(in);
+    onProgress.run();
+  }
+
+  private void tick() {
+    boolean due = !isLeader() || loop.monotonicMs() - appendedAtMs >= pace.tickMs();
+    if (elected && clock.isKnown() && due && queue.isEmpty() && inFlight.isEmpty()) {
+      offer(null);
+    }
+  }
+
+  private CompletableFuture<Object> offer(byte @Nullable [] command) {
+    if (command != null && (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES)) {
+      return failedFuture(new Refused(Refusal.OVERLOADED));
+    }
+    var offered = new Offered(command, new CompletableFuture<>());
+    queue.add(offered);
+    queuedBytes += command == null ? 0 : command.length;
+    flushSoon();
+    return offered.result();
+  }
+
+  /** Waits for the loop's present work, so that requests which arrived together share an entry. */
+  private void flushSoon() {
+    if (!flushDue && !queue.isEmpty() && inFlight.size() < pace.entriesInFlight()) {
+      flushDue = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    if (queue.isEmpty()) {
+      return;
+    }
+    var batch = new ArrayList<Offered>();
+    var encoded = new ArrayList<byte[]>();
+    long bytes = 0;
+    while (!queue.isEmpty() && bytes < ENTRY_BYTES) {
+      Offered next = queue.remove();
+      batch.add(next);
+      if (next.command() != null) {
+        encoded.add(next.command());
+        bytes += next.command().length;
+      }
+    }
+    queuedBytes -= bytes;
+    long number = ++lastBatch;
+    inFlight.put(number, batch);
+    appendedAtMs = loop.monotonicMs();
+    log.append(
+        ENTRIES.encode(new Entry(FORMAT_VERSION, run, number, clock.nowMs(), encoded)),
+        () -> {
+          fail(Objects.requireNonNullElse(inFlight.remove(number), List.of()));
+          flushSoon();
+        });
+    flushSoon();
+  }
+
+  private static void fail(List<Offered> offers) {
+    offers.forEach(offered -> offered.result().completeExceptionally(new NotLeaderException()));
+  }
+
+  private static void checkVersion(int version) {
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "The group's data has format "
+              + version
+              + ", and this release reads "
+              + FORMAT_VERSION
+              + ".");
+    }
+  }
+}

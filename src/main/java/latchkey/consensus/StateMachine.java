@@ -1,0 +1,24 @@
+package latchkey.consensus;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import latchkey.wire.FrozenPart;
+
+/**
+ * A group's state. Every member makes the same calls in the same order, so nothing here may depend
+ * on anything but its arguments: no clock, no randomness, no I/O.
+ */
+public interface StateMachine<C> {
+  /** Moves to the time of the next entry, which is never earlier. Does a bounded amount of work. */
+  void advance(long nowMs);
+
+  /** Decides a command, at the time of the last {@link #advance}. Throws {@link Refused} for no. */
+  Object apply(C command);
+
+  /** An operator overrode a member's floor, so entries that were committed before may be gone. */
+  void enterEra(long era);
+
+  FrozenPart freeze();
+
+  void restore(DataInputStream in) throws IOException;
+}

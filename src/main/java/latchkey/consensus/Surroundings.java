@@ -1,0 +1,21 @@
+package latchkey.consensus;
+
+import java.util.random.RandomGenerator;
+import latchkey.link.Identity;
+import latchkey.link.Link;
+import latchkey.model.Layout;
+import latchkey.model.Settings;
+import latchkey.runtime.Loop;
+
+/**
+ * All that a process's logic has of the outside world, real or simulated.
+ *
+ * @param random in a real process, cryptographically strong and safe to share between threads
+ */
+public record Surroundings(
+    Identity self,
+    Layout layout,
+    Settings settings,
+    Loop loop,
+    Link link,
+    RandomGenerator random) {}
