@@ -1,0 +1,89 @@
+package latchkey.directory;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import latchkey.model.Digest;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+
+/** The recent decisions, by request, so that a retry gets the same one and changes nothing. */
+final class Answers {
+  private sealed interface Outcome {
+    record WasSaved(Saved saved) implements Outcome {}
+
+    record SignedIn(SignIn signIn) implements Outcome {}
+
+    record WasRefused(Refusal refusal, String message) implements Outcome {}
+  }
+
+  private record Answer(Digest id, Digest content, long decidedAtMs, Outcome outcome) {}
+
+  private static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
+  private static final int MAX_ANSWERS = 200_000;
+  private static final int MAX_FORGOTTEN_AT_ONCE = 1000;
+
+  private final long lifetimeMs;
+  private final SequencedMap<Digest, Answer> answers = new LinkedHashMap<>();
+
+  Answers(Duration lifetime) {
+    this.lifetimeMs = lifetime.toMillis();
+  }
+
+  boolean has(Digest id) {
+    return answers.containsKey(id);
+  }
+
+  /** The earlier decision on this request if there is one, and otherwise this new one. */
+  Object once(Digest id, Digest content, long nowMs, Supplier<Object> decide) {
+    Answer answer = answers.get(id);
+    if (answer == null) {
+      answer = new Answer(id, content, nowMs, outcomeOf(decide));
+      answers.put(id, answer);
+    } else if (!answer.content().equals(content)) {
+      throw new Refused(Refusal.CONFLICT, "That request id was used for a different request.");
+    }
+    return switch (answer.outcome()) {
+      case Outcome.WasSaved(Saved saved) -> saved;
+      case Outcome.SignedIn(SignIn signIn) -> signIn;
+      case Outcome.WasRefused(Refusal refusal, String message) ->
+          throw new Refused(refusal, message);
+    };
+  }
+
+  void forgetOld(long nowMs) {
+    for (int i = 0; i < MAX_FORGOTTEN_AT_ONCE && !answers.isEmpty(); i++) {
+      long ageMs = nowMs - answers.firstEntry().getValue().decidedAtMs();
+      if (ageMs < lifetimeMs && answers.size() <= MAX_ANSWERS) {
+        return;
+      }
+      answers.pollFirstEntry();
+    }
+  }
+
+  FrozenPart freeze() {
+    return FrozenPart.of(ANSWERS, answers.values());
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    answers.clear();
+    ANSWERS.readAll(in).forEach(answer -> answers.put(answer.id(), answer));
+  }
+
+  private static Outcome outcomeOf(Supplier<Object> decide) {
+    try {
+      Object result = decide.get();
+      return result instanceof SignIn signIn
+          ? new Outcome.SignedIn(signIn)
+          : new Outcome.WasSaved((Saved) result);
+    } catch (Refused refused) {
+      return new Outcome.WasRefused(refused.refusal(), refused.getMessage());
+    }
+  }
+}

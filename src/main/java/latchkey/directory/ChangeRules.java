@@ -1,0 +1,73 @@
+package latchkey.directory;
+
+import java.util.function.LongPredicate;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Estate;
+import latchkey.model.JobKey;
+import latchkey.model.Mark;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+
+/** What a change must satisfy. Each check throws {@link Refused}. */
+final class ChangeRules {
+  private ChangeRules() {}
+
+  static void checkLive(SignIn by, View view, long nowMs) {
+    Refusal refusal = view.marks().againstUse(by, nowMs);
+    if (refusal != null) {
+      throw new Refused(refusal);
+    }
+  }
+
+  static void checkAdmin(SignIn by, View view, long nowMs) {
+    checkLive(by, view, nowMs);
+    if (!view.estate().isAdmin(by.principal())) {
+      throw new Refused(Refusal.NOT_ADMIN);
+    }
+  }
+
+  /** An id is taken on trust, since what it names may be inside a cut region. A name is not. */
+  static void checkKnown(Subject subject, Estate estate) {
+    boolean unknown =
+        switch (subject.kind()) {
+          case PRINCIPAL -> estate.accounts().get(subject.principal()) == null;
+          case DEVICE -> estate.devices().get(subject.device()) == null;
+          case KEY, SIGN_IN, TOKEN -> false;
+        };
+    if (unknown) {
+      throw new Refused(Refusal.UNKNOWN_SUBJECT, "The directory has no " + subject.id() + ".");
+    }
+  }
+
+  static void checkUnlock(Mark unlock, Locks locks) {
+    if (!locks.standing().isEmpty() && !locks.standing().contains(unlock.lock())) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "The lock on %s is %s, not %d."
+              .formatted(unlock.subject().id(), locks.standing(), unlock.lock()));
+    }
+  }
+
+  /** With no admin who can sign in, nothing could ever be revoked again. */
+  static void checkAnAdminRemains(View view) {
+    if (view.estate().accounts().values().noneMatch(account -> isUsableAdmin(account, view))) {
+      throw new Refused(Refusal.CONFLICT, "No admin could sign in after this. Add another first.");
+    }
+  }
+
+  private static boolean isUsableAdmin(Account account, View view) {
+    if (!account.principal().admin()) {
+      return false;
+    }
+    LongPredicate works =
+        key ->
+            view.marks().against(new SignIn(account.principal().name(), 0, key, view.index(), 0))
+                == null;
+    return account.enrolment().isPresent()
+        ? works.test(0)
+        : account.keys().stream().mapToLong(JobKey.Stored::serial).anyMatch(works);
+  }
+}

@@ -1,0 +1,87 @@
+package latchkey.directory;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.GroupClient;
+import latchkey.consensus.MemberStatus;
+import latchkey.consensus.Surroundings;
+import latchkey.feed.Fetched;
+import latchkey.feed.Page;
+import latchkey.feed.Want;
+import latchkey.link.Lane;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+
+/** How witnesses and servers ask the directory. Call it on the loop. */
+public final class DirectoryClient {
+  /** Outlasts an election. */
+  private static final long MAJORITY_TIMEOUT_MS = 3000;
+
+  private static final long DECISION_TIMEOUT_MS = 5000;
+  private static final long ANSWER_TIMEOUT_MS = 1500;
+  private static final long PAGE_TIMEOUT_MS = 5000;
+
+  private final GroupClient<DirectoryRequest> group;
+
+  public DirectoryClient(Surroundings around) {
+    List<String> members = around.layout().directoryMembers();
+    group =
+        new GroupClient<>(
+            around.loop(), around.link(), members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+  }
+
+  public List<String> members() {
+    return group.members();
+  }
+
+  public CompletableFuture<MemberStatus> describe(String member) {
+    return group.describe(member);
+  }
+
+  /** The index that one member has applied, once that is at least this one or the time is up. */
+  public CompletableFuture<Long> applied(String member, long index, long patienceMs) {
+    var request = new DirectoryRequest.AwaitIndex(index, patienceMs);
+    return group
+        .ask(
+            member,
+            request,
+            DirectoryRequest.Applied.class,
+            Lane.LIVE,
+            patienceMs + ANSWER_TIMEOUT_MS)
+        .thenApply(DirectoryRequest.Applied::index);
+  }
+
+  public CompletableFuture<Page> fetch(String member, Want want) {
+    return group
+        .ask(member, new DirectoryRequest.Fetch(want), Fetched.class, Lane.BULK, PAGE_TIMEOUT_MS)
+        .thenApply(Fetched::page);
+  }
+
+  /**
+   * The directory's time, from a leader that has just proved its majority. A change is sent only
+   * after this, so that in a cut it fails with {@link Refusal#NO_MAJORITY} without having left
+   * (P8).
+   */
+  public CompletableFuture<Long> checkMajority() {
+    return read(new DirectoryRequest.CheckMajority(), DirectoryRequest.Majority.class)
+        .thenApply(DirectoryRequest.Majority::timeMs);
+  }
+
+  public CompletableFuture<Locks> locksOn(Subject subject) {
+    return read(new DirectoryRequest.ReadLocks(subject), Locks.class);
+  }
+
+  /** The decision, or {@link Refusal#UNKNOWN_OUTCOME}: an earlier attempt may have got through. */
+  public <T> CompletableFuture<T> propose(Proposal proposal, Class<T> reply) {
+    Lane lane = proposal instanceof Proposal.Stage ? Lane.BULK : Lane.LIVE;
+    return Refused.ifUndecided(
+        group.call(() -> new DirectoryRequest.Propose(proposal), reply, lane, DECISION_TIMEOUT_MS),
+        Refusal.UNKNOWN_OUTCOME);
+  }
+
+  private <T> CompletableFuture<T> read(DirectoryRequest request, Class<T> reply) {
+    return Refused.ifUndecided(
+        group.call(request, reply, MAJORITY_TIMEOUT_MS), Refusal.NO_MAJORITY);
+  }
+}

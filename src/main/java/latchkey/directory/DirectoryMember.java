@@ -1,0 +1,157 @@
+package latchkey.directory;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.GroupClient;
+import latchkey.consensus.GroupService;
+import latchkey.consensus.Replica;
+import latchkey.consensus.ReplicatedLog;
+import latchkey.consensus.Surroundings;
+import latchkey.feed.Fetched;
+import latchkey.feed.Publisher;
+import latchkey.feed.Want;
+import latchkey.link.Identity;
+import latchkey.link.Lane;
+import latchkey.link.Service;
+import latchkey.model.Account;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+import latchkey.runtime.Gate;
+import latchkey.runtime.Loop;
+
+/** One of the directory's three members. Everything here runs on the loop. */
+public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
+  private static final Replica.Pace PACE = new Replica.Pace(16, 500);
+  private static final long MAX_PATIENCE_MS = 3000;
+  private static final long MAX_PRUNE_PERIOD_MS = 600_000;
+
+  /** Covers a lease, and clocks that disagree between regions. */
+  private static final long PRUNE_SLACK_MS = 60_000;
+
+  private final Loop loop;
+  private final DirectoryState state = new DirectoryState();
+  private final Replica<DirectoryCommand> replica;
+  private final GroupService<DirectoryRequest> service;
+  private final GroupClient<DirectoryRequest> group;
+  private final List<String> peers;
+  private final Publisher publisher;
+  private final Gate progress;
+  private final Account firstAdmin;
+  private long foundingReign = -1;
+
+  private DirectoryMember(Surroundings around, ReplicatedLog log, Account firstAdmin) {
+    this.loop = around.loop();
+    this.firstAdmin = firstAdmin;
+    List<String> members = around.layout().directoryMembers();
+    peers = members.stream().filter(id -> !id.equals(around.self().id())).toList();
+    group =
+        new GroupClient<>(
+            loop, around.link(), members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+    replica = new Replica<>(loop, log, state, DirectoryCommand.CODEC, PACE, around.random());
+    service = new GroupService<>(replica, DirectoryRequest.CODEC, this);
+    publisher = Publisher.of(state.mirror(), loop);
+    progress = new Gate(loop);
+  }
+
+  /**
+   * Starts a member, and returns what answers its links. Call it from any thread.
+   *
+   * @param firstAdmin used only while the directory has no principal at all
+   */
+  public static Service start(Surroundings around, ReplicatedLog log, Account firstAdmin) {
+    var member = new DirectoryMember(around, log, firstAdmin);
+    around.loop().execute(() -> member.join(around));
+    return member.service;
+  }
+
+  private void join(Surroundings around) {
+    service.compareClocks(loop, around.link(), peers);
+    long markLifetimeMs = around.settings().markLifetime().toMillis() + PRUNE_SLACK_MS;
+    loop.every(
+        Math.min(MAX_PRUNE_PERIOD_MS, markLifetimeMs / 10),
+        () -> replica.submit(new DirectoryCommand.Prune(markLifetimeMs)));
+    replica.start(this::progressed);
+  }
+
+  private void progressed() {
+    progress.recheck();
+    if (replica.isLeader() && foundingReign != replica.reign()) {
+      foundingReign = replica.reign();
+      if (!state.isFounded()) {
+        replica.submit(new DirectoryCommand.Found(firstAdmin));
+      }
+    }
+  }
+
+  @Override
+  public boolean allows(Identity caller, DirectoryRequest request) {
+    return switch (request) {
+      case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER;
+      case DirectoryRequest.Fetch _ -> caller.kind() == Identity.Kind.STORE;
+      case DirectoryRequest.CheckMajority _,
+          DirectoryRequest.Propose _,
+          DirectoryRequest.ReadLocks _ ->
+          caller.kind() == Identity.Kind.SERVER;
+    };
+  }
+
+  @Override
+  public CompletableFuture<?> handle(Identity caller, DirectoryRequest request) {
+    return switch (request) {
+      case DirectoryRequest.AwaitIndex(long index, long patienceMs) ->
+          progress
+              .await(() -> markIndex() >= index, Math.min(patienceMs, MAX_PATIENCE_MS))
+              .thenApply(_ -> new DirectoryRequest.Applied(markIndex()));
+      case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
+      case DirectoryRequest.CheckMajority() ->
+          replica.barrier().thenApply(_ -> new DirectoryRequest.Majority(replica.nowMs()));
+      case DirectoryRequest.ReadLocks(Subject subject) ->
+          replica.barrier().thenApply(_ -> state.locksOn(subject));
+      case DirectoryRequest.Propose(Proposal proposal) ->
+          replica
+              .submit(new DirectoryCommand.Proposed(proposal))
+              .thenCompose(
+                  result ->
+                      result instanceof Saved saved
+                          ? appliedByAPeer(saved)
+                          : completedFuture(result));
+    };
+  }
+
+  @Override
+  public long markIndex() {
+    return state.mirror().index();
+  }
+
+  /** Once two members have applied a change, any two reveal it, even with no leader (P5, P6). */
+  private CompletableFuture<Object> appliedByAPeer(Saved saved) {
+    replica.barrier(); // The next entry is what tells the followers of this commit.
+    var result = new CompletableFuture<Object>();
+    var await = new DirectoryRequest.AwaitIndex(saved.index(), MAX_PATIENCE_MS);
+    var answers =
+        peers.stream()
+            .map(
+                peer ->
+                    group.ask(
+                        peer,
+                        await,
+                        DirectoryRequest.Applied.class,
+                        Lane.LIVE,
+                        MAX_PATIENCE_MS + 500))
+            .map(
+                answer ->
+                    answer.thenAccept(
+                        applied -> {
+                          if (applied.index() >= saved.index()) {
+                            result.complete(saved);
+                          }
+                        }))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(answers)
+        .whenComplete((_, _) -> result.completeExceptionally(new Refused(Refusal.UNKNOWN_OUTCOME)));
+    return result;
+  }
+}

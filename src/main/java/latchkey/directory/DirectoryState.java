@@ -1,0 +1,285 @@
+package latchkey.directory;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import latchkey.consensus.Done;
+import latchkey.consensus.StateMachine;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.Mark;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+
+/** The directory's state machine: the view that everyone mirrors, and what only it needs. */
+final class DirectoryState implements StateMachine<DirectoryCommand> {
+  /** Some index or bulk change, and when it was last seen. */
+  private record Dated(long number, long timeMs) {}
+
+  private static final Codec<Dated> DATED = Codec.of(Dated.class);
+  private static final long BULK_PATIENCE_MS = 120_000;
+  private static final int MAX_BULKS = 4;
+  private static final int MAX_CHUNKS = 1000;
+
+  /** Indexes that one era may use before it reaches those of the next. */
+  private static final int ERA_INDEX_BITS = 30;
+
+  private final Mirror mirror = new Mirror();
+  private final CodeSteps codes = new CodeSteps();
+  private final Answers changes = new Answers(Duration.ofDays(1));
+  private final Answers signIns = new Answers(Duration.ofMinutes(2));
+  private final Deque<Dated> pastIndexes = new ArrayDeque<>();
+  private final Map<Long, Dated> bulks = new TreeMap<>();
+  private long nowMs;
+
+  Mirror mirror() {
+    return mirror;
+  }
+
+  Locks locksOn(Subject subject) {
+    boolean engineer = subject.kind() == Subject.Kind.PRINCIPAL;
+    return new Locks(
+        view().marks().lockOn(subject), engineer ? codes.lockOn(subject.principal(), nowMs) : 0);
+  }
+
+  @Override
+  public void advance(long nowMs) {
+    this.nowMs = nowMs;
+    changes.forgetOld(nowMs);
+    signIns.forgetOld(nowMs);
+    for (Dated bulk : List.copyOf(bulks.values())) {
+      if (nowMs - bulk.timeMs() > BULK_PATIENCE_MS) {
+        discard(bulk.number());
+      }
+    }
+  }
+
+  @Override
+  public Object apply(DirectoryCommand command) {
+    return switch (command) {
+      case DirectoryCommand.Proposed(Proposal proposal) -> decide(proposal);
+      case DirectoryCommand.Found(Account admin) ->
+          isFounded() ? Done.DONE : publish(new Delta.Edited(admin.edits()));
+      case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
+    };
+  }
+
+  /**
+   * Saved marks may be gone, so every credential from before dies. The index leaps past any that a
+   * witness may hold, or the witness would take later marks for ones that it has.
+   */
+  @Override
+  public void enterEra(long era) {
+    long index = Math.max(view().index() + 1, era << ERA_INDEX_BITS);
+    mirror.jumpTo(new View(index, view().estate(), view().marks().withHorizon(index), Map.of()));
+    bulks.clear();
+    codes.spendAll(nowMs);
+  }
+
+  boolean isFounded() {
+    return !view().estate().accounts().buckets().isEmpty();
+  }
+
+  private Object decide(Proposal proposal) {
+    return switch (proposal) {
+      case Proposal.WriteMarks(Proposal.Origin origin, List<Mark> marks) ->
+          change(origin, !Mark.allOwnedBy(marks, origin.by().principal()), () -> write(marks));
+      case Proposal.ApplyEdits(Proposal.Origin origin, List<Edit> edits) ->
+          change(origin, true, () -> publish(new Delta.Edited(edits)));
+      case Proposal.Stage stage -> stage(stage);
+      case Proposal.SwitchOn switchOn -> switchOn(switchOn);
+      case Proposal.SpendCode spend ->
+          signIns.once(spend.attempt(), spend.attempt(), nowMs, () -> signIn(spend));
+      case Proposal.Enrol enrol -> enrol(enrol);
+    };
+  }
+
+  /**
+   * A retry is answered even if its sign-in has died since: the change itself may have killed it.
+   */
+  private Object change(Proposal.Origin origin, boolean needsAdmin, Supplier<Object> decide) {
+    if (!changes.has(origin.id())) {
+      if (needsAdmin) {
+        ChangeRules.checkAdmin(origin.by(), view(), nowMs);
+      } else {
+        ChangeRules.checkLive(origin.by(), view(), nowMs);
+      }
+    }
+    return changes.once(origin.id(), origin.content(), nowMs, decide);
+  }
+
+  private Saved write(List<Mark> marks) {
+    var codeUnlocks = new ArrayList<String>();
+    for (Mark mark : marks) {
+      if (mark.kind() != Mark.Kind.UNLOCK) {
+        ChangeRules.checkKnown(mark.subject(), view().estate());
+        continue;
+      }
+      Locks locks = locksOn(mark.subject());
+      if (locks.standing().isEmpty()) {
+        ChangeRules.checkKnown(mark.subject(), view().estate());
+      }
+      ChangeRules.checkUnlock(mark, locks);
+      if (mark.lock() != 0 && mark.lock() == locks.byWrongCodes()) {
+        codeUnlocks.add(mark.subject().principal());
+      }
+    }
+    Saved saved = publish(new Delta.Marked(marks));
+    codeUnlocks.forEach(codes::unlock);
+    return saved;
+  }
+
+  private Done stage(Proposal.Stage stage) {
+    ChangeRules.checkAdmin(stage.by(), view(), nowMs);
+    int have = view().chunksOf(stage.bulk()).size();
+    if (stage.number() > have) {
+      throw bulkLost();
+    }
+    if (have >= MAX_CHUNKS || (have == 0 && bulks.size() >= MAX_BULKS)) {
+      throw new Refused(
+          Refusal.CONFLICT, "Too many bulk changes are under way, or this one is too large.");
+    }
+    if (stage.number() == have) {
+      bulks.put(stage.bulk(), new Dated(stage.bulk(), nowMs));
+      publish(new Delta.Staged(stage.bulk(), stage.edits()));
+    }
+    return Done.DONE;
+  }
+
+  private Object switchOn(Proposal.SwitchOn switchOn) {
+    long bulk = switchOn.bulk();
+    if (!changes.has(switchOn.origin().id()) && view().chunksOf(bulk).size() != switchOn.chunks()) {
+      throw bulkLost();
+    }
+    try {
+      return change(switchOn.origin(), true, () -> publish(new Delta.SwitchedOn(bulk)));
+    } finally {
+      discard(bulk);
+    }
+  }
+
+  private void discard(long bulk) {
+    bulks.remove(bulk);
+    if (view().staged().containsKey(bulk)) {
+      publish(new Delta.Discarded(bulk));
+    }
+  }
+
+  private SignIn signIn(Proposal.SpendCode spend) {
+    String name = spend.principal();
+    Proposal.Terms terms = spend.terms();
+    Account account = view().estate().accounts().get(name);
+    if (account == null || account.enrolmentVersion() != spend.enrolmentVersion()) {
+      throw new Refused(Refusal.BAD_CREDENTIALS);
+    }
+    Locks locks = locksOn(Subject.principal(name));
+    if (!locks.standing().isEmpty()) {
+      throw new Refused(locks.byOperator() != 0 ? Refusal.LOCKED : Refusal.CODE_LOCKED);
+    }
+    CodeSteps.Verdict verdict = codes.spend(name, spend.matches(), nowMs);
+    if (verdict == CodeSteps.Verdict.SPENT) {
+      return new SignIn(name, terms.serial(), 0, view().index(), nowMs + terms.signInLifetimeMs());
+    }
+    if (verdict == CodeSteps.Verdict.WRONG && codes.countWrong(name) >= terms.wrongCodeLimit()) {
+      // The empty delta gives this lock an index of its own, for an unlock to name.
+      codes.lock(name, publish(new Delta.Marked(List.of())).index(), nowMs + terms.codeLockMs());
+    }
+    throw new Refused(Refusal.BAD_CREDENTIALS);
+  }
+
+  private Saved enrol(Proposal.Enrol enrol) {
+    String name = enrol.invitation().principal();
+    Account account = view().estate().accounts().get(name);
+    if (account != null && account.enrolmentVersion() == enrol.enrolment().version()) {
+      return new Saved(view().index());
+    }
+    if (account == null
+        || account.enrolmentVersion() != enrol.replaces()
+        || view().marks().againstUse(enrol.invitation(), nowMs) != null) {
+      throw new Refused(
+          Refusal.BAD_CREDENTIALS, "The invitation was used, revoked or has expired.");
+    }
+    if (codes.spend(name, enrol.matches(), nowMs) != CodeSteps.Verdict.SPENT) {
+      throw new Refused(Refusal.BAD_CREDENTIALS, "The code is wrong or spent. Try the next one.");
+    }
+    return publish(new Delta.Edited(List.of(new Edit.PutEnrolment(name, enrol.enrolment()))));
+  }
+
+  private Done prune(long markLifetimeMs) {
+    long horizon = 0;
+    while (!pastIndexes.isEmpty() && nowMs - pastIndexes.getFirst().timeMs() >= markLifetimeMs) {
+      horizon = pastIndexes.removeFirst().number();
+    }
+    boolean unseen = pastIndexes.isEmpty() || pastIndexes.getLast().number() < view().index();
+    if (unseen) {
+      pastIndexes.addLast(new Dated(view().index(), nowMs));
+    }
+    if (horizon > view().marks().horizon()) {
+      publish(new Delta.HorizonMoved(horizon));
+    }
+    return Done.DONE;
+  }
+
+  /** Changes nothing unless the whole delta fits. */
+  private Saved publish(Delta delta) {
+    View.Step step = view().after(delta);
+    Estate before = view().estate();
+    if (step.view().estate() != before
+        || step.marks().stream().anyMatch(mark -> couldShutOut(mark, before))) {
+      ChangeRules.checkAnAdminRemains(step.view());
+    }
+    mirror.take(step, Delta.CODEC.encode(delta));
+    return new Saved(view().index());
+  }
+
+  private static boolean couldShutOut(Mark mark, Estate estate) {
+    return !mark.subject().kind().isCredential() && estate.isAdmin(mark.subject().principal());
+  }
+
+  private static Refused bulkLost() {
+    return new Refused(
+        Refusal.CONFLICT, "The bulk change stalled and was dropped. Apply it again.");
+  }
+
+  private View view() {
+    return mirror.view();
+  }
+
+  @Override
+  public FrozenPart freeze() {
+    return FrozenPart.all(
+        mirror.freeze(),
+        codes.freeze(),
+        changes.freeze(),
+        signIns.freeze(),
+        FrozenPart.of(DATED, pastIndexes),
+        FrozenPart.of(DATED, bulks.values()));
+  }
+
+  @Override
+  public void restore(DataInputStream in) throws IOException {
+    mirror.restore(in);
+    codes.restore(in);
+    changes.restore(in);
+    signIns.restore(in);
+    pastIndexes.clear();
+    pastIndexes.addAll(DATED.readAll(in));
+    bulks.clear();
+    DATED.readAll(in).forEach(bulk -> bulks.put(bulk.number(), bulk));
+  }
+}

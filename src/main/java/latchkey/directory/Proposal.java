@@ -1,0 +1,55 @@
+package latchkey.directory;
+
+import java.util.List;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Enrolment;
+import latchkey.model.Mark;
+import latchkey.model.SignIn;
+
+/** What a server may ask the directory to decide. Each may safely be decided more than once. */
+public sealed interface Proposal {
+  /**
+   * Who asks for a change, and how a retry of it is known.
+   *
+   * @param id a hash of the caller's request id
+   * @param content a hash of what the caller asked for, which a retry must repeat
+   */
+  record Origin(SignIn by, Digest id, Digest content) {}
+
+  /** Gives {@link Saved}. */
+  record WriteMarks(Origin origin, List<Mark> marks) implements Proposal {}
+
+  /** Gives {@link Saved}. */
+  record ApplyEdits(Origin origin, List<Edit> edits) implements Proposal {}
+
+  /** Adds the chunk with this number, from 0, to a bulk change. Gives {@link Done}. */
+  record Stage(SignIn by, long bulk, int number, List<Edit> edits) implements Proposal {}
+
+  /** Gives {@link Saved}. */
+  record SwitchOn(Origin origin, long bulk, int chunks) implements Proposal {}
+
+  /**
+   * Signs in an engineer whose password the server has checked. Gives a {@link SignIn}.
+   *
+   * @param enrolmentVersion of the record that the password and the code were checked against
+   * @param attempt a hash of the request id and the code, by which a retry is known
+   * @param matches the steps near the directory's time whose code is the one given
+   */
+  record SpendCode(
+      String principal, long enrolmentVersion, Digest attempt, long[] matches, Terms terms)
+      implements Proposal {}
+
+  /**
+   * Sets an engineer's password and code secret, and spends the confirming code. Gives {@link
+   * Saved}.
+   *
+   * @param invitation who was invited, and when; its key serial is unused
+   * @param replaces the enrolment version that the invitation was made for, so that it works once
+   */
+  record Enrol(SignIn invitation, long replaces, Enrolment enrolment, long[] matches)
+      implements Proposal {}
+
+  /** The settings in force and the random serial number, which a state machine cannot look up. */
+  record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}
+}
