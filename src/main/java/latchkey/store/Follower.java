@@ -1,0 +1,88 @@
+package latchkey.store;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.Done;
+import latchkey.consensus.Surroundings;
+import latchkey.feed.Download;
+import latchkey.feed.Mirror;
+import latchkey.feed.Page;
+import latchkey.model.Standing;
+
+/** Keeps a mirror up with its region's witness. Servers do this, and the other shards' leaders. */
+public final class Follower {
+  /** The process whose mirror it is. */
+  public interface Owner {
+    /** Puts a page into the mirror. */
+    CompletableFuture<?> accept(Page page);
+
+    /** The mirror has all that the reply to a poll sent at this time named. */
+    void renewed(Renewal renewal, long sentAtMs);
+
+    Standing standing();
+
+    /** Whether there is time to wait for news. If not, the witness answers as soon as it can. */
+    boolean isPatient();
+
+    boolean isActive();
+  }
+
+  /** With more lease than this left, a follower can wait for the next round. */
+  public static final long COMFORTABLE_LEASE_MS = 1000;
+
+  private static final long RETRY_MS = 50;
+
+  private final Surroundings around;
+  private final StoreClient witness;
+  private final Mirror mirror;
+  private final Owner owner;
+  private final Download download;
+
+  public Follower(Surroundings around, StoreClient witness, Mirror mirror, Owner owner) {
+    this.around = around;
+    this.witness = witness;
+    this.mirror = mirror;
+    this.owner = owner;
+    download = new Download(mirror, witness::fetch, owner::accept);
+  }
+
+  /** Call it once, on the loop. */
+  public void start() {
+    poll();
+  }
+
+  private void poll() {
+    if (!owner.isActive() || download.isRunning()) {
+      around.loop().schedule(RETRY_MS, this::poll);
+      return;
+    }
+    long sentAtMs = around.loop().monotonicMs();
+    witness
+        .poll(mirror.index(), owner.isPatient(), owner.standing())
+        .thenCompose(renewal -> take(renewal).thenApply(_ -> renewal))
+        .whenComplete(
+            (renewal, failure) -> {
+              if (failure != null) {
+                around.loop().schedule(RETRY_MS, this::poll);
+                return;
+              }
+              if (mirror.index() >= renewal.markIndex()) {
+                owner.renewed(renewal, sentAtMs);
+              } else if (renewal.news().deltas().isEmpty()) {
+                // An image is large: spread those of a restart storm over the members.
+                List<String> members = witness.members();
+                download.offer(
+                    members.get(around.random().nextInt(members.size())), renewal.markIndex());
+              }
+              poll();
+            });
+  }
+
+  private CompletableFuture<?> take(Renewal renewal) {
+    return renewal.news().deltas().isEmpty()
+        ? completedFuture(Done.DONE)
+        : owner.accept(renewal.news());
+  }
+}

@@ -1,0 +1,4 @@
+package latchkey.store;
+
+/** A token is in its shard's log. */
+public record Issued(long expiresAtMs) {}

@@ -1,0 +1,260 @@
+package latchkey.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import latchkey.feed.Mirror;
+import latchkey.model.Digest;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Minted;
+import latchkey.model.Refusal;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+
+/** A shard's logins, by the line that commands will name. */
+final class Lines {
+  private record SeenStop(Digest record, long seenAtMs) {}
+
+  private static final Codec<Login> LOGINS = Codec.of(Login.class);
+  private static final Codec<OpenLine.Bar> BARS = Codec.of(OpenLine.Bar.class);
+  private static final Codec<SeenStop> STOPS = Codec.of(SeenStop.class);
+
+  /** Longer than a device and a server together keep resending one record. */
+  private static final long STOP_MEMORY_MS = 90_000;
+
+  /** How much longer than its login a shell may seem to have run, through rounding and delay. */
+  private static final long ELAPSED_SLACK_MS = 10_000;
+
+  private static final long SWEEP_PERIOD_MS = 20;
+  private static final int SWEEP_BATCH = 200;
+
+  private final Mirror mirror;
+  private final Map<Line, OpenLine> lines = new HashMap<>();
+  private final NavigableMap<Long, Login> logins = new TreeMap<>();
+  private final SequencedMap<Line, OpenLine.Bar> bars = new LinkedHashMap<>();
+  private final SequencedMap<Digest, SeenStop> stops = new LinkedHashMap<>();
+  private long lastNumber;
+  private long sweptAtMs;
+
+  /** The sweep has reached this login, on a pass that began at this mark index. */
+  private long sweptNumber;
+
+  private long sweptIndex;
+
+  Lines(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  /** Changes nothing that a snapshot holds, so a member may call it outside the log. */
+  LineSummary summary(Line line, long nowMs) {
+    OpenLine open = lines.get(line);
+    Refusal refusal = open == null ? null : open.death(mirror);
+    if (open != null && open.bar != null && refusal == null) {
+      refusal = Refusal.BARRED;
+    }
+    long liveForMs =
+        open == null || open.logins.isEmpty() ? 0 : open.logins.getLast().expiresAtMs() - nowMs;
+    if (refusal == null && liveForMs <= 0) {
+      refusal = Refusal.NO_LOGIN;
+    }
+    return new LineSummary(Optional.ofNullable(refusal), mirror.index(), liveForMs);
+  }
+
+  boolean isBarred(Line line) {
+    OpenLine open = lines.get(line);
+    return open != null
+        && line.kind() == LineKind.SHARED
+        && (open.bar != null || open.death(mirror) != null);
+  }
+
+  /** A command on a barred line shows that a shell may still be there. */
+  void noteCommand(Line line, long nowMs) {
+    if (isBarred(line)) {
+      bar(requireNonNull(lines.get(line)), nowMs);
+    }
+  }
+
+  void open(Line line, Minted token, long mintNumber, long nowMs, long lifetimeMs) {
+    OpenLine open = lines.computeIfAbsent(line, OpenLine::new);
+    String formerTask = "";
+    if (line.kind() == LineKind.OWN_PORT) {
+      // A later token's login stays: this request may be a late copy, whose shell never opened.
+      for (Login old : List.copyOf(open.logins)) {
+        if (old.mintNumber() < mintNumber) {
+          formerTask = old.task();
+          open.remove(old);
+          logins.remove(old.number());
+        }
+      }
+    }
+    var login =
+        new Login(
+            ++lastNumber,
+            open.line,
+            token,
+            mintNumber,
+            nowMs,
+            nowMs + lifetimeMs,
+            false,
+            "",
+            formerTask);
+    open.add(login, mirror.index());
+    logins.put(login.number(), login);
+  }
+
+  void start(Line line, String task) {
+    OpenLine open = lines.get(line);
+    if (open != null && line.kind() == LineKind.OWN_PORT) {
+      replace(open, open.logins.size() - 1, open.logins.getLast().withTask(task));
+    }
+  }
+
+  void stop(StoreCommand.Stop stop, long nowMs) {
+    OpenLine open = lines.get(stop.line());
+    if (stops.putIfAbsent(stop.record(), new SeenStop(stop.record(), nowMs)) != null
+        || open == null) {
+      return;
+    }
+    if (open.bar != null && open.bar.owedStops() > 0) {
+      setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() - 1);
+    } else if (isFromAnEarlierShell(stop, open, nowMs)) {
+      return;
+    } else if (open.line.kind() == LineKind.OWN_PORT) {
+      close(open.line);
+      return;
+    } else if (open.stopped < open.logins.size()) {
+      replace(open, open.stopped, open.logins.get(open.stopped).asStopped());
+      open.stopped++;
+    }
+    if (!open.awaitsStops()) {
+      close(open.line);
+    }
+  }
+
+  void close(Line line) {
+    OpenLine open = lines.remove(line);
+    if (open != null) {
+      open.logins.forEach(login -> logins.remove(login.number()));
+      bars.remove(line);
+    }
+  }
+
+  /** Drops at most {@code budget} each of the logins, bars and stop records whose time is up. */
+  void expire(long nowMs, int budget) {
+    Oldest.drop(
+        logins, login -> login.expiresAtMs() <= nowMs, budget, login -> expire(login, nowMs));
+    Oldest.drop(bars, bar -> bar.untilMs() <= nowMs, budget, bar -> close(bar.line()));
+    Oldest.drop(stops, seen -> seen.seenAtMs() + STOP_MEMORY_MS <= nowMs, budget, _ -> {});
+  }
+
+  /**
+   * Starts the clock of each bar that new marks have made, a few logins at a time. Marks bite
+   * without it, since every read looks at them (P10).
+   */
+  void sweep(long nowMs) {
+    if (nowMs - sweptAtMs < SWEEP_PERIOD_MS || (sweptNumber == 0 && sweptIndex == mirror.index())) {
+      return;
+    }
+    sweptAtMs = nowMs;
+    sweptIndex = sweptNumber == 0 ? mirror.index() : sweptIndex;
+    Iterator<Login> rest = logins.tailMap(sweptNumber, false).values().iterator();
+    for (int i = 0; i < SWEEP_BATCH && rest.hasNext(); i++) {
+      Login login = rest.next();
+      sweptNumber = login.number();
+      if (!bars.containsKey(login.line())) {
+        noteCommand(login.line(), nowMs);
+      }
+    }
+    sweptNumber = rest.hasNext() ? sweptNumber : 0;
+  }
+
+  /** At most {@code limit} logins, from the one after this number on. */
+  List<Login> loginsAfter(long number, int limit) {
+    return logins.tailMap(number, false).values().stream().limit(limit).toList();
+  }
+
+  private void expire(Login login, long nowMs) {
+    if (!bars.containsKey(login.line())) {
+      noteCommand(login.line(), nowMs);
+    }
+    OpenLine open = requireNonNull(lines.get(login.line()));
+    open.remove(login);
+    if (open.bar != null && !login.stopped()) {
+      setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() + 1);
+    }
+    if (!open.awaitsStops()) {
+      close(open.line);
+    }
+  }
+
+  private static boolean isFromAnEarlierShell(StoreCommand.Stop stop, OpenLine open, long nowMs) {
+    Login newest = open.logins.getLast();
+    if (!stop.task().isEmpty() && !newest.task().isEmpty()) {
+      return !stop.task().equals(newest.task());
+    }
+    boolean replaced = !stop.task().isEmpty() && stop.task().equals(newest.formerTask());
+    return replaced
+        || stop.elapsedMs() > nowMs - open.logins.getFirst().openedAtMs() + ELAPSED_SLACK_MS;
+  }
+
+  private void bar(OpenLine open, long nowMs) {
+    OpenLine.Bar old = open.bar;
+    long lifetimeMs =
+        old != null
+            ? old.lifetimeMs()
+            : open.logins.getLast().expiresAtMs() - open.logins.getLast().openedAtMs();
+    bars.remove(open.line); // It goes to the back, which keeps the bars in order of their ends.
+    setBar(open, nowMs + lifetimeMs, lifetimeMs, old == null ? 0 : old.owedStops());
+  }
+
+  private void setBar(OpenLine open, long untilMs, long lifetimeMs, int owedStops) {
+    open.bar = new OpenLine.Bar(open.line, untilMs, lifetimeMs, owedStops);
+    bars.put(open.line, open.bar);
+  }
+
+  private void replace(OpenLine open, int at, Login login) {
+    open.logins.set(at, login);
+    logins.put(login.number(), login);
+  }
+
+  FrozenPart freeze() {
+    return FrozenPart.all(
+        FrozenPart.ofLongs(lastNumber, sweptAtMs, sweptNumber, sweptIndex),
+        FrozenPart.of(LOGINS, logins.values()),
+        FrozenPart.of(BARS, bars.values()),
+        FrozenPart.of(STOPS, stops.values()));
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    List.of(lines, logins, bars, stops).forEach(Map::clear);
+    lastNumber = in.readLong();
+    sweptAtMs = in.readLong();
+    sweptNumber = in.readLong();
+    sweptIndex = in.readLong();
+    for (Login login : LOGINS.readAll(in)) {
+      OpenLine open = lines.computeIfAbsent(login.line(), OpenLine::new);
+      open.logins.add(login);
+      open.stopped += login.stopped() ? 1 : 0;
+      logins.put(login.number(), login);
+    }
+    for (OpenLine.Bar bar : BARS.readAll(in)) {
+      setBar(
+          lines.computeIfAbsent(bar.line(), OpenLine::new),
+          bar.untilMs(),
+          bar.lifetimeMs(),
+          bar.owedStops());
+    }
+    STOPS.readAll(in).forEach(seen -> stops.put(seen.record(), seen));
+  }
+}

@@ -1,0 +1,34 @@
+package latchkey.store;
+
+import latchkey.model.Line;
+import latchkey.model.Minted;
+
+/**
+ * What a redemption opened.
+ *
+ * @param number its place among the shard's logins
+ * @param mintNumber its token's place among the shard's mints
+ * @param stopped on a line with several logins, the count matters and not which of them have it
+ * @param task the device's name for its shell, on a port of its own; empty until that is known
+ * @param formerTask the same for the shell that it replaced, whose stop record may still come
+ */
+public record Login(
+    long number,
+    Line line,
+    Minted token,
+    long mintNumber,
+    long openedAtMs,
+    long expiresAtMs,
+    boolean stopped,
+    String task,
+    String formerTask) {
+  Login asStopped() {
+    return new Login(
+        number, line, token, mintNumber, openedAtMs, expiresAtMs, true, task, formerTask);
+  }
+
+  Login withTask(String started) {
+    return new Login(
+        number, line, token, mintNumber, openedAtMs, expiresAtMs, stopped, started, formerTask);
+  }
+}

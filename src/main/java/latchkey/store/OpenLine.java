@@ -1,0 +1,79 @@
+package latchkey.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.feed.Mirror;
+import latchkey.model.Line;
+import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** The logins on one line, oldest first, and its bar. */
+final class OpenLine {
+  /**
+   * @param untilMs it lifts by itself then
+   * @param lifetimeMs how far each command pushes that back
+   * @param owedStops for logins that expired under the bar, whose shells may still be open
+   */
+  record Bar(Line line, long untilMs, long lifetimeMs, int owedStops) {}
+
+  final Line line;
+
+  /** Those that have a stop come first. */
+  final List<Login> logins = new ArrayList<>(1);
+
+  int stopped;
+  @Nullable Bar bar;
+
+  // What the marks say of the logins, worked out again only when a mark may have hit them.
+  private long checkedAt = -1;
+  private @Nullable Refusal firstDeath;
+  private int dead;
+
+  OpenLine(Line line) {
+    this.line = line;
+  }
+
+  /** Why a marked login here stops every command, or null. */
+  @Nullable Refusal death(Mirror mirror) {
+    if (checkedAt < mirror.touches().latest(line)) {
+      checkedAt = mirror.index();
+      firstDeath = null;
+      dead = 0;
+      for (Login login : logins) {
+        Refusal refusal = mirror.view().marks().against(login.token());
+        firstDeath = firstDeath == null ? refusal : firstDeath;
+        dead += refusal == null ? 0 : 1;
+      }
+    }
+    if (dead == 0 || dead == logins.size()) {
+      return firstDeath;
+    }
+    return switch (line.kind()) {
+      case OWN_PORT -> firstDeath;
+      case SHARED -> Refusal.BARRED;
+      case UNASKED -> null;
+    };
+  }
+
+  /** The login must be one that no mark hits. */
+  void add(Login login, long markIndex) {
+    if (logins.isEmpty()) {
+      checkedAt = markIndex;
+      firstDeath = null;
+      dead = 0;
+    }
+    logins.add(login);
+  }
+
+  void remove(Login login) {
+    logins.remove(login);
+    stopped -= login.stopped() ? 1 : 0;
+    if (dead > 0) {
+      checkedAt = -1;
+    }
+  }
+
+  boolean awaitsStops() {
+    return stopped < logins.size() || (bar != null && bar.owedStops() > 0);
+  }
+}

@@ -1,0 +1,49 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import latchkey.consensus.Promise;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+
+/** The witness's copy of the promise of its region's directory member (P11). */
+final class PromiseKeeper {
+  /** The member's present run, and the last promise of that run or an earlier one. */
+  record Run(long number, long write, Optional<Promise> promise) {}
+
+  private static final Codec<Run> RUNS = Codec.of(Run.class);
+
+  private Run run = new Run(0, 0, Optional.empty());
+
+  /**
+   * Numbered by the time too, so that they still rise if an override has rolled this shard back.
+   */
+  Run begin(long nowMs) {
+    run = new Run(Math.max(run.number() + 1, nowMs), 0, run.promise());
+    return run;
+  }
+
+  void keep(StoreCommand.KeepPromise keep) {
+    if (keep.run() < run.number() || (keep.run() == run.number() && keep.write() < run.write())) {
+      throw new Refused(Refusal.CONFLICT, "This directory member has made a later promise.");
+    }
+    run = new Run(keep.run(), keep.write(), Optional.of(keep.promise()));
+  }
+
+  /** A record that may have been rolled back proves nothing. */
+  void forget() {
+    run = new Run(run.number(), run.write(), Optional.empty());
+  }
+
+  FrozenPart freeze() {
+    return FrozenPart.of(RUNS, List.of(run));
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    run = RUNS.readAll(in).getFirst();
+  }
+}

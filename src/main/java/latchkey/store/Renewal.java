@@ -1,0 +1,23 @@
+package latchkey.store;
+
+import latchkey.feed.Page;
+
+/**
+ * The witness's reply to a poll. It binds only a follower that has reached {@code markIndex}.
+ *
+ * <p>Its durations run from when the poll arrived. The follower counts them from when it sent the
+ * poll, which was earlier, so no delay or pause can stretch them.
+ *
+ * @param news the first deltas that the follower lacks, if they are few
+ * @param leaseMs 0 or less for no lease
+ * @param confirmationAgeMs of the region's newest confirmation
+ * @param cut whether rounds are finishing without a majority
+ * @param timeMs the witness's time when it replied
+ */
+public record Renewal(
+    long markIndex,
+    Page.Deltas news,
+    long leaseMs,
+    long confirmationAgeMs,
+    boolean cut,
+    long timeMs) {}

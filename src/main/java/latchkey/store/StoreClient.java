@@ -1,0 +1,82 @@
+package latchkey.store;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import latchkey.consensus.Done;
+import latchkey.consensus.GroupClient;
+import latchkey.consensus.MemberStatus;
+import latchkey.consensus.Surroundings;
+import latchkey.feed.Fetched;
+import latchkey.feed.Page;
+import latchkey.feed.Want;
+import latchkey.link.Lane;
+import latchkey.model.Digest;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Standing;
+
+/**
+ * How other processes ask one shard. Call it on the loop. No answer is {@link Refusal#NO_STORE}.
+ */
+public final class StoreClient {
+  private static final long POLL_TIMEOUT_MS = 3000;
+  private static final long PAGE_TIMEOUT_MS = 5000;
+  private static final long READ_TIMEOUT_MS = 1800;
+
+  private final GroupClient<StoreRequest> group;
+
+  public StoreClient(Surroundings around, Layout.Shard shard) {
+    List<String> members = around.layout().members(shard);
+    group =
+        new GroupClient<>(
+            around.loop(), around.link(), members, StoreRequest.CODEC, Refusal.NO_STORE);
+  }
+
+  public List<String> members() {
+    return group.members();
+  }
+
+  public CompletableFuture<MemberStatus> describe(String member) {
+    return group.describe(member);
+  }
+
+  /** {@code command} is called for each attempt, and the reply is to the last one. */
+  public <T> CompletableFuture<T> decide(
+      long markIndex, Supplier<StoreCommand.FromServer> command, Class<T> reply, long timeoutMs) {
+    return group.call(
+        () -> new StoreRequest.Decide(markIndex, command.get()), reply, Lane.LIVE, timeoutMs);
+  }
+
+  public CompletableFuture<LoginPage> logins(
+      long markIndex, long after, String principal, String device) {
+    var request = new StoreRequest.ListLogins(markIndex, after, principal, device);
+    return group.call(() -> request, LoginPage.class, Lane.BULK, PAGE_TIMEOUT_MS);
+  }
+
+  /** Of a witness. */
+  public CompletableFuture<RegionReport> report() {
+    return group.call(new StoreRequest.Report(), RegionReport.class, READ_TIMEOUT_MS);
+  }
+
+  /** Of a witness. Fails with {@link Refusal#THROTTLED} if the guesser has no attempt left. */
+  public CompletableFuture<Done> countGuess(Digest guesser, boolean right) {
+    return group.call(new StoreRequest.CountGuess(guesser, right), Done.class, READ_TIMEOUT_MS);
+  }
+
+  CompletableFuture<Renewal> poll(long markIndex, boolean patient, Standing standing) {
+    return group.call(
+        new StoreRequest.Poll(markIndex, patient, standing), Renewal.class, POLL_TIMEOUT_MS);
+  }
+
+  CompletableFuture<Page> fetch(String member, Want want) {
+    return group
+        .ask(member, new StoreRequest.Fetch(want), Fetched.class, Lane.BULK, PAGE_TIMEOUT_MS)
+        .thenApply(Fetched::page);
+  }
+
+  <T> CompletableFuture<T> record(
+      StoreCommand.FromDirectory command, Class<T> reply, long timeoutMs) {
+    return group.call(new StoreRequest.KeepRecord(command), reply, timeoutMs);
+  }
+}

@@ -1,0 +1,209 @@
+package latchkey.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import latchkey.consensus.GroupService;
+import latchkey.consensus.NotLeaderException;
+import latchkey.consensus.Replica;
+import latchkey.consensus.ReplicatedLog;
+import latchkey.consensus.Surroundings;
+import latchkey.feed.Page;
+import latchkey.feed.Want;
+import latchkey.link.Identity;
+import latchkey.link.Service;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Standing;
+import latchkey.runtime.Gate;
+import org.jspecify.annotations.Nullable;
+
+/** One of a shard's three members. Everything here runs on the loop. */
+public final class StoreMember implements GroupService.Handler<StoreRequest> {
+  private static final Replica.Pace PACE = new Replica.Pace(2, 250);
+
+  /** Leaves a sender that is ahead the time to hear that nothing was decided. */
+  private static final long CATCH_UP_MS = 1000;
+
+  private static final int LOGINS_PER_SCAN = 5000;
+
+  private final Surroundings around;
+  private final Layout.Shard shard;
+  private final StoreState state = new StoreState();
+  private final Replica<StoreCommand> replica;
+  private final GroupService<StoreRequest> service;
+  private final Gate progress;
+  private @Nullable Witness witness;
+  private long indexSeen;
+
+  private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
+    this.around = around;
+    this.shard = shard;
+    replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
+    service = new GroupService<>(replica, StoreRequest.CODEC, this);
+    progress = new Gate(around.loop());
+  }
+
+  /** Starts a member, and returns what answers its links. Call it from any thread. */
+  public static Service start(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
+    var member = new StoreMember(around, shard, log);
+    around.loop().execute(member::join);
+    return member.service;
+  }
+
+  private void join() {
+    List<String> peers =
+        around.layout().members(shard).stream()
+            .filter(id -> !id.equals(around.self().id()))
+            .toList();
+    service.compareClocks(around.loop(), around.link(), peers);
+    if (shard.isWitness()) {
+      witness = new Witness(around, replica, state, progress);
+    } else {
+      new Follower(
+              around, new StoreClient(around, shard.witness()), state.mirror, new WhileLeading())
+          .start();
+    }
+    replica.start(this::progressed);
+  }
+
+  private void progressed() {
+    if (indexSeen != markIndex()) {
+      indexSeen = markIndex();
+      progress.recheck();
+    }
+    if (witness != null) {
+      witness.progressed();
+    }
+  }
+
+  @Override
+  public boolean allows(Identity caller, StoreRequest request) {
+    boolean server = caller.kind() == Identity.Kind.SERVER;
+    boolean ownWitness = shard.isWitness() && caller.region().equals(around.self().region());
+    return switch (request) {
+      case StoreRequest.Decide _, StoreRequest.ListLogins _ -> server;
+      case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
+      case StoreRequest.Poll _, StoreRequest.Fetch _ ->
+          ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
+      case StoreRequest.Report _ -> shard.isWitness() && server;
+      case StoreRequest.CountGuess _ -> ownWitness && server;
+    };
+  }
+
+  @Override
+  public CompletableFuture<?> handle(Identity caller, StoreRequest request) {
+    if (!replica.isLeader() && !(request instanceof StoreRequest.Fetch)) {
+      return failedFuture(new NotLeaderException());
+    }
+    return switch (request) {
+      case StoreRequest.Decide(long markIndex, StoreCommand.FromServer command) ->
+          decide(markIndex, command);
+      case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
+      case StoreRequest.Poll poll -> witness().poll(caller, poll);
+      case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
+      case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());
+      case StoreRequest.ListLogins list ->
+          atIndex(list.markIndex(), () -> replica.barrier().thenApply(_ -> list(list)));
+      case StoreRequest.CountGuess guess -> completedFuture(guess).thenApply(witness()::countGuess);
+    };
+  }
+
+  @Override
+  public long markIndex() {
+    return state.mirror.index();
+  }
+
+  private CompletableFuture<Object> decide(long markIndex, StoreCommand.FromServer command) {
+    return switch (command) {
+      case StoreCommand.Redeem redeem -> redeem(markIndex, redeem);
+      case StoreCommand.Inspect inspect -> atIndex(markIndex, () -> inspect(inspect));
+      case StoreCommand.Mint _, StoreCommand.Start _, StoreCommand.Stop _, StoreCommand.Close _ ->
+          atIndex(markIndex, () -> replica.submit(command));
+    };
+  }
+
+  /** A receipt answers whatever the sender's index or standing (P2). */
+  private CompletableFuture<Object> redeem(long markIndex, StoreCommand.Redeem redeem) {
+    Redemption decided = state.tokens.decided(redeem);
+    if (decided != null) {
+      return completedFuture(decided);
+    }
+    return reach(markIndex)
+        .thenCompose(caughtUp -> replica.submit(caughtUp ? redeem : redeem.unsure()));
+  }
+
+  /**
+   * A yes needs no log entry. Each login that a mark could hit was opened before this member
+   * applied that mark, so even a deposed leader that has the sender's marks knows of it.
+   */
+  private CompletableFuture<Object> inspect(StoreCommand.Inspect inspect) {
+    LineSummary summary = state.lines.summary(inspect.line(), replica.nowMs());
+    return summary.refusal().isEmpty() ? completedFuture(summary) : replica.submit(inspect);
+  }
+
+  private LoginPage list(StoreRequest.ListLogins list) {
+    List<Login> scanned = state.lines.loginsAfter(list.after(), LOGINS_PER_SCAN);
+    var listed =
+        scanned.stream()
+            .filter(
+                login -> list.principal().isEmpty() || list.principal().equals(login.line().user()))
+            .filter(login -> list.device().isEmpty() || list.device().equals(login.line().device()))
+            .map(
+                login ->
+                    new LoginPage.Listed(
+                        login,
+                        state.mirror.view().marks().against(login.token()) != null,
+                        state.lines.summary(login.line(), replica.nowMs()).refusal()))
+            .toList();
+    return new LoginPage(listed, scanned.size() < LOGINS_PER_SCAN ? 0 : scanned.getLast().number());
+  }
+
+  private <T> CompletableFuture<T> atIndex(long markIndex, Supplier<CompletableFuture<T>> then) {
+    return reach(markIndex).thenCompose(caughtUp -> caughtUp ? then.get() : failedFuture(behind()));
+  }
+
+  /** A deposed leader is behind for good, and the sender should look for the new one. */
+  private RuntimeException behind() {
+    return replica.isLeader() ? new Refused(Refusal.NO_STORE) : new NotLeaderException();
+  }
+
+  private CompletableFuture<Boolean> reach(long markIndex) {
+    return progress.await(() -> markIndex() >= markIndex, CATCH_UP_MS);
+  }
+
+  private Witness witness() {
+    return requireNonNull(witness);
+  }
+
+  /** Another shard takes its marks from the witness, through its own log. It needs no lease. */
+  private final class WhileLeading implements Follower.Owner {
+    @Override
+    public CompletableFuture<?> accept(Page page) {
+      return replica.submit(new StoreCommand.Accept(page));
+    }
+
+    @Override
+    public void renewed(Renewal renewal, long sentAtMs) {}
+
+    @Override
+    public Standing standing() {
+      return Standing.UNSURE;
+    }
+
+    @Override
+    public boolean isPatient() {
+      return true;
+    }
+
+    @Override
+    public boolean isActive() {
+      return replica.isLeader();
+    }
+  }
+}

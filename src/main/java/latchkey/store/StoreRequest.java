@@ -1,0 +1,36 @@
+package latchkey.store;
+
+import latchkey.feed.Want;
+import latchkey.model.Digest;
+import latchkey.model.Standing;
+import latchkey.wire.Codec;
+
+/** What other processes ask of a store member. */
+sealed interface StoreRequest {
+  Codec<StoreRequest> CODEC = Codec.of(StoreRequest.class);
+
+  /** Decided only by a shard that has caught up with the sender's mark index. */
+  record Decide(long markIndex, StoreCommand.FromServer command) implements StoreRequest {}
+
+  record KeepRecord(StoreCommand.FromDirectory command) implements StoreRequest {}
+
+  /**
+   * Gives a {@link Renewal}.
+   *
+   * @param patient whether the witness may hold the poll until it has something new
+   */
+  record Poll(long markIndex, boolean patient, Standing standing) implements StoreRequest {}
+
+  /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */
+  record Fetch(Want want) implements StoreRequest {}
+
+  /** Gives a {@link RegionReport}. */
+  record Report() implements StoreRequest {}
+
+  /** Gives a {@link LoginPage}, from the login after this number. An empty name matches any. */
+  record ListLogins(long markIndex, long after, String principal, String device)
+      implements StoreRequest {}
+
+  /** Gives {@link Done}, or refuses a guesser. With {@code right}, takes the attempt back. */
+  record CountGuess(Digest guesser, boolean right) implements StoreRequest {}
+}

@@ -1,0 +1,123 @@
+package latchkey.store;
+
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.Done;
+import latchkey.consensus.Replica;
+import latchkey.consensus.Surroundings;
+import latchkey.feed.Fetched;
+import latchkey.feed.Publisher;
+import latchkey.feed.Want;
+import latchkey.link.Identity;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Standing;
+import latchkey.runtime.Gate;
+import latchkey.runtime.Loop;
+
+/** What the first shard of a region does besides: it follows the directory, and renews leases. */
+final class Witness {
+  private record Polled(Standing standing, long markIndex, long atMs) {}
+
+  private static final long MAX_HOLD_MS = 500;
+  private static final int NEWS_BYTES = 16 << 10;
+  private static final long FORGET_SERVER_MS = 3_600_000;
+
+  private final Loop loop;
+  private final long ceilingMs;
+  private final Replica<StoreCommand> replica;
+  private final StoreState state;
+  private final Publisher publisher;
+  private final Rounds rounds;
+  private final Guesses guesses = new Guesses();
+  private final Map<String, Polled> servers = new TreeMap<>();
+
+  /** Polls that wait here are looked at only when there is news, not at each entry. */
+  private final Gate news;
+
+  private long newsSeen;
+
+  Witness(Surroundings around, Replica<StoreCommand> replica, StoreState state, Gate progress) {
+    this.loop = around.loop();
+    this.ceilingMs = around.settings().stalenessCeiling().toMillis();
+    this.replica = replica;
+    this.state = state;
+    publisher = Publisher.of(state.mirror, loop);
+    news = new Gate(loop);
+    rounds = new Rounds(around, replica, state.mirror, progress, this::progressed);
+    rounds.start();
+  }
+
+  void progressed() {
+    rounds.progressed();
+    if (newsSeen != newsCount()) {
+      newsSeen = newsCount();
+      news.recheck();
+    }
+  }
+
+  /**
+   * The barrier is what P9 rests on: the reply names every mark that the region had committed when
+   * the poll arrived, and so every mark that any of its servers ever enforced.
+   */
+  CompletableFuture<Renewal> poll(Identity caller, StoreRequest.Poll poll) {
+    long arrivedAtMs = loop.monotonicMs();
+    if (caller.kind() == Identity.Kind.SERVER) {
+      servers.put(caller.id(), new Polled(poll.standing(), poll.markIndex(), arrivedAtMs));
+    }
+    boolean behind = poll.markIndex() < state.mirror.index();
+    boolean eager =
+        !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
+    long seen = newsCount();
+    return news.await(
+            () -> !replica.isLeader() || behind || eager || newsCount() != seen, MAX_HOLD_MS)
+        .thenCompose(_ -> replica.barrier())
+        .thenApply(
+            _ ->
+                new Renewal(
+                    state.mirror.index(),
+                    publisher.deltas(poll.markIndex(), NEWS_BYTES),
+                    rounds.leaseEndMs() - arrivedAtMs,
+                    confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
+                    rounds.isCut(),
+                    replica.nowMs()));
+  }
+
+  Fetched fetch(Want want) {
+    return new Fetched(publisher.page(want));
+  }
+
+  Done countGuess(StoreRequest.CountGuess guess) {
+    if (guess.right()) {
+      guesses.giveBack(guess.guesser());
+    } else if (!guesses.take(guess.guesser(), loop.monotonicMs())) {
+      throw new Refused(Refusal.THROTTLED);
+    }
+    return Done.DONE;
+  }
+
+  RegionReport report() {
+    long now = loop.monotonicMs();
+    servers.values().removeIf(polled -> now - polled.atMs() > FORGET_SERVER_MS);
+    var listed = new ArrayList<RegionReport.Server>();
+    servers.forEach(
+        (id, polled) ->
+            listed.add(
+                new RegionReport.Server(
+                    id, polled.standing(), polled.markIndex(), now - polled.atMs())));
+    Standing standing =
+        Standing.of(now < rounds.leaseEndMs(), confirmationAgeMs() >= ceilingMs, rounds.isCut());
+    return new RegionReport(standing, state.mirror.index(), confirmationAgeMs(), listed);
+  }
+
+  private long confirmationAgeMs() {
+    return replica.nowMs() - state.confirmedAtMs();
+  }
+
+  /** Rises with each new delta, finished round and change of leader. */
+  private long newsCount() {
+    return state.mirror.index() + rounds.finished() + replica.reign();
+  }
+}
