@@ -1,0 +1,185 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import latchkey.consensus.Done;
+import latchkey.consensus.Surroundings;
+import latchkey.feed.Mirror;
+import latchkey.feed.Page;
+import latchkey.feed.View;
+import latchkey.feed.Want;
+import latchkey.model.Device;
+import latchkey.model.Keyring;
+import latchkey.model.Layout;
+import latchkey.model.Settings;
+import latchkey.model.Standing;
+import latchkey.store.Follower;
+import latchkey.store.Renewal;
+import latchkey.wire.Bytes;
+
+/** One server's logic. Any thread may call it; results may complete on the loop, so never block. */
+public final class Broker {
+  /** What a server says of itself. */
+  public record Status(Standing standing, long markIndex, long confirmationAgeMs) {}
+
+  private static final long OPEN_ANYWAY_MS = 5000;
+  private static final int MAX_OPENED_SECRETS = 100_000;
+
+  private final Core core;
+  private final SignIns signIns;
+  private final Mints mints;
+  private final Logins logins;
+  private final Authorizer authorizer;
+  private final Changes changes;
+  private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> opening = new CompletableFuture<>();
+
+  private Broker(Core core, Executor passwordPool) {
+    this.core = core;
+    var cache = new LineCache(core.loop, core.mirror.touches());
+    signIns = new SignIns(core, passwordPool);
+    mints = new Mints(core);
+    logins = new Logins(core, cache);
+    authorizer = new Authorizer(core, cache);
+    changes = new Changes(core);
+  }
+
+  /**
+   * Starts following the witness.
+   *
+   * @param mirror empty, or what snapshots gave; from now on only the loop changes it
+   * @param passwordPool for hashing passwords; bounded, and rejects when full
+   */
+  public static Broker start(
+      Surroundings around, Keyring keyring, Audit audit, Mirror mirror, Executor passwordPool) {
+    var broker = new Broker(new Core(around, keyring, audit, mirror), passwordPool);
+    around.loop().execute(broker::follow);
+    return broker;
+  }
+
+  public SignIns signIns() {
+    return signIns;
+  }
+
+  public Mints mints() {
+    return mints;
+  }
+
+  public Logins logins() {
+    return logins;
+  }
+
+  public Authorizer authorizer() {
+    return authorizer;
+  }
+
+  public Changes changes() {
+    return changes;
+  }
+
+  public Audit audit() {
+    return core.audit;
+  }
+
+  public Settings settings() {
+    return core.settings;
+  }
+
+  public Layout layout() {
+    return core.around.layout();
+  }
+
+  public Keyring keyring() {
+    return core.keyring;
+  }
+
+  public View view() {
+    return core.view();
+  }
+
+  public Status status() {
+    return new Status(core.lease.standing(), core.mirror.index(), core.lease.confirmationAgeMs());
+  }
+
+  public CompletableFuture<Survey> survey() {
+    return core.loop.call(() -> Survey.take(core));
+  }
+
+  /**
+   * Completes when the device ports should open: once this server can answer, so that devices use
+   * another meanwhile, or after 5 s with no progress, so that it can at least refuse.
+   */
+  public CompletableFuture<Void> whenOpen() {
+    return opening;
+  }
+
+  /** The device's shared secrets, in the clear. Nobody may change them. */
+  public List<byte[]> secretsOf(Device device) {
+    List<byte[]> secrets = openedSecrets.get(device.sealedSecrets());
+    if (secrets == null) {
+      secrets =
+          device.sealedSecrets().stream()
+              .flatMap(box -> core.keyring.open(Keyring.Purpose.DEVICE_SECRET, box).stream())
+              .toList();
+      if (openedSecrets.size() >= MAX_OPENED_SECRETS) {
+        openedSecrets.clear();
+      }
+      openedSecrets.put(device.sealedSecrets(), secrets);
+    }
+    return secrets;
+  }
+
+  private void follow() {
+    new Follower(core.around, core.witness, core.mirror, new Leaseholder()).start();
+    openUnlessMoved(core.mirror.want());
+  }
+
+  private void openUnlessMoved(Want before) {
+    core.loop.schedule(
+        OPEN_ANYWAY_MS,
+        () -> {
+          if (core.mirror.want().equals(before)) {
+            opening.complete(null);
+          } else if (!opening.isDone()) {
+            openUnlessMoved(core.mirror.want());
+          }
+        });
+  }
+
+  private final class Leaseholder implements Follower.Owner {
+    @Override
+    public CompletableFuture<?> accept(Page page) {
+      core.mirror.accept(page);
+      core.progress.recheck();
+      return completedFuture(Done.DONE);
+    }
+
+    @Override
+    public void renewed(Renewal renewal, long sentAtMs) {
+      core.lease.renew(renewal, sentAtMs);
+      if (core.lease.standing().serves()) {
+        opening.complete(null);
+      }
+    }
+
+    @Override
+    public Standing standing() {
+      return core.lease.standing();
+    }
+
+    @Override
+    public boolean isPatient() {
+      return core.lease.leftMs() > Follower.COMFORTABLE_LEASE_MS;
+    }
+
+    @Override
+    public boolean isActive() {
+      return true;
+    }
+  }
+}

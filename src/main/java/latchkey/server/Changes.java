@@ -1,0 +1,221 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import latchkey.consensus.Done;
+import latchkey.directory.Locks;
+import latchkey.directory.Proposal;
+import latchkey.directory.Saved;
+import latchkey.model.Account;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.model.Names;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.wire.Codec;
+
+/**
+ * Writes to the directory (P5, P8). Any thread may call it.
+ *
+ * <p>A result is {@link Saved}; or fails with {@link Refusal#NO_MAJORITY} if the change was never
+ * sent; or with {@link Refusal#UNKNOWN_OUTCOME}; or with the directory's reason for declining it.
+ */
+public final class Changes {
+  public static final int MAX_EDITS = 1_000_000;
+
+  private record MarkList(List<Mark> marks) {}
+
+  private static final Codec<MarkList> MARKS = Codec.of(MarkList.class);
+  private static final int MAX_UNLOCK_LOOKUPS = 100;
+  private static final int MAX_IN_DOUBT = 10_000;
+
+  private final Core core;
+
+  /** Requests that may have been saved. A retry that cannot get through leaves them unknown. */
+  private final Set<Digest> inDoubt = new LinkedHashSet<>();
+
+  Changes(Core core) {
+    this.core = core;
+  }
+
+  /** All or nothing. {@code reasons} go to the audit log, one for each mark. */
+  public CompletableFuture<Saved> mark(
+      String credential, String requestId, List<Mark> marks, List<String> reasons, String source) {
+    Optional<SignIn> by = SignIn.verify(credential, core.keyring);
+    Digest content = Digest.of(MARKS.encode(new MarkList(marks)));
+    CompletableFuture<Saved> result =
+        change(
+            by,
+            requestId,
+            content,
+            origin -> {
+              checkMarks(origin.by(), marks);
+              return core.directory
+                  .checkMajority()
+                  .thenCompose(_ -> withLocksNamed(marks))
+                  .thenApply(named -> new Proposal.WriteMarks(origin, named));
+            });
+    return audited(result, by, requestId, "marks", marks.size(), source)
+        .whenComplete(
+            (saved, failure) -> {
+              boolean mayHold =
+                  failure == null || Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME;
+              for (int i = 0; mayHold && i < marks.size(); i++) {
+                core.audit.record(
+                    "mark",
+                    "kind",
+                    Names.fold(marks.get(i).kind().name()),
+                    "subject",
+                    marks.get(i).subject().id(),
+                    "reason",
+                    reasons.get(i),
+                    "request_id",
+                    requestId,
+                    "index",
+                    failure == null ? Long.toString(saved.index()) : "");
+              }
+            });
+  }
+
+  /**
+   * All or nothing. A large change is staged in chunks, with other changes passing between them.
+   * Encodes on the caller's thread.
+   *
+   * @param content a hash of the request as it came, which a retry repeats though its diff may not
+   */
+  public CompletableFuture<Saved> apply(
+      String credential, String requestId, Digest content, List<Edit> edits, String source) {
+    Optional<SignIn> by = SignIn.verify(credential, core.keyring);
+    CompletableFuture<Saved> result;
+    try {
+      List<List<Edit>> chunks = Chunks.of(edits, core.around.layout());
+      result =
+          change(
+              by,
+              requestId,
+              content,
+              origin -> core.directory.checkMajority().thenCompose(_ -> prepare(origin, chunks)));
+    } catch (Refused invalid) {
+      result = failedFuture(invalid);
+    }
+    return audited(result, by, requestId, "edits", edits.size(), source);
+  }
+
+  /** The locks that stand now, from a directory majority. */
+  public CompletableFuture<Locks> locksOn(Subject subject) {
+    return core.loop.call(() -> core.directory.locksOn(subject));
+  }
+
+  /** Until {@code prepare} has completed, nothing that could take effect has left this server. */
+  private CompletableFuture<Saved> change(
+      Optional<SignIn> by,
+      String requestId,
+      Digest content,
+      Function<Proposal.Origin, CompletableFuture<Proposal>> prepare) {
+    return core.loop.call(
+        () -> {
+          SignIn signIn = by.orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));
+          var origin =
+              new Proposal.Origin(signIn, Digest.of(signIn.principal() + ' ' + requestId), content);
+          Refusal ifUnsent =
+              inDoubt.contains(origin.id()) ? Refusal.UNKNOWN_OUTCOME : Refusal.NO_MAJORITY;
+          return Refused.ifUndecided(prepare.apply(origin), ifUnsent)
+              .thenCompose(proposal -> propose(origin.id(), proposal))
+              .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved));
+        });
+  }
+
+  private CompletableFuture<Saved> propose(Digest id, Proposal proposal) {
+    inDoubt.add(id);
+    if (inDoubt.size() > MAX_IN_DOUBT) {
+      inDoubt.remove(inDoubt.iterator().next());
+    }
+    return core.directory.propose(proposal, Saved.class);
+  }
+
+  private void checkMarks(SignIn by, List<Mark> marks) {
+    if (marks.isEmpty() || marks.size() > Mark.MAX_PER_CHANGE) {
+      throw Refused.invalid("A request holds 1 to " + Mark.MAX_PER_CHANGE + " marks.");
+    }
+    if (marks.stream().filter(Changes::namesNoLock).count() > MAX_UNLOCK_LOOKUPS) {
+      throw Refused.invalid(
+          "At most " + MAX_UNLOCK_LOOKUPS + " unlocks in a request may leave out their lock.");
+    }
+    Account account = core.view().estate().accounts().get(by.principal());
+    if (account != null
+        && !account.principal().admin()
+        && !Mark.allOwnedBy(marks, by.principal())) {
+      throw new Refused(Refusal.NOT_ADMIN);
+    }
+  }
+
+  /** An unlock is bound to its lock before it is sent, so that however late it lifts no other. */
+  private CompletableFuture<List<Mark>> withLocksNamed(List<Mark> marks) {
+    List<CompletableFuture<List<Mark>>> each = marks.stream().map(this::withLocksNamed).toList();
+    return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> each.stream().flatMap(named -> named.resultNow().stream()).toList());
+  }
+
+  private CompletableFuture<List<Mark>> withLocksNamed(Mark mark) {
+    if (!namesNoLock(mark)) {
+      return completedFuture(List.of(mark));
+    }
+    return core.directory
+        .locksOn(mark.subject())
+        .thenApply(
+            locks ->
+                locks.standing().isEmpty()
+                    ? List.of(mark)
+                    : locks.standing().stream()
+                        .map(lock -> new Mark(mark.kind(), mark.subject(), lock))
+                        .toList());
+  }
+
+  private static boolean namesNoLock(Mark mark) {
+    return mark.kind() == Mark.Kind.UNLOCK && mark.lock() == 0;
+  }
+
+  private CompletableFuture<Proposal> prepare(Proposal.Origin origin, List<List<Edit>> chunks) {
+    if (chunks.size() == 1) {
+      return completedFuture(new Proposal.ApplyEdits(origin, chunks.getFirst()));
+    }
+    long bulk = core.around.random().nextLong();
+    CompletableFuture<Done> staged = completedFuture(Done.DONE);
+    for (int number = 0; number < chunks.size(); number++) {
+      var stage = new Proposal.Stage(origin.by(), bulk, number, chunks.get(number));
+      staged = staged.thenCompose(_ -> core.directory.propose(stage, Done.class));
+    }
+    return staged.thenApply(_ -> new Proposal.SwitchOn(origin, bulk, chunks.size()));
+  }
+
+  private CompletableFuture<Saved> audited(
+      CompletableFuture<Saved> result,
+      Optional<SignIn> by,
+      String requestId,
+      String what,
+      int count,
+      String source) {
+    return core.audited(
+        result,
+        "change",
+        saved -> List.of("index", Long.toString(saved.index())),
+        "sign_in",
+        by.map(signIn -> signIn.subject().id()).orElse(""),
+        "request_id",
+        requestId,
+        what,
+        Integer.toString(count),
+        "source",
+        source);
+  }
+}

@@ -1,0 +1,86 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Refused;
+import latchkey.model.Settings;
+import latchkey.model.Standing;
+import latchkey.runtime.Gate;
+import latchkey.runtime.Loop;
+import latchkey.store.Renewal;
+import org.jspecify.annotations.Nullable;
+
+/** Whether this server may serve (P6, P7), and its region's time. Any thread may read it. */
+final class Lease {
+  /** Times are on this process's monotonic clock. */
+  private record Terms(long endMs, long confirmedAtMs, boolean cut, long timeOffsetMs) {}
+
+  private final Loop loop;
+  private final long ceilingMs;
+  private final Gate renewals;
+  private volatile @Nullable Terms terms;
+
+  Lease(Loop loop, Settings settings) {
+    this.loop = loop;
+    this.ceilingMs = settings.stalenessCeiling().toMillis();
+    this.renewals = new Gate(loop);
+  }
+
+  /** Only once the mirror holds all that the renewal names. Counts from the poll's send. */
+  void renew(Renewal renewal, long sentAtMs) {
+    Terms old = terms;
+    long endMs = sentAtMs + renewal.leaseMs();
+    terms =
+        new Terms(
+            old == null ? endMs : Math.max(old.endMs(), endMs),
+            sentAtMs - renewal.confirmationAgeMs(),
+            renewal.cut(),
+            renewal.timeMs() - loop.monotonicMs());
+    renewals.recheck();
+  }
+
+  /** Read this before the state that a decision rests on: a renewal is published after it. */
+  Standing standing() {
+    Terms held = terms;
+    long now = loop.monotonicMs();
+    return held == null
+        ? Standing.UNSURE
+        : Standing.of(now < held.endMs(), now - held.confirmedAtMs() >= ceilingMs, held.cut());
+  }
+
+  /** The standing, as soon as it is known or when the time is up. Call it on the loop. */
+  CompletableFuture<Standing> await(long timeoutMs) {
+    return renewals
+        .await(() -> standing() != Standing.UNSURE, timeoutMs)
+        .thenApply(_ -> standing());
+  }
+
+  /** Fails with {@link Refused} unless this server may serve by then. Call it on the loop. */
+  CompletableFuture<Standing> require(long timeoutMs) {
+    return await(timeoutMs)
+        .thenCompose(
+            standing ->
+                standing.serves()
+                    ? completedFuture(standing)
+                    : failedFuture(new Refused(standing.refusal())));
+  }
+
+  long leftMs() {
+    Terms held = terms;
+    return held == null ? 0 : held.endMs() - loop.monotonicMs();
+  }
+
+  /** Until the witness has answered, as old as the ceiling allows. */
+  long confirmationAgeMs() {
+    Terms held = terms;
+    return held == null ? ceilingMs : Math.max(0, loop.monotonicMs() - held.confirmedAtMs());
+  }
+
+  /** The witness's time, carried forward. 0 until the witness has answered. */
+  long timeMs() {
+    Terms held = terms;
+    return held == null ? 0 : loop.monotonicMs() + held.timeOffsetMs();
+  }
+}

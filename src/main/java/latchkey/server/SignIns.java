@@ -1,0 +1,190 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import latchkey.directory.CodeSteps;
+import latchkey.directory.Proposal;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Digest;
+import latchkey.model.Enrolment;
+import latchkey.model.JobKey;
+import latchkey.model.Keyring;
+import latchkey.model.Names;
+import latchkey.model.Passwords;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Settings;
+import latchkey.model.SignIn;
+import latchkey.model.Totp;
+
+/** Turns a password and a code, or a job's key, into a sign-in (P3, P4). Any thread may call it. */
+public final class SignIns {
+  /** The credential is a secret. */
+  public record SignedIn(String credential, SignIn signIn) {
+    @Override
+    public String toString() {
+      return signIn.subject().id();
+    }
+  }
+
+  private final Core core;
+  private final Executor passwordPool;
+
+  SignIns(Core core, Executor passwordPool) {
+    this.core = core;
+    this.passwordPool = passwordPool;
+  }
+
+  /** From cached state, so that automation keeps working in a cut. */
+  public CompletableFuture<SignedIn> withKey(String key, String source) {
+    Optional<JobKey> parsed = JobKey.parse(key);
+    return issued(
+        core.loop.call(() -> core.lease.require(Core.HOLD_MS)).thenApply(_ -> trade(parsed)),
+        "key",
+        parsed.map(known -> known.subject().id()).orElse(""),
+        "source",
+        source);
+  }
+
+  /** A retry with the same request id and code gets the same sign-in, for two minutes. */
+  public CompletableFuture<SignedIn> withCode(
+      String user, String password, String code, String requestId, String source) {
+    String name = Names.fold(user);
+    // What is no known name might be a password, typed in the wrong field.
+    String loggedName = core.view().estate().accounts().get(name) == null ? "" : name;
+    return issued(
+        core.loop.call(
+            () -> {
+              if (!Totp.isCode(code) || password.length() > Passwords.MAX_LENGTH) {
+                throw new Refused(Refusal.BAD_CREDENTIALS);
+              }
+              return core.lease
+                  .require(Core.HOLD_MS)
+                  .thenCompose(_ -> checkPassword(name, password, source))
+                  .thenCompose(enrolment -> spend(name, enrolment, code, requestId));
+            }),
+        "user",
+        loggedName,
+        "source",
+        source);
+  }
+
+  /** The sign-in, unless this server knows it to be dead; then it throws {@link Refused}. */
+  public SignIn authenticate(String credential) {
+    SignIn signIn = core.signInOf(credential);
+    Refusal refusal = core.view().marks().againstUse(signIn, core.lease.timeMs());
+    if (refusal != null) {
+      throw new Refused(refusal);
+    }
+    return signIn;
+  }
+
+  /** The same, and it must be an admin's. The directory checks again before any change. */
+  public SignIn authenticateAdmin(String credential) {
+    SignIn signIn = authenticate(credential);
+    if (!core.view().estate().isAdmin(signIn.principal())) {
+      throw new Refused(core.mirror.index() == 0 ? Refusal.NO_LEASE : Refusal.NOT_ADMIN);
+    }
+    return signIn;
+  }
+
+  private SignIn trade(Optional<JobKey> parsed) {
+    JobKey key = parsed.orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS));
+    View view = core.view();
+    Account account = view.estate().accounts().get(key.subject().principal());
+    if (account == null || !account.keys().contains(key.stored())) {
+      throw new Refused(Refusal.BAD_CREDENTIALS);
+    }
+    long expiresAtMs = core.lease.timeMs() + core.settings.signInLifetime().toMillis();
+    var signIn =
+        new SignIn(
+            account.principal().name(),
+            core.around.random().nextLong(),
+            key.subject().serial(),
+            view.index(),
+            expiresAtMs);
+    Refusal refusal = view.marks().against(signIn);
+    if (refusal != null) {
+      throw new Refused(refusal);
+    }
+    return signIn;
+  }
+
+  private CompletableFuture<Enrolment> checkPassword(String name, String password, String source) {
+    Account account = core.view().estate().accounts().get(name);
+    Optional<Enrolment> enrolment = account == null ? Optional.empty() : account.enrolment();
+    String hash = enrolment.map(Enrolment::passwordHash).orElse(Passwords.DECOY);
+    Digest guesser = Digest.of(source + ' ' + name);
+    return core.witness
+        .countGuess(guesser, false)
+        .thenCompose(
+            _ ->
+                offLoop(() -> Passwords.matches(password, hash))
+                    .whenComplete(
+                        (right, failure) -> {
+                          if (failure != null || right) {
+                            core.witness.countGuess(guesser, true);
+                          }
+                        }))
+        .thenApply(
+            right ->
+                enrolment
+                    .filter(_ -> right)
+                    .orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS)));
+  }
+
+  /** Runs slow hashing on its own bounded pool, and continues on the loop. */
+  <T> CompletableFuture<T> offLoop(Supplier<T> hashing) {
+    try {
+      return CompletableFuture.supplyAsync(hashing, passwordPool)
+          .whenCompleteAsync((_, _) -> {}, core.loop);
+    } catch (RejectedExecutionException full) {
+      return failedFuture(new Refused(Refusal.OVERLOADED));
+    }
+  }
+
+  /** Right and wrong codes take the same path, so that only a commit tells them apart. */
+  private CompletableFuture<SignIn> spend(
+      String name, Enrolment enrolment, String code, String requestId) {
+    byte[] secret =
+        core.keyring
+            .open(Keyring.Purpose.CODE_SECRET, enrolment.sealedCodeSecret())
+            .orElseThrow(
+                () -> new IllegalStateException("no key opens the code secret of " + name));
+    Settings settings = core.settings;
+    var terms =
+        new Proposal.Terms(
+            core.around.random().nextLong(),
+            settings.signInLifetime().toMillis(),
+            settings.wrongCodeLimit(),
+            settings.codeLockTime().toMillis());
+    Digest attempt =
+        Digest.of(String.join(" ", name, Long.toString(enrolment.version()), code, requestId));
+    return Refused.ifUndecided(
+        core.directory
+            .checkMajority()
+            .thenApply(
+                timeMs ->
+                    new Proposal.SpendCode(
+                        name,
+                        enrolment.version(),
+                        attempt,
+                        CodeSteps.matches(secret, code, timeMs),
+                        terms))
+            .thenCompose(spend -> core.directory.propose(spend, SignIn.class)),
+        Refusal.NO_MAJORITY);
+  }
+
+  private CompletableFuture<SignedIn> issued(CompletableFuture<SignIn> result, String... fields) {
+    return core.audited(
+            result, "sign_in", signIn -> List.of("sign_in", signIn.subject().id()), fields)
+        .thenApply(signIn -> new SignedIn(signIn.credential(core.keyring), signIn));
+  }
+}
