@@ -1,0 +1,52 @@
+package latchkey.consensus.floor;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.stream.Stream;
+import latchkey.consensus.Position;
+import latchkey.consensus.Promise;
+
+/** The arithmetic of floors. */
+final class FloorRules {
+  static final Promise NOTHING = new Promise(0, Position.START);
+
+  private static final Instant FIRST_ERA = Instant.parse("2025-01-01T00:00:00Z");
+
+  private FloorRules() {}
+
+  static Position max(Position a, Position b) {
+    return a.compareTo(b) >= 0 ? a : b;
+  }
+
+  static Promise max(Promise a, Promise b) {
+    return new Promise(Math.max(a.term(), b.term()), max(a.position(), b.position()));
+  }
+
+  static Promise highestPromise(Collection<Answer> answers) {
+    return answers.stream().map(Answer::promised).reduce(NOTHING, FloorRules::max);
+  }
+
+  static Position longestLog(Collection<Answer> answers) {
+    return answers.stream().map(Answer::actual).reduce(Position.START, FloorRules::max);
+  }
+
+  /**
+   * Whether the group's disks can vouch for all that was committed. An entry is on two of the
+   * three, so two that are known to have forgotten may have taken it with them.
+   */
+  static boolean vouch(Answer own, Collection<Answer> peers) {
+    return peers.stream().anyMatch(Answer::overriding)
+        || Stream.concat(Stream.of(own), peers.stream()).filter(Answer::whole).count() >= 2;
+  }
+
+  /**
+   * The first term of a new era. The clock keeps it above eras that this member never heard of, or
+   * has forgotten.
+   */
+  static long newEra(long highestTerm, long wallMs) {
+    long minutes = Duration.between(FIRST_ERA, Instant.ofEpochMilli(wallMs)).toMinutes();
+    long era = Math.max((highestTerm >>> Position.ERA_SHIFT) + 1, Math.min(minutes, 1 << 30));
+    return era << Position.ERA_SHIFT;
+  }
+}

@@ -1,0 +1,167 @@
+package latchkey.consensus.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import latchkey.consensus.Position;
+import latchkey.consensus.ReplicatedLog.Listener;
+import latchkey.consensus.disk.Snapshot;
+import latchkey.consensus.floor.Floor;
+import latchkey.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** JRaft's state machine. It passes each event from JRaft's thread to the loop, in order. */
+final class Applier extends StateMachineAdapter {
+  /** Bounds how far a replay runs ahead of the loop, and so what other tasks wait behind. */
+  private static final int MAX_EVENTS_QUEUED = 32;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+  private final String self;
+  private final Loop loop;
+  private final Floor floor;
+  private final Storage storage;
+  private final Compaction compaction;
+  private final Semaphore room = new Semaphore(MAX_EVENTS_QUEUED);
+  private volatile @Nullable Listener listener;
+  private volatile Position reached = Position.START;
+
+  // These two belong to the loop, and change in step with what the listener is told.
+  private @Nullable String leader;
+  private long leadingTerm;
+
+  Applier(String self, Loop loop, Floor floor, Storage storage, Compaction compaction) {
+    this.self = self;
+    this.loop = loop;
+    this.floor = floor;
+    this.storage = storage;
+    this.compaction = compaction;
+  }
+
+  void drive(Listener driven) {
+    listener = driven;
+  }
+
+  /** The last position that was passed on. */
+  Position reached() {
+    return reached;
+  }
+
+  @Nullable String leader() {
+    return leader;
+  }
+
+  /** The term that the listener knows itself to lead, or 0. */
+  long leadingTerm() {
+    return leadingTerm;
+  }
+
+  /**
+   * Frees JRaft's thread from waiting for a loop that may have ended. Follows the storage's stop.
+   */
+  void release() {
+    room.release(Integer.MAX_VALUE / 2);
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    for (; entries.hasNext(); entries.next()) {
+      var position = new Position(entries.getTerm(), entries.getIndex());
+      if (storage.awaitRecorded(position)) {
+        byte[] data = LogAdapter.bytes(entries.getData());
+        reached = position;
+        compaction.count(data.length);
+        pass(
+            driven -> {
+              driven.apply(position, data);
+              floor.applied(position);
+            });
+      }
+    }
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    compaction.restart();
+    pass(driven -> compaction.write(driven.freeze(), (SnapshotAdapter.Writer) writer, done));
+  }
+
+  /** JRaft acknowledges a leader's snapshot when this returns, so it is a promise too. */
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    Snapshot snapshot = ((SnapshotAdapter.Reader) reader).snapshot();
+    if (!storage.promise(() -> reached = snapshot.position())) {
+      return false;
+    }
+    compaction.restart();
+    pass(driven -> storage.write(() -> driven.restore(snapshot.state())));
+    room.acquireUninterruptibly(MAX_EVENTS_QUEUED);
+    room.release(MAX_EVENTS_QUEUED);
+    return storage.write(reader::close);
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    LOG.info("{} leads in term {}", self, term);
+    pass(
+        driven -> {
+          leader = self;
+          leadingTerm = term;
+          driven.leading(true);
+        });
+  }
+
+  @Override
+  public void onLeaderStop(Status why) {
+    LOG.info("{} stops leading: {}", self, why.getErrorMsg());
+    pass(
+        driven -> {
+          leader = null;
+          if (leadingTerm != 0) {
+            leadingTerm = 0;
+            driven.leading(false);
+          }
+        });
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext change) {
+    String followed = change.getLeaderId().getIp();
+    LOG.info("{} follows {} in term {}", self, followed, change.getTerm());
+    pass(_ -> leader = followed);
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext change) {
+    pass(_ -> leader = null);
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    storage.fail(new IllegalStateException("Raft has failed: " + error.getStatus(), error));
+  }
+
+  private void pass(Consumer<Listener> event) {
+    room.acquireUninterruptibly();
+    loop.execute(
+        () -> {
+          try {
+            if (!storage.failed()) {
+              event.accept(Objects.requireNonNull(listener));
+            }
+          } finally {
+            room.release();
+          }
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package latchkey.consensus.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Node;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import latchkey.consensus.ReplicatedLog.Frozen;
+import latchkey.consensus.disk.Snapshots;
+
+/**
+ * Takes a snapshot once the log since the last one is as large as that one, so that snapshots cost
+ * no more than the log does. JRaft keeps the log back to the snapshot before, for a follower that
+ * lags.
+ */
+final class Compaction {
+  /** What replaying an entry costs beyond its data, as bytes. It bounds a log of tiny entries. */
+  private static final int ENTRY_COST_BYTES = 256;
+
+  private final Snapshots snapshots;
+  private final long minBytes;
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final AtomicBoolean running = new AtomicBoolean();
+
+  Compaction(Snapshots snapshots, long minBytes) {
+    this.snapshots = snapshots;
+    this.minBytes = minBytes;
+  }
+
+  void count(int entryBytes) {
+    bytesSinceSnapshot.addAndGet(ENTRY_COST_BYTES + (long) entryBytes);
+  }
+
+  void restart() {
+    bytesSinceSnapshot.set(0);
+  }
+
+  void startIfDue(Node node) {
+    if (bytesSinceSnapshot.get() >= Math.max(minBytes, snapshots.sizeBytes())
+        && running.compareAndSet(false, true)) {
+      Thread.startVirtualThread(() -> node.snapshot(_ -> running.set(false)));
+    }
+  }
+
+  void write(Frozen state, SnapshotAdapter.Writer writer, Closure done) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("snapshot-write")
+        .start(
+            () -> {
+              writer.write(state);
+              done.run(writer.copy());
+            });
+  }
+}

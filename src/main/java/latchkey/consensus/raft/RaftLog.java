@@ -1,0 +1,213 @@
+package latchkey.consensus.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import latchkey.consensus.PromiseRecord;
+import latchkey.consensus.ReplicatedLog;
+import latchkey.consensus.disk.DataDirectory;
+import latchkey.consensus.floor.Answer;
+import latchkey.consensus.floor.Floor;
+import latchkey.consensus.floor.FloorOverride;
+import latchkey.consensus.floor.Peers;
+import latchkey.link.Credentials;
+import latchkey.link.Halt;
+import latchkey.link.Lane;
+import latchkey.link.LinkListener;
+import latchkey.link.NettyLoop;
+import latchkey.link.TlsLink;
+import latchkey.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member of a Raft group, on real sockets and files.
+ *
+ * <p>Its traffic has a loop of its own, so that a long task of the process's loop starts no
+ * election. The process's loop in turn never waits for JRaft, a disk or the promise record.
+ */
+public final class RaftLog implements ReplicatedLog, Closeable {
+  private static final long QUESTION_TIMEOUT_MS = 2000;
+  private static final long KEEP_DIALLED_MS = 1000;
+  private static final long COMPACTION_CHECK_MS = 200;
+
+  static {
+    // JRaft sizes its pools for thousands of groups a process, and reads these once.
+    System.setProperty("jraft.available_processors", "1");
+    System.setProperty("jraft.append.entries.threads.send", "1");
+    System.setProperty("jraft.max.append.entries.tasks.per.thread", "16");
+    System.setProperty("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft", "error");
+  }
+
+  private final String self;
+  private final MemberOptions options;
+  private final Loop loop;
+  private final NettyLoop raftLoop;
+  private final TlsLink link;
+  private final Peers peers;
+  private final Floor floor;
+  private final Storage storage;
+  private final SnapshotAdapter snapshots;
+  private final Compaction compaction;
+  private final Applier applier;
+  private final Inbox inbox;
+  private volatile @Nullable NodeImpl node;
+
+  /** What a member shares with the rest of its process. */
+  record Host(
+      Loop loop,
+      Credentials credentials,
+      Map<String, InetSocketAddress> addresses,
+      LinkListener listener,
+      Consumer<String> onOverride,
+      Consumer<Throwable> onFailure) {}
+
+  RaftLog(MemberOptions options, PromiseRecord record, Host host) throws IOException {
+    this.self = host.credentials().identity().id();
+    this.options = options;
+    this.loop = host.loop();
+    if (!options.members().contains(self)) {
+      throw new IllegalArgumentException(self + " is not one of " + options.members());
+    }
+    String reason = options.overrideReason();
+    var override = reason == null ? null : new FloorOverride(reason, host.onOverride());
+    var data =
+        DataDirectory.open(
+            options.dataDirectory(), options.cluster(), self, options.compactAfterBytes() / 2);
+    raftLoop = new NettyLoop("raft", host.onFailure());
+    link = new TlsLink(raftLoop, host.credentials(), host.addresses());
+    peers =
+        new Peers(options.members().stream().filter(id -> !id.equals(self)).toList(), this::ask);
+    floor = new Floor(self, raftLoop, data, peers, record, override);
+    storage = new Storage(data, floor, host.onFailure());
+    snapshots = new SnapshotAdapter(self, options.members(), storage, link);
+    compaction = new Compaction(data.snapshots(), options.compactAfterBytes());
+    applier = new Applier(self, loop, floor, storage, compaction);
+    inbox = new Inbox(floor, storage, snapshots, applier);
+    host.listener().serveGroup(raftLoop, Set.copyOf(peers.ids()), inbox);
+  }
+
+  /** Prepares the data directory of one member of a new group. */
+  public static void format(Path dataDirectory, String cluster, String member) throws IOException {
+    DataDirectory.format(dataDirectory, cluster, member);
+  }
+
+  /**
+   * Locks and checks the data directory, and serves the listener's consensus lane. If the disk
+   * fails later, the process halts.
+   *
+   * @param onOverride is given a line for the audit log, on another thread, before an override
+   *     takes effect
+   */
+  public static RaftLog open(
+      MemberOptions options,
+      Loop loop,
+      Credentials credentials,
+      Map<String, InetSocketAddress> addresses,
+      LinkListener listener,
+      PromiseRecord record,
+      Consumer<String> onOverride)
+      throws IOException {
+    return new RaftLog(
+        options,
+        record,
+        new Host(loop, credentials, addresses, listener, onOverride, Halt::because));
+  }
+
+  @Override
+  public void start(Listener listener) {
+    applier.drive(listener);
+    floor.find().thenRunAsync(this::join, Thread.ofPlatform().daemon().name("raft-start")::start);
+    // Followers otherwise never talk, and an election would have to wait for their handshake.
+    raftLoop.execute(() -> peers.ids().forEach(this::ask));
+    raftLoop.every(KEEP_DIALLED_MS, () -> peers.ids().forEach(this::ask));
+  }
+
+  @Override
+  public void append(byte[] entry, Runnable onDoubt) {
+    NodeImpl running = node;
+    if (running == null || applier.leadingTerm() == 0) {
+      loop.execute(onDoubt);
+      return;
+    }
+    var task = new Task(ByteBuffer.wrap(entry), _ -> loop.execute(onDoubt), applier.leadingTerm());
+    try {
+      running.apply(task);
+    } catch (IllegalStateException shuttingDown) {
+      // JRaft has run the task's closure, as it does for every task that it does not apply.
+    }
+  }
+
+  @Override
+  public @Nullable String leader() {
+    return applier.leader();
+  }
+
+  @Override
+  public @Nullable String waitingFor() {
+    return floor.waitingFor();
+  }
+
+  /** Hands over the leadership, if this member has it, and stops. Not to be called on the loop. */
+  @Override
+  public void close() throws IOException {
+    NodeImpl running = node;
+    if (running != null && !storage.silent()) {
+      handOver(running);
+    }
+    storage.stop();
+    applier.release();
+    synchronized (this) {
+      running = node;
+    }
+    if (running != null) {
+      running.shutdown();
+    }
+    link.close();
+    raftLoop.close();
+    storage.data().close();
+  }
+
+  private synchronized void join() {
+    storage.write(
+        () -> {
+          var outbox = new Outbox(raftLoop, link, floor, storage);
+          var started = NodeSetup.startNode(self, options, applier, outbox, storage, snapshots);
+          node = started;
+          inbox.deliverTo(started);
+          raftLoop.every(COMPACTION_CHECK_MS, () -> compaction.startIfDue(started));
+        });
+  }
+
+  private void handOver(NodeImpl running) {
+    if (running.isLeader(false) && running.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
+      long deadlineMs = loop.monotonicMs() + options.timing().electionMs();
+      // This member's vote may be needed, so it stays until it has heard from its successor.
+      while (loop.monotonicMs() < deadlineMs && !followsAnother(running)) {
+        LockSupport.parkNanos(MILLISECONDS.toNanos(5));
+      }
+    }
+  }
+
+  private boolean followsAnother(NodeImpl running) {
+    PeerId leader = running.getLeaderId();
+    return leader != null && !leader.getIp().equals(self);
+  }
+
+  private CompletableFuture<Answer> ask(String peer) {
+    byte[] question = Rpc.CODEC.encode(new Rpc.FloorQuestion());
+    return link.call(peer, Lane.CONSENSUS, question, QUESTION_TIMEOUT_MS)
+        .thenApply(Inbox.ANSWERS::decode);
+  }
+}
