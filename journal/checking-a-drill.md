@@ -1,0 +1,50 @@
+# Checking a drill
+
+## Problem
+
+A drill at peak gives about 30 million answers. Each must be judged from what clients saw, without the broker's own
+logic, and the judgement has to fail both a cluster that permits too much and one that denies or drops everything.
+
+## Options
+
+**Search for a linearization** (as Porcupine or Knossos do). Not built. The promises are not linearizability: a mark may
+take 2 s, or a whole cut, to bind, so the model would need time in it anyway, and the search is exponential in the
+concurrency of a hot line.
+
+**Trust the server's stated reason.** Devices get `revoked`, `barred`, `no_lease` and so on. Not used for any decision: a
+server that denied everything as `no_lease` would pass. Reasons appear only in examples.
+
+**Bounds on each request** (chosen). Every mark, login, lock and fault is two spans of time: when it may have been in
+force, and when it surely was. A request's duty follows from comparing its own span with those. This is linear, and a
+violation points at one request. It is weaker than a search where the order of two uncertain events matters. Two such
+cases are added by hand: a mark that the region was seen to enforce must survive a restart in a cut, where P6 sets no
+deadline (P9), and one enforced mark of an unknown change binds the rest of its batch (P8).
+
+## Decisions within it
+
+- **A fault excuses by what a request needs.** "Any fault excuses anything near it" would have made the fault drills
+  prove nothing. Each request has a `Need`, and faults are turned into spans by asking a small model (`Damage`) who
+  reaches whom. So a cut plus a dead directory member elsewhere excuses what neither does alone.
+- **Silence is not a violation by itself, but cannot pass either.** An overloaded machine drops a few requests with no
+  promise broken. Yet a cluster that answers 503 to everything breaks no safety promise at all. So unexplained silence is
+  counted for each operation, fails the drill above 1%, and is a violation outright where service is promised (P7, P10).
+- **ERROR to an authorization is a permit**, since devices run the command.
+- **A bar spans the line's whole busy stretch.** The first idea was "until the revoked login's own stop". But a stop
+  record does not say which login it ends, so a mark on a login that has already stopped still bars the line while any
+  login that overlapped it is open.
+- **Time to deny errs high.** The last permit alone gives a lower bound, which flatters a server that is probed rarely.
+  The first denial alone blames a server for the gaps between probes. The figure is the denial if it follows within
+  300 ms, and otherwise the permit.
+
+## Cost
+
+Sessions are streamed. Only each login's few times are kept, by line; past two million sessions the devices are checked
+a share at a time, at two more passes a share. Synthetic history, a million marks, on a shared 32-core machine:
+
+| History | Heap limit | Time |
+|---|---|---|
+| 30 million exchanges, from a 523 MB file (8fa986f) | 1 GB | 21.0, 24.6, 21.0 s |
+| The same, generated in memory | 1 GB | 11.0 s (one run) |
+| 300 million, generated in memory | 1.5 GB | 124 s (one run) |
+
+Half of the time from a file is decoding it three times. The judging is one thread; it was not worth making parallel.
