@@ -49,6 +49,7 @@ final class Commands {
     // For trying it out.
     all.put("demo", () -> new DemoCommand());
     all.put("lab", () -> new LabCommand());
+    all.put("drill", () -> new DrillCommand());
     return all;
   }
 

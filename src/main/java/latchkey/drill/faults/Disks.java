@@ -2,9 +2,15 @@ package latchkey.drill.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import latchkey.lab.Folders;
 import latchkey.lab.LabFile;
 
 /** Each process's state on disk (a data directory, or a server's snapshots) and an earlier copy. */
@@ -22,19 +28,44 @@ final class Disks {
   }
 
   void keepCopy(String id) {
-    Folders.copy(folder(id), copies.resolve(id));
+    copy(folder(id), copies.resolve(id));
   }
 
   void wipe(String id) {
-    Folders.empty(folder(id));
+    children(folder(id)).forEach(Folders::delete);
   }
 
   void rollBack(String id) {
     wipe(id);
-    Folders.copy(copies.resolve(id), folder(id));
+    copy(copies.resolve(id), folder(id));
   }
 
   private Path folder(String id) {
     return requireNonNull(folders.get(id));
+  }
+
+  private static void copy(Path from, Path to) {
+    try {
+      if (Files.isDirectory(from)) {
+        Files.createDirectories(to);
+        children(from).forEach(child -> copy(child, to.resolve(from.relativize(child))));
+      } else {
+        Files.copy(from, to);
+      }
+    } catch (NoSuchFileException vanished) {
+      // A running server has dropped its oldest snapshot, so the copy goes without it too.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Path> children(Path folder) {
+    try (var children = Files.list(folder)) {
+      return children.toList();
+    } catch (NoSuchFileException neverMade) {
+      return List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -36,6 +36,10 @@ public record Workload(
   /** Regions are named by their position, from 0. */
   public static final int REGIONS = 3;
 
+  public double peakSessionsPerS() {
+    return sessionsPerS * rateCurve.max();
+  }
+
   public record Fleet(int devices, int engineers, int jobs, int standingMarks) {}
 
   public record Command(String line, double weight) {}

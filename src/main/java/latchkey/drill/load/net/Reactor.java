@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Lateness;
+import org.HdrHistogram.Histogram;
 
 /**
  * One thread that runs timers and sockets. Only {@link #execute}, {@link #stop} and {@link #ended}
@@ -30,7 +31,7 @@ public final class Reactor implements Executor {
   private final long measureFromUs;
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
-  private final Delays delays = new Delays();
+  private final Histogram delaysUs = new Histogram(2);
   private final CompletableFuture<Lateness> ended = new CompletableFuture<>();
   private volatile boolean polling;
   private boolean stopping;
@@ -90,7 +91,12 @@ public final class Reactor implements Executor {
           task.run();
         }
       }
-      ended.complete(delays.summary());
+      ended.complete(
+          new Lateness(
+              delaysUs.getTotalCount(),
+              (int) delaysUs.getValueAtPercentile(50),
+              (int) delaysUs.getValueAtPercentile(99),
+              (int) delaysUs.getMaxValue()));
     } catch (RuntimeException | Error e) {
       ended.completeExceptionally(e);
     } finally {
@@ -106,7 +112,7 @@ public final class Reactor implements Executor {
       }
       Timer timer = timers.remove();
       if (timer.dueUs >= measureFromUs) {
-        delays.add(lateUs);
+        delaysUs.recordValue(lateUs);
       }
       timer.task.run();
     }

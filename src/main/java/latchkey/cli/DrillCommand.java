@@ -1,0 +1,179 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import latchkey.drill.LabDrill;
+import latchkey.drill.PartRun;
+import latchkey.drill.faults.FaultLog;
+import latchkey.drill.history.Clock;
+import latchkey.drill.history.History;
+import latchkey.drill.load.plan.Part;
+import latchkey.drill.load.plan.Plan;
+import latchkey.drill.report.Report;
+import latchkey.drill.workload.Workload;
+import latchkey.drill.workload.WorkloadFile;
+import latchkey.lab.Folders;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import latchkey.model.Settings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code latchkey drill}: a workload in a lab, one part of a load, or the check of histories. */
+@Command(
+    description = "Run a workload and its faults, and check every answer.",
+    footer = {"", "Exits 0 only if no promise broke."})
+final class DrillCommand implements Callable<Integer> {
+  private static final int BROKEN_PROMISE = 1;
+
+  @Parameters(arity = "0..1", paramLabel = "WORKLOAD.json", description = "The load and faults.")
+  private @Nullable Path workloadFile;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "F",
+      description = "Multiply rates, fleet and mark counts.")
+  private double scale = 1;
+
+  @Option(names = "--seed", paramLabel = "N", description = "In place of the workload's seed.")
+  private @Nullable Long seed;
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "The JSON report, with an HTML page beside it (default drill-report.json).")
+  private Path reportFile = Path.of("drill-report.json");
+
+  @Option(names = "--json", description = "Print the JSON report instead of a summary.")
+  private boolean json;
+
+  @Mixin private LabOptions lab = new LabOptions();
+
+  @ArgGroup(exclusive = false, heading = "%nTo send load to a cluster that is already running:%n")
+  private @Nullable Load load;
+
+  @ArgGroup(exclusive = false, heading = "%nTo check what such load recorded:%n")
+  private @Nullable Check check;
+
+  static final class Load {
+    @Option(
+        names = "--cluster",
+        required = true,
+        paramLabel = "LAB.json",
+        description = "Its addresses and fleet.")
+    Path cluster = Path.of("");
+
+    @Option(
+        names = "--history",
+        required = true,
+        paramLabel = "FILE",
+        description = "Where to record.")
+    Path history = Path.of("");
+
+    @Option(
+        names = "--part",
+        paramLabel = "I/N",
+        description = "Be one of N load processes (default 1/1).")
+    String part = "1/1";
+
+    @Option(
+        names = "--start-at",
+        paramLabel = "SECONDS",
+        description =
+            "The Unix time at which all parts start. Without it, print 'ready' once prepared, read"
+                + " the time from standard input, and run only while that stays open.")
+    @Nullable Double startAt;
+
+    @Option(
+        names = "--source-addresses",
+        description = "Send from each device's own address instead of naming it by PROXY v2.")
+    boolean sourceAddresses;
+  }
+
+  static final class Check {
+    @Option(
+        names = "--check",
+        required = true,
+        arity = "1..*",
+        paramLabel = "HISTORY",
+        description = "Every part's history.")
+    List<Path> histories = new ArrayList<>();
+
+    @Option(names = "--faults", paramLabel = "FILE", description = "When the faults happened.")
+    @Nullable Path faults;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (load != null && check != null) {
+      throw new IllegalArgumentException("--cluster and --check are separate steps");
+    }
+    Path reportFolder = reportFile.toAbsolutePath().getParent();
+    if (reportFolder == null || !Files.isDirectory(reportFolder) || Files.isDirectory(reportFile)) {
+      throw new IllegalArgumentException("--report must name a file in a folder that exists");
+    }
+    if (check != null) {
+      History history = History.open(check.histories);
+      long startEpochUs = history.run().startEpochUs();
+      return report(
+          check.faults == null ? history : history.with(FaultLog.read(check.faults, startEpochUs)));
+    }
+    if (workloadFile == null) {
+      throw new IllegalArgumentException("name a workload file; see latchkey drill --help");
+    }
+    Workload workload =
+        WorkloadFile.read(
+            workloadFile, scale, seed == null ? OptionalLong.empty() : OptionalLong.of(seed));
+    Settings settings = Settings.parse(lab.settings());
+    if (load == null) {
+      return drillInLab(workload, workloadFile);
+    }
+    var plan = new Plan(workload, LabFile.read(load.cluster), Part.parse(load.part));
+    new PartRun(plan, settings, !load.sourceAddresses)
+        .run(
+            load.startAt == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(Clock.micros(load.startAt)),
+            load.history);
+    return 0;
+  }
+
+  /** A folder that the drill made for itself stays only if there is something to look into. */
+  private int drillInLab(Workload workload, Path file) throws IOException {
+    var partArguments =
+        new ArrayList<>(
+            List.of(
+                Main.class.getName(),
+                "drill",
+                file.toAbsolutePath().toString(),
+                "--scale=" + scale,
+                "--seed=" + workload.seed()));
+    lab.settings().forEach((key, value) -> partArguments.add("--set=" + key + "=" + value));
+    Path dir =
+        lab.dir().isPresent() ? lab.dir().get() : Files.createTempDirectory("latchkey-drill");
+    int status = report(new LabDrill(workload, lab, partArguments, System.err::println).run(dir));
+    if (status == 0 && lab.dir().isEmpty()) {
+      Folders.delete(dir);
+    } else {
+      System.err.println("The logs and histories are in " + dir);
+    }
+    return status;
+  }
+
+  private int report(History history) throws IOException {
+    System.err.println("Checking the history");
+    Report report = Report.of(history);
+    report.write(reportFile);
+    System.out.println(json ? report.json() : report.summary());
+    return report.passed() ? 0 : BROKEN_PROMISE;
+  }
+}

@@ -1,0 +1,71 @@
+package latchkey.drill;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.drill.history.Clock;
+import latchkey.drill.history.History;
+import latchkey.drill.load.plan.Part;
+
+/** The parts of a load as child processes, each with its own descriptors, heap and history file. */
+final class LoadProcesses implements AutoCloseable {
+  /** Time for each part to lay out its devices. */
+  private static final long LEAD_US = 3 * Clock.SECOND;
+
+  private final List<Process> processes = new ArrayList<>();
+  private final List<Path> histories = new ArrayList<>();
+
+  /** Launches a JVM with this one's flags. The arguments are a main class and what it takes. */
+  void launch(List<String> arguments, Part part, Path folder) throws IOException {
+    histories.add(folder.resolve("load-" + part.number() + ".history"));
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(arguments);
+    command.addAll(List.of("--part=" + part, "--history=" + histories.getLast()));
+    processes.add(
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
+  }
+
+  /** Waits until every part is prepared, and gives them all one time zero. */
+  Clock start() throws IOException {
+    for (Process process : processes) {
+      if (process.inputReader(UTF_8).lines().noneMatch(PartRun.READY::equals)) {
+        throw new IllegalStateException("a load process failed while preparing");
+      }
+    }
+    long startS = Math.ceilDiv(Clock.epochUs() + LEAD_US, Clock.SECOND);
+    for (Process process : processes) {
+      process.outputWriter(UTF_8).append(startS + "\n").flush();
+    }
+    return new Clock(startS * Clock.SECOND);
+  }
+
+  /** Each completes when a part ends, exceptionally if it failed. */
+  List<CompletableFuture<Void>> exits() {
+    return processes.stream()
+        .map(it -> it.onExit().thenAccept(LoadProcesses::requireSuccess))
+        .toList();
+  }
+
+  History history() {
+    return History.open(histories);
+  }
+
+  @Override
+  public void close() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  private static void requireSuccess(Process ended) {
+    if (ended.exitValue() != 0) {
+      throw new IllegalStateException("a load process failed with status " + ended.exitValue());
+    }
+  }
+}

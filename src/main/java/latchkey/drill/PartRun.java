@@ -1,0 +1,63 @@
+package latchkey.drill;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import latchkey.drill.history.Clock;
+import latchkey.drill.history.HistoryWriter;
+import latchkey.drill.load.LoadProcess;
+import latchkey.drill.load.plan.Plan;
+import latchkey.model.Settings;
+
+/**
+ * This process as one part of a drill's load.
+ *
+ * @param proxied whether devices are named by PROXY v2 and NAS-IP-Address, not by source address
+ */
+public record PartRun(Plan plan, Settings settings, boolean proxied) {
+  /** What a part prints when it is prepared and waits to be told the start time. */
+  static final String READY = "ready";
+
+  /** One thread keeps up with about twice this many, with their forty exchanges each. */
+  private static final double SESSIONS_PER_THREAD = 400;
+
+  /** Without a start time, it prints {@code ready} once prepared and reads one from its input. */
+  public void run(OptionalLong startEpochUs, Path historyFile)
+      throws IOException, InterruptedException {
+    try (var load = new LoadProcess(plan)) {
+      load.prepare();
+      var clock = new Clock(startEpochUs.isPresent() ? startEpochUs.getAsLong() : askForStart());
+      try (var history = new HistoryWriter(historyFile, plan.run(settings, clock.zeroEpochUs()))) {
+        var meter = new Meter("load", () -> List.of(ProcessHandle.current().pid()));
+        var usage = Background.start(() -> meter.measure(clock, plan.durationUs()));
+        load.run(clock, threads(), proxied, history);
+        history.add(usage.join());
+        history.finish();
+      }
+    }
+  }
+
+  private int threads() {
+    double sessions = plan.workload().peakSessionsPerS() / plan.part().count();
+    int cores = Runtime.getRuntime().availableProcessors();
+    return Math.clamp((long) Math.ceil(sessions / SESSIONS_PER_THREAD), 1, cores);
+  }
+
+  /** The end of the input then ends this process, so that it cannot outlive whoever started it. */
+  private static long askForStart() throws IOException {
+    System.out.println(READY);
+    var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    String line = input.readLine();
+    if (line == null || !line.matches("[0-9]{1,10}(\\.[0-9]+)?")) {
+      throw new IllegalArgumentException("expected the start time, in Unix seconds, as input");
+    }
+    Background.start(() -> input.transferTo(Writer.nullWriter())).thenRun(() -> System.exit(1));
+    return Clock.micros(Double.parseDouble(line));
+  }
+}

@@ -1,0 +1,100 @@
+package latchkey.drill.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryFileTest {
+  private static final Call CALL = new Call(1, -5_000, 20, 900, Answer.YES, 200, "", "token:1", 0);
+  private static final Entry SESSION =
+      new Session(
+          false,
+          0,
+          "sign-in:1",
+          0,
+          Session.Protocol.RADIUS,
+          2,
+          "10.0.0.1",
+          "7",
+          List.of(CALL),
+          List.of(new Exchange(Exchange.Kind.REDEEM, 0, 1, 3, 100, 5, 60, Answer.NO, "revoked")));
+  private static final Entry CHANGE =
+      new Change(
+          Change.Origin.FLOOD, List.of(Mark.revoke(Mark.Subject.TOKEN, "token:1")), List.of(CALL));
+
+  @TempDir Path dir;
+
+  @Test
+  void thePartsOfOneRunReadAsOneHistory() throws IOException {
+    var history = History.open(List.of(write("a", 7, SESSION), write("b", 7, CHANGE)));
+
+    assertThat(history.run()).isEqualTo(run(7));
+    assertThat(entries(history)).containsExactly(SESSION, CHANGE);
+  }
+
+  @Test
+  void partsOfDifferentRunsAreRefused() throws IOException {
+    var files = List.of(write("a", 7, SESSION), write("b", 8, CHANGE));
+
+    assertThatThrownBy(() -> History.open(files)).hasMessageContaining("different runs");
+  }
+
+  @Test
+  void aFileCutShortAnywhereIsRefused() throws IOException {
+    byte[] whole = Files.readAllBytes(write("a", 7, SESSION));
+    for (int length = 0; length < whole.length; length++) {
+      Path cut = Files.write(dir.resolve("cut"), Arrays.copyOf(whole, length));
+
+      assertThatThrownBy(() -> entries(History.open(List.of(cut))))
+          .hasMessageContaining("did not finish");
+    }
+  }
+
+  @Test
+  void aLaterVersionIsRefused() throws IOException {
+    Path file = write("a", 7, SESSION);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[7] = 2;
+    Files.write(file, bytes);
+
+    assertThatThrownBy(() -> History.open(List.of(file))).hasMessageContaining("version 2");
+  }
+
+  private Path write(String name, long startEpochUs, Entry entry) throws IOException {
+    try (var writer = new HistoryWriter(dir.resolve(name), run(startEpochUs))) {
+      writer.add(entry);
+      writer.finish();
+    }
+    return dir.resolve(name);
+  }
+
+  private static Run run(long startEpochUs) {
+    return new Run(
+        "test",
+        1,
+        1_000_000,
+        startEpochUs,
+        0,
+        1,
+        new Run.Limits(1, 2, 3, 4),
+        List.of("west"),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of("show clock"));
+  }
+
+  private static List<Entry> entries(History history) {
+    var entries = new ArrayList<Entry>();
+    history.forEach(entries::add);
+    return entries;
+  }
+}

@@ -1,0 +1,35 @@
+package latchkey.drill.load.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.tacacs.Arguments;
+import org.junit.jupiter.api.Test;
+
+class ProfileTest {
+  @Test
+  void eachPlatformWordsACommandItsOwnWay() {
+    assertThat(Profile.IOS.command("do  show ip").all())
+        .containsExactly(
+            "service=shell", "cmd=do-exec", "cmd-arg=show", "cmd-arg=ip", "cmd-arg=<cr>");
+    assertThat(Profile.IOSXR.command("exit").all())
+        .containsExactly("service=shell", "cmd=exit", "cmd-arg=");
+    assertThat(Profile.LINUX.command("ping a").all())
+        .containsExactly("service=shell", "cmd=/usr/bin/ping", "cmd-arg=a");
+  }
+
+  @Test
+  void aDeviceRefusesAnExecReplyThatDoesNotSuitIt() {
+    var optionalRoles = Arguments.of("priv-lvl=15", "shell:roles*network-admin");
+
+    assertThat(Profile.IOS.accepts(optionalRoles, 15)).isFalse();
+    assertThat(Profile.EOS.accepts(optionalRoles, 15)).isTrue();
+    assertThat(Profile.EOS.accepts(Arguments.of("priv-lvl=15", "shell:roles=x"), 15)).isFalse();
+    assertThat(Profile.IOS.accepts(Arguments.of("priv-lvl=15"), 1)).isFalse();
+    assertThat(Profile.JUNOS.accepts(Arguments.of("priv-lvl=15"), 15)).isFalse();
+  }
+
+  @Test
+  void aLongCommandIsCutToFitItsRecord() {
+    assertThat(Profile.recorded("é".repeat(200))).isEqualTo("cmd=" + "é".repeat(120) + " <cr>");
+  }
+}

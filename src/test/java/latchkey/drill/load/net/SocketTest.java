@@ -1,0 +1,88 @@
+package latchkey.drill.load.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SocketChannel;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Clock;
+import latchkey.drill.load.net.Socket.Transport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class SocketTest implements Socket.Listener {
+  private static final InetAddress SERVER = InetAddress.ofLiteral("127.0.0.1");
+  private static final InetAddress DEVICE = InetAddress.ofLiteral("127.1.2.3");
+
+  private final Reactor reactor = Reactor.start("test", new Clock(Clock.epochUs()), 0);
+  private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+
+  @AfterEach
+  void stop() {
+    reactor.stop();
+    reactor.ended().join();
+  }
+
+  @Test
+  void aStreamComesFromTheDevicesAddressAndArrivesWhole() throws Exception {
+    var large = new byte[8 << 20];
+    new Random(1).nextBytes(large);
+    try (var listener = new ServerSocket(0, 1, SERVER)) {
+      send(Transport.TCP, listener.getLocalSocketAddress(), large);
+      try (var accepted = listener.accept()) {
+        assertThat(accepted.getInetAddress()).isEqualTo(DEVICE);
+        assertThat(accepted.getInputStream().readNBytes(large.length)).isEqualTo(large);
+        accepted.getOutputStream().write(42);
+        assertThat(heard.poll(10, SECONDS)).isEqualTo(new byte[] {42});
+      }
+      assertThat(heard.poll(10, SECONDS)).isEqualTo(Answer.BROKEN);
+    }
+  }
+
+  @Test
+  void aDatagramGetsItsReply() throws Exception {
+    try (var server = DatagramChannel.open().bind(new InetSocketAddress(SERVER, 0))) {
+      send(Transport.UDP, server.getLocalAddress(), new byte[] {1, 2});
+      var buffer = ByteBuffer.allocate(10);
+      SocketAddress device = server.receive(buffer);
+      server.send(buffer.flip(), device);
+
+      assertThat(heard.poll(10, SECONDS)).isEqualTo(new byte[] {1, 2});
+    }
+  }
+
+  @Test
+  void aPortThatDoesNotListenIsUnreached() throws Exception {
+    try (var bound = SocketChannel.open().bind(new InetSocketAddress(SERVER, 0))) {
+      send(Transport.TCP, bound.getLocalAddress(), new byte[] {1});
+
+      assertThat(heard.poll(10, SECONDS)).isEqualTo(Answer.UNREACHED);
+    }
+  }
+
+  private void send(Transport transport, SocketAddress target, byte[] bytes) {
+    reactor.execute(
+        () -> new Socket(reactor, transport, DEVICE, (InetSocketAddress) target, this).send(bytes));
+  }
+
+  @Override
+  public void received(byte[] bytes) {
+    heard.add(bytes);
+  }
+
+  @Override
+  public void failed(Answer answer) {
+    heard.add(answer);
+  }
+}
