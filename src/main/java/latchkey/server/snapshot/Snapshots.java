@@ -1,0 +1,144 @@
+package latchkey.server.snapshot;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.feed.Image;
+import latchkey.feed.Mirror;
+import latchkey.feed.Page;
+import latchkey.feed.View;
+import latchkey.runtime.Loop;
+import latchkey.runtime.Metrics;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a server's mirror from its snapshots, and keeps them up with it.
+ *
+ * <p>The loop only notes each delta and hands over an immutable view; sealing and writing happen
+ * elsewhere. No failure here stops a server: snapshots save time, and the witness gives the
+ * guarantee.
+ */
+public final class Snapshots {
+  private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+  private static final int MAX_UNWRITTEN_BYTES = 4 << 20;
+
+  private final Storage storage;
+  private final Seal seal;
+  private final LongAdder failures;
+  private final LongAdder skipped;
+  private final Unwritten unwritten = new Unwritten();
+  private volatile boolean writing;
+
+  public Snapshots(Storage storage, Seal seal, Metrics metrics) {
+    this.storage = storage;
+    this.seal = seal;
+    failures =
+        metrics.counter(
+            "latchkey_snapshot_failures_total", "Times that the snapshot folder failed.");
+    skipped =
+        metrics.counter(
+            "latchkey_snapshots_skipped_total", "Snapshots that a start could not use.");
+  }
+
+  /** The view to start from. This blocks. Snapshots that do not open are reported and deleted. */
+  public View restore() {
+    View view = View.EMPTY;
+    try {
+      Union union = Union.of(storage, seal);
+      view = union.view();
+      LOG.info("snapshots reach mark index {}", view.index());
+      skipped.add(union.unopened().size() + union.beyondGap().size());
+      if (!union.beyondGap().isEmpty()) {
+        LOG.warn("skipped snapshots beyond a gap: {}", union.beyondGap());
+      }
+      for (var unopened : union.unopened().entrySet()) {
+        LOG.warn("skipped snapshot {}: {}", unopened.getKey(), unopened.getValue());
+        storage.delete(unopened.getKey());
+      }
+    } catch (IOException e) {
+      failed(e);
+    }
+    return view;
+  }
+
+  /** Call this on the loop that changes the mirror. The writer runs one task at a time at most. */
+  public void follow(Mirror mirror, Loop loop, Duration interval, Executor writer) {
+    mirror.listen(unwritten);
+    loop.every(
+        interval.toMillis(),
+        () -> {
+          if (!writing) {
+            writing = true;
+            View view = mirror.view();
+            Page.Deltas deltas = unwritten.take(view.index());
+            writer.execute(() -> save(view, deltas));
+          }
+        });
+  }
+
+  private void save(View view, Page.Deltas deltas) {
+    try {
+      Plan plan = Plan.of(Span.allIn(storage), deltas);
+      if (plan.increment()) {
+        write(Span.increment(deltas.after(), deltas.reach()), Stream.of(deltas));
+      }
+      if (plan.base()) {
+        var image = new Image(view);
+        write(Span.base(view.index()), IntStream.range(0, image.partCount()).mapToObj(image::part));
+        for (Span old : Plan.surplus(Span.allIn(storage))) {
+          storage.delete(old.name());
+        }
+      }
+    } catch (IOException e) {
+      failed(e);
+    } finally {
+      writing = false;
+    }
+  }
+
+  private void write(Span span, Stream<? extends Page> pages) throws IOException {
+    storage.write(span.name(), out -> seal.write(span, pages.iterator(), out));
+  }
+
+  private void failed(IOException cause) {
+    failures.increment();
+    LOG.warn("the snapshot folder failed, so a restart will fetch more: {}", cause.toString());
+  }
+
+  /** The latest deltas, without a gap. When it drops some, the next snapshot is a base. */
+  private static final class Unwritten implements Mirror.Listener {
+    private List<byte[]> deltas = new ArrayList<>();
+    private long bytes;
+
+    @Override
+    public void stepped(View view, byte[] delta) {
+      deltas.add(delta);
+      bytes += delta.length;
+      if (bytes > MAX_UNWRITTEN_BYTES) {
+        clear();
+      }
+    }
+
+    @Override
+    public void jumped(View view) {
+      clear();
+    }
+
+    Page.Deltas take(long index) {
+      var taken = new Page.Deltas(index - deltas.size(), deltas);
+      clear();
+      return taken;
+    }
+
+    private void clear() {
+      deltas = new ArrayList<>();
+      bytes = 0;
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package latchkey.server.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import latchkey.feed.Delta;
+import latchkey.feed.Image;
+import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.model.Edit;
+import latchkey.model.Keyring;
+import latchkey.model.Mark;
+import latchkey.model.Principal;
+import latchkey.model.Subject;
+import latchkey.runtime.Loop;
+import latchkey.runtime.Metrics;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SnapshotsTest {
+  private static final Keyring KEYRING = Keyring.generate(new Random(0));
+  private static final Seal SEAL = new Seal(KEYRING, "cluster", "west");
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Metrics metrics = new Metrics();
+  private final List<View> history = new ArrayList<>(List.of(View.EMPTY));
+  private Random random = new Random(1);
+  private Mirror mirror;
+  private Runnable intervalPasses;
+
+  static LongStream seeds() {
+    return LongStream.range(0, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whateverWasDoneToThemSnapshotsGiveTheFurthestTrueViewThatTheyProve(long seed)
+      throws IOException {
+    random = new Random(seed);
+    start(storage);
+    var everWritten = new TreeMap<String, byte[]>();
+    for (int interval = 0; interval < 25; interval++) {
+      random.ints(random.nextInt(4)).forEach(_ -> step(randomDelta()));
+      intervalPasses.run();
+      everWritten.putAll(storage.files);
+    }
+    storage.files.clear();
+    var intact = new MemoryStorage();
+    everWritten.forEach(
+        (name, bytes) -> tamper(name, bytes, List.copyOf(everWritten.values()), intact));
+
+    Union union = Union.of(storage, SEAL);
+
+    assertThat(union.view().index()).isEqualTo(furthestByNames(Span.allIn(intact).keySet()));
+    assertThat(image(union.view())).isEqualTo(image(history.get((int) union.view().index())));
+    assertThat(union.unopened().keySet()).noneMatch(intact.files::containsKey);
+
+    start(storage);
+    mirror.jumpTo(history.getLast());
+    intervalPasses.run();
+    assertThat(Union.of(storage, SEAL).view().index())
+        .as("one interval mends it")
+        .isEqualTo(mirror.index());
+  }
+
+  @Test
+  void aFewMarksDoNotRewriteTheRest() {
+    start(storage);
+    revoke(20_000);
+    intervalPasses.run();
+    var before = Map.copyOf(storage.files);
+
+    revoke(3);
+    intervalPasses.run();
+    intervalPasses.run();
+
+    assertThat(storage.files).containsAllEntriesOf(before).hasSize(before.size() + 1);
+    assertThat(storage.files.get("increment-1-2.snapshot").length).isLessThan(200);
+  }
+
+  @Test
+  void aFewGenerationsAreKeptAndAnOlderOneStandsInForTheNewest() throws IOException {
+    start(storage);
+    for (int interval = 0; interval < 6 * Plan.MAX_INCREMENTS; interval++) {
+      revoke(1);
+      intervalPasses.run();
+    }
+    List<Span> bases = Span.allIn(storage).keySet().stream().filter(Span::isBase).toList();
+    assertThat(bases).hasSize(Plan.GENERATIONS);
+    assertThat(storage.files.size())
+        .isLessThanOrEqualTo(Plan.GENERATIONS * (Plan.MAX_INCREMENTS + 2));
+
+    storage.files.get(bases.getLast().name())[40] ^= 1;
+    assertThat(image(start(storage))).isEqualTo(image(history.getLast()));
+    assertThat(storage.files).doesNotContainKey(bases.getLast().name());
+    assertThat(metrics.scrape()).contains("latchkey_snapshots_skipped_total 1\n");
+  }
+
+  @Test
+  void aSnapshotOpensOnlyWhereItWasSealed() throws IOException {
+    start(storage);
+    revoke(1);
+    intervalPasses.run();
+
+    var otherKeys = Keyring.generate(random);
+    for (Seal other :
+        List.of(
+            new Seal(KEYRING, "cluster", "east"),
+            new Seal(KEYRING, "other", "west"),
+            new Seal(otherKeys, "cluster", "west"))) {
+      assertThat(Union.of(storage, other).view().index()).isZero();
+      assertThat(Union.of(storage, other).unopened().values())
+          .singleElement()
+          .asString()
+          .contains("another cluster");
+    }
+    assertThat(new String(storage.files.get("increment-0-1.snapshot"), UTF_8))
+        .doesNotContain("alice");
+    storage.files.get("increment-0-1.snapshot")[7] = 2;
+    assertThat(Union.of(storage, SEAL).unopened()).containsValue("its format version is 2, not 1");
+  }
+
+  @Test
+  void aFullDiskIsCountedAndMadeUpFor() throws IOException {
+    start(storage);
+    storage.full = true;
+    revoke(1);
+    intervalPasses.run();
+    storage.full = false;
+    intervalPasses.run();
+
+    assertThat(metrics.scrape()).contains("latchkey_snapshot_failures_total 1\n");
+    assertThat(Union.of(storage, SEAL).view().index()).isEqualTo(1);
+  }
+
+  @Test
+  void aFolderThatIsRemovedFillsAgain(@TempDir Path dir) throws IOException {
+    var folder = new Folder(dir.resolve("snapshots"));
+    start(folder);
+    revoke(1);
+    intervalPasses.run();
+    Files.move(folder.path(), dir.resolve("elsewhere"));
+    revoke(1);
+    intervalPasses.run();
+    Files.writeString(folder.path().resolve("notes.txt"), "not ours");
+
+    assertThat(image(start(folder))).isEqualTo(image(history.getLast()));
+    assertThat(folder.list()).containsOnlyKeys("base-2.snapshot", "notes.txt");
+  }
+
+  private void tamper(String name, byte[] bytes, List<byte[]> others, MemoryStorage intact) {
+    byte[] left = bytes.clone();
+    switch (random.nextInt(12)) {
+      case 0 -> left = null;
+      case 1 ->
+          left[random.nextInt(left.length - Integer.BYTES)] ^= (byte) (1 << random.nextInt(8));
+      case 2 -> left = Arrays.copyOf(left, random.nextInt(left.length - Integer.BYTES));
+      case 3 -> left = others.get(random.nextInt(others.size()));
+      default -> {}
+    }
+    if (left != null) {
+      storage.files.put(name, left);
+    }
+    if (Arrays.equals(left, bytes)) {
+      intact.files.put(name, bytes);
+    }
+  }
+
+  private static long furthestByNames(Set<Span> spans) {
+    var reached = new TreeSet<>(Set.of(0L));
+    for (Span span : spans) {
+      if (span.isBase() || reached.contains(span.after())) {
+        reached.add(span.through());
+      }
+    }
+    return reached.last();
+  }
+
+  private View start(Storage where) {
+    var snapshots = new Snapshots(where, SEAL, metrics);
+    mirror = new Mirror();
+    mirror.jumpTo(snapshots.restore());
+    snapshots.follow(mirror, new HandTurnedLoop(), Duration.ofSeconds(30), Runnable::run);
+    return mirror.view();
+  }
+
+  private Delta randomDelta() {
+    String name = "user-" + random.nextInt(5);
+    return switch (random.nextInt(6)) {
+      case 0 ->
+          new Delta.Edited(
+              List.of(
+                  new Edit.PutPrincipal(
+                      new Principal(name, Principal.Kind.JOB, List.of(), random.nextBoolean()))));
+      case 1 -> new Delta.Edited(List.of(new Edit.RemovePrincipal(name)));
+      case 2 -> new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.principal(name), 0)));
+      case 3 -> new Delta.HorizonMoved(mirror.index() / 2);
+      default -> revocations(random.nextInt(2500));
+    };
+  }
+
+  private void revoke(int count) {
+    step(revocations(count));
+  }
+
+  private Delta revocations(int count) {
+    return new Delta.Marked(
+        random
+            .longs(count)
+            .mapToObj(serial -> Mark.revoke(new Subject(Subject.Kind.SIGN_IN, "alice", "", serial)))
+            .toList());
+  }
+
+  private void step(Delta delta) {
+    mirror.take(mirror.view().after(delta), Delta.CODEC.encode(delta));
+    history.add(mirror.view());
+  }
+
+  private static List<ByteBuffer> image(View view) {
+    return new Image(view).allParts().stream().map(part -> ByteBuffer.wrap(part.bytes())).toList();
+  }
+
+  private final class HandTurnedLoop implements Loop {
+    @Override
+    public Timer schedule(long delayMs, Runnable task) {
+      intervalPasses = task;
+      return () -> {};
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public long monotonicMs() {
+      return 0;
+    }
+
+    @Override
+    public long wallMs() {
+      return 0;
+    }
+  }
+}
