@@ -20,7 +20,6 @@ import latchkey.model.EstateEditor;
 import latchkey.model.Grant;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
-import latchkey.model.Refusal;
 import latchkey.model.Refused;
 
 /** The edits that a request asks for, checked against an estate, and the difference they make. */
@@ -35,7 +34,7 @@ final class ChangePlan {
   private final Map<Prefix, String> addresses = new HashMap<>();
   private final Diff diff;
 
-  ChangePlan(ChangesRequest request, String caller, Estate before, Specs specs) {
+  ChangePlan(ChangesRequest request, Estate before, Specs specs) {
     this.before = before;
     put(request, specs);
     remove(requireNonNullElse(request.remove(), new Removals(null, null, null, null)));
@@ -44,13 +43,7 @@ final class ChangePlan {
 
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
-    Estate after = editor.done();
-    if (!after.isAdmin(caller)) {
-      throw new Refused(
-          Refusal.CONFLICT,
-          "This would take away your own admin right, and might leave no admin. Have another admin do it.");
-    }
-    diff = Differences.between(before, after, kind -> names(kind).keySet());
+    diff = Differences.between(before, editor.done(), kind -> names(kind).keySet());
   }
 
   List<Edit> edits() {

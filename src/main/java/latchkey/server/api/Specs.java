@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Specs {
   private static final int MAX_SECRET_BYTES = 255;
+  private static final int MAX_REQUEST_ID_LENGTH = 200;
+  private static final int MAX_REASON_LENGTH = 1000;
 
   private final Keyring keyring;
   private final Layout layout;
@@ -68,6 +70,22 @@ final class Specs {
       throw Refused.invalid("'" + field + "' has an empty item.");
     }
     return requireNonNullElse(values, List.of());
+  }
+
+  static String requestId(@Nullable String id) {
+    if (id == null || id.isBlank() || id.length() > MAX_REQUEST_ID_LENGTH) {
+      throw Refused.invalid(
+          "'request_id' is random text of 1 to " + MAX_REQUEST_ID_LENGTH + " characters.");
+    }
+    return id;
+  }
+
+  static String reason(MarkSpec spec) {
+    String reason = requireNonNullElse(spec.reason(), "");
+    if (reason.length() > MAX_REASON_LENGTH) {
+      throw Refused.invalid("A reason has at most " + MAX_REASON_LENGTH + " characters.");
+    }
+    return reason;
   }
 
   static Mark mark(MarkSpec spec) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import latchkey.model.Refused;
 import org.jspecify.annotations.Nullable;
 
 /** One request. Its body is empty until the endpoint has admitted it and it has arrived. */
@@ -23,12 +25,17 @@ public final class Call {
   private final @Nullable String authorization;
   private final InetSocketAddress peer;
   private final List<InputStream> chunks = new ArrayList<>(1);
+  private final long declaredBytes;
   private long bodyBytes;
 
   Call(HttpRequest head, InetSocketAddress peer) {
     this.target = new QueryStringDecoder(head.uri());
     this.authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     this.peer = peer;
+    this.declaredBytes =
+        !head.decoderResult().isSuccess() || HttpUtil.isTransferEncodingChunked(head)
+            ? -1
+            : HttpUtil.getContentLength(head, 0L);
   }
 
   String path() {
@@ -38,6 +45,15 @@ public final class Call {
   /** The address that the request came from. */
   public String source() {
     return peer.getAddress().getHostAddress();
+  }
+
+  /** By the headers. A chunked body may be of any size. */
+  public boolean mayExceed(int bytes) {
+    return declaredBytes < 0 || exceeds(bytes);
+  }
+
+  boolean exceeds(int bytes) {
+    return declaredBytes > bytes;
   }
 
   public String bearer() {
@@ -52,7 +68,7 @@ public final class Call {
     try {
       return target.parameters();
     } catch (IllegalArgumentException e) {
-      throw Rejection.invalid("The query is not percent-encoded correctly.");
+      throw Refused.invalid("The query is not percent-encoded correctly.");
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.function.ToIntFunction;
 
 /**
  * One path of the API. Both functions run on a connection's thread, so neither may block, and
- * either may throw a {@link Rejection}.
+ * either may throw a {@link Rejection} or a {@link latchkey.model.Refused}.
  *
  * @param bodyLimit from the headers alone, how many bytes of body this caller may send
  */

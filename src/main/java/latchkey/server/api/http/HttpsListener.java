@@ -11,7 +11,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import latchkey.link.CertifiedKey;
 import latchkey.link.Transport;
 import latchkey.runtime.Metrics;
 
@@ -34,7 +35,7 @@ public final class HttpsListener implements AutoCloseable {
   private static final int SWEEPS_PER_LIMIT = 10;
 
   private final Set<ServerConnection> connections = ConcurrentHashMap.newKeySet();
-  private final SslContext tls;
+  private final ServerTls tls;
   private final Router router;
   private final Limits limits;
   private final EventLoopGroup threads;
@@ -43,12 +44,12 @@ public final class HttpsListener implements AutoCloseable {
 
   public HttpsListener(
       InetSocketAddress address,
-      SslContext tls,
+      CertifiedKey certificate,
       List<Endpoint> endpoints,
       Limits limits,
       Metrics metrics)
       throws IOException {
-    this.tls = tls;
+    this.tls = new ServerTls(certificate);
     this.router = new Router(endpoints, metrics);
     this.limits = limits;
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -102,7 +103,7 @@ public final class HttpsListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            tls.newHandler(channel.alloc(), handshakes),
+            new SslHandler(tls.newEngine(), handshakes),
             connection.firstByteWatch(),
             new HttpServerCodec(decoding),
             connection);

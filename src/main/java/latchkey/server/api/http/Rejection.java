@@ -6,6 +6,7 @@ import latchkey.api.Outcome;
 import latchkey.api.Problem;
 import latchkey.api.Problem.Flaw;
 import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -28,8 +29,9 @@ public final class Rejection extends RuntimeException {
     problem = new Problem(title, status, code, detail, outcome, errors);
   }
 
-  public static Rejection invalid(String detail) {
-    return new Rejection(400, Refusal.INVALID.code(), detail);
+  public static Rejection of(Refused refused, @Nullable Outcome outcome) {
+    Refusal refusal = refused.refusal();
+    return new Rejection(refusal.httpStatus(), refusal.code(), refused.getMessage(), outcome, null);
   }
 
   public Problem problem() {

@@ -17,13 +17,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import latchkey.model.Refused;
 import latchkey.runtime.Metrics;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Finds a request's endpoint, and turns whatever that does into a counted reply. */
 final class Router {
-  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
   private record Series(String path, int status) {}
 
@@ -61,8 +59,9 @@ final class Router {
     if (cause instanceof Rejection rejection) {
       return rejection.reply();
     }
-    LOG.error("an API request failed", cause);
-    return new Rejection(500, "internal_error", "The server failed; its log says why.").reply();
+    Refused refused =
+        cause instanceof Refused known ? known : new Refused(Refused.reasonOf(thrown));
+    return Rejection.of(refused, null).reply();
   }
 
   FullHttpResponse respond(Call call, Reply reply) {

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import latchkey.model.Refused;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,20 +112,16 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
       refuseMalformed(call);
       return;
     }
-    long declared = HttpUtil.getContentLength(head, 0L);
     boolean waitsForConsent = HttpUtil.is100ContinueExpected(head);
     try {
       Endpoint endpoint = router.find(head.method(), call);
       int limit = endpoint.bodyLimit().applyAsInt(call);
-      if (declared > limit) {
+      if (call.exceeds(limit)) {
         throw tooLarge(limit);
       }
       admitted = new Admitted(call, endpoint, limit);
     } catch (RuntimeException e) {
-      keepAlive &=
-          declared <= DROP_AND_KEEP_BYTES
-              && !waitsForConsent
-              && !HttpUtil.isTransferEncodingChunked(head);
+      keepAlive &= !call.mayExceed(DROP_AND_KEEP_BYTES) && !waitsForConsent;
       turnAway(call, Router.replyTo(e));
       return;
     }
@@ -169,7 +166,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     keepAlive = false;
     turnAway(
         call,
-        Rejection.invalid("The request is not HTTP/1.1, or its headers are too long.").reply());
+        Router.replyTo(
+            Refused.invalid("The request is not HTTP/1.1, or its headers are too long.")));
     finish();
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import latchkey.model.Refused;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -37,25 +38,25 @@ public final class StreamedJson {
   public static Map<String, String> strings(InputStream body, List<String> names) {
     try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
-        throw Rejection.invalid("The body must be a JSON object.");
+        throw Refused.invalid("The body must be a JSON object.");
       }
       var fields = new HashMap<String, String>();
       for (String name = json.nextName(); name != null; name = json.nextName()) {
         if (!names.contains(name)) {
-          throw Rejection.invalid("The only fields here are " + String.join(", ", names) + ".");
+          throw Refused.invalid("The only fields here are " + String.join(", ", names) + ".");
         }
         JsonToken value = json.nextToken();
         if (value != JsonToken.VALUE_NULL
             && (value != JsonToken.VALUE_STRING || fields.put(name, json.getString()) != null)) {
-          throw Rejection.invalid("'" + name + "' must be a string, given once.");
+          throw Refused.invalid("'" + name + "' must be a string, given once.");
         }
       }
       if (json.nextToken() != null) {
-        throw Rejection.invalid("The body goes on after its JSON object.");
+        throw Refused.invalid("The body goes on after its JSON object.");
       }
       return fields;
     } catch (JacksonException e) {
-      throw Rejection.invalid("The body is not valid JSON.");
+      throw Refused.invalid("The body is not valid JSON.");
     }
   }
 }

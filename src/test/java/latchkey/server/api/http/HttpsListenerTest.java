@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -168,9 +167,7 @@ class HttpsListenerTest {
                 "/echo",
                 call -> call.bearer().equals("good") ? 100 : 0,
                 HttpsListenerTest::echo));
-    var tls =
-        SslContextBuilder.forServer(AUTHORITY.issueForApi("server", List.of(host)).keyManager())
-            .build();
+    var tls = AUTHORITY.issueForApi("server", List.of(host));
     listener =
         new HttpsListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

@@ -1,0 +1,44 @@
+package latchkey.server.api;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import latchkey.link.CertifiedKey;
+import latchkey.runtime.Metrics;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.HttpsListener;
+import latchkey.server.api.http.Limits;
+
+/** A server's HTTPS API. {@code docs/openapi.yaml} describes it. */
+public final class ApiServer implements AutoCloseable {
+  private final ChangeEndpoints changes;
+  private final HttpsListener listener;
+
+  private ApiServer(ChangeEndpoints changes, HttpsListener listener) {
+    this.changes = changes;
+    this.listener = listener;
+  }
+
+  /** Listens at once. Until the broker has a lease, the API says so. */
+  public static ApiServer start(
+      InetSocketAddress address,
+      CertifiedKey certificate,
+      Broker broker,
+      String processId,
+      Metrics metrics)
+      throws IOException {
+    var changes = new ChangeEndpoints(broker);
+    var endpoints = new ArrayList<Endpoint>(changes.all());
+    endpoints.addAll(new CredentialEndpoints(broker).all());
+    endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());
+    return new ApiServer(
+        changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    changes.close();
+  }
+}

@@ -1,0 +1,200 @@
+package latchkey.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.InputStream;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import latchkey.api.ChangeReply;
+import latchkey.api.ChangesRequest;
+import latchkey.api.Json;
+import latchkey.api.LocksReply;
+import latchkey.api.MarksRequest;
+import latchkey.api.Outcome;
+import latchkey.api.ShapeErrors;
+import latchkey.api.SubjectKind;
+import latchkey.directory.Locks;
+import latchkey.model.Digest;
+import latchkey.model.Mark;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Rejection;
+import latchkey.server.api.http.Reply;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Marks and changes of the estate. Each kind is parsed on a thread of its own, so that a batch of
+ * marks delays no mint, and a whole inventory delays no revocation.
+ */
+final class ChangeEndpoints implements AutoCloseable {
+  private static final int ANYONES_MARKS_BYTES = 8 << 10;
+  private static final int ADMINS_MARKS_BYTES = 8 << 20;
+  private static final int CHANGES_BYTES = 256 << 20;
+
+  private final Broker broker;
+  private final ExecutorService markWorker = worker("api-marks", 4096);
+  private final ExecutorService changeWorker = worker("api-changes", 16);
+
+  ChangeEndpoints(Broker broker) {
+    this.broker = broker;
+  }
+
+  List<Endpoint> all() {
+    return List.of(
+        new Endpoint(
+            "POST", "/v1/marks", this::marksLimit, call -> on(markWorker, () -> mark(call))),
+        new Endpoint(
+            "POST",
+            "/v1/changes",
+            call -> forAdmin(call, CHANGES_BYTES),
+            call -> on(changeWorker, () -> apply(call))),
+        Endpoint.get("/v1/locks", this::locks));
+  }
+
+  /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
+  private int marksLimit(Call call) {
+    return call.mayExceed(ANYONES_MARKS_BYTES)
+        ? forAdmin(call, ADMINS_MARKS_BYTES)
+        : ANYONES_MARKS_BYTES;
+  }
+
+  private int forAdmin(Call call, int bodyLimit) {
+    try {
+      broker.signIns().authenticateAdmin(call.bearer());
+      return bodyLimit;
+    } catch (Refused refused) {
+      throw withOutcome(refused);
+    }
+  }
+
+  private CompletableFuture<ChangeReply> mark(Call call) {
+    String credential = call.bearer();
+    MarksRequest request = read(call.body(), MarksRequest.class);
+    var marks = new ArrayList<Mark>();
+    var reasons = new ArrayList<String>();
+    var flaws = new Flaws();
+    flaws.each(
+        "/marks",
+        request.marks(),
+        (spec, _) -> {
+          marks.add(Specs.mark(spec));
+          reasons.add(Specs.reason(spec));
+        });
+    flaws.rejectIfAny();
+    return broker
+        .changes()
+        .mark(credential, Specs.requestId(request.requestId()), marks, reasons, call.source())
+        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), null, null));
+  }
+
+  private CompletableFuture<ChangeReply> apply(Call call) {
+    var body = new DigestInputStream(call.body(), sha256());
+    ChangesRequest request = read(body, ChangesRequest.class);
+    Digest content = Digest.of(body.getMessageDigest().digest());
+    String requestId = Specs.requestId(request.requestId());
+    var plan =
+        new ChangePlan(
+            request, broker.view().estate(), new Specs(broker.keyring(), broker.layout()));
+    if (request.dryRun()) {
+      return completedFuture(new ChangeReply(Outcome.CHECKED, null, plan.diff(), null));
+    }
+    return broker
+        .changes()
+        .apply(call.bearer(), requestId, content, plan.edits(), call.source())
+        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), plan.diff(), null));
+  }
+
+  private CompletableFuture<Reply> locks(Call call) {
+    broker.signIns().authenticateAdmin(call.bearer());
+    Map<String, List<String>> query = call.query();
+    for (SubjectKind kind : SubjectKind.values()) {
+      List<String> names = query.getOrDefault(kind.field(), List.of());
+      if (query.size() == 1 && names.size() == 1) {
+        return broker
+            .changes()
+            .locksOn(Specs.subject(kind, names.getFirst()))
+            .thenApplyAsync(ChangeEndpoints::reply, markWorker);
+      }
+    }
+    throw Refused.invalid("Give exactly one of the parameters principal, device and key.");
+  }
+
+  private static Reply reply(Locks locks) {
+    var both =
+        Stream.of(
+            new LocksReply.Lock(locks.byOperator(), "operator"),
+            new LocksReply.Lock(locks.byWrongCodes(), "wrong-codes"));
+    return Reply.json(Json.write(new LocksReply(both.filter(lock -> lock.index() != 0).toList())));
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  private static <T> T read(InputStream body, Class<T> shape) {
+    try {
+      return Specs.required(Json.readRequest(body, shape), "the body");
+    } catch (JacksonException e) {
+      throw Refused.invalid(ShapeErrors.describe(e));
+    }
+  }
+
+  private static CompletableFuture<Reply> on(
+      Executor worker, Supplier<CompletableFuture<ChangeReply>> change) {
+    return completedFuture(change)
+        .thenComposeAsync(Supplier::get, worker)
+        .thenApply(reply -> Reply.json(Json.write(reply)))
+        .exceptionallyCompose(
+            failure -> {
+              Refused refused = Refused.in(failure);
+              return failedFuture(refused == null ? failure : withOutcome(refused));
+            });
+  }
+
+  /** Only a 503 is sure that the change never left this server. */
+  private static Rejection withOutcome(Refused refused) {
+    int status = refused.refusal().httpStatus();
+    return Rejection.of(
+        refused, status == 503 ? Outcome.REFUSED : status >= 500 ? Outcome.UNKNOWN : null);
+  }
+
+  private static ExecutorService worker(String name, int queueLength) {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(queueLength),
+        new DefaultThreadFactory(name, true),
+        (_, _) -> {
+          throw new Refused(Refusal.OVERLOADED);
+        });
+  }
+
+  @Override
+  public void close() {
+    markWorker.shutdownNow();
+    changeWorker.shutdownNow();
+  }
+}

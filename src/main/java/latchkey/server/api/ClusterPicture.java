@@ -1,0 +1,62 @@
+package latchkey.server.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.api.ClusterReply;
+import latchkey.api.ClusterReply.Node;
+import latchkey.consensus.MemberStatus;
+import latchkey.model.Layout;
+import latchkey.model.Settings;
+import latchkey.server.Survey;
+import latchkey.store.RegionReport;
+
+/** Lays a survey over the layout, so that what did not answer shows as unreachable. */
+record ClusterPicture(Layout layout, Settings settings, Survey survey) {
+  private static final String UNREACHABLE = "unreachable";
+
+  /** Several times the longest that a live server goes without polling its witness. */
+  private static final long SILENT_SERVER_MS = 3000;
+
+  ClusterReply seenFrom(String processId) {
+    return new ClusterReply(
+        processId, layout.regions().stream().map(region -> region(region.name())).toList());
+  }
+
+  private ClusterReply.Region region(String name) {
+    var nodes = new ArrayList<Node>(List.of(member(Layout.directoryMember(name), "directory")));
+    layout.shards().stream()
+        .filter(shard -> shard.region() == layout.indexOf(name))
+        .flatMap(shard -> layout.members(shard).stream())
+        .forEach(id -> nodes.add(member(id, "store")));
+    RegionReport report = survey.regions().get(name);
+    if (report == null) {
+      return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes);
+    }
+    report.servers().stream().map(ClusterPicture::server).forEach(nodes::add);
+    long ceilingLeftMs =
+        Math.max(0, settings.stalenessCeiling().toMillis() - report.confirmationAgeMs());
+    return new ClusterReply.Region(
+        name,
+        report.standing().label(),
+        report.markIndex(),
+        report.confirmationAgeMs(),
+        ceilingLeftMs,
+        nodes);
+  }
+
+  private Node member(String id, String role) {
+    MemberStatus status = survey.members().get(id);
+    if (status == null) {
+      return new Node(id, role, UNREACHABLE, null, null);
+    }
+    String state =
+        status.leader() ? "leader" : status.waitingFor().isPresent() ? "waiting" : "follower";
+    return new Node(id, role, state, status.markIndex(), status.waitingFor().orElse(null));
+  }
+
+  private static Node server(RegionReport.Server server) {
+    String state =
+        server.silentForMs() > SILENT_SERVER_MS ? UNREACHABLE : server.standing().label();
+    return new Node(server.id(), "server", state, server.markIndex(), null);
+  }
+}

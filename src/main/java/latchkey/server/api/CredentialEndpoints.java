@@ -1,0 +1,95 @@
+package latchkey.server.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Refused;
+import latchkey.server.Broker;
+import latchkey.server.Mints.MintedToken;
+import latchkey.server.SignIns.SignedIn;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Reply;
+import latchkey.server.api.http.StreamedJson;
+
+/** Sign-ins and tokens: small, frequent, and handled on the connection's own thread. */
+final class CredentialEndpoints {
+  private static final int MAX_BODY_BYTES = 8 << 10;
+  private static final List<String> SIGN_IN_FIELDS =
+      List.of("user", "password", "code", "request_id", "key");
+  private static final List<String> TOKEN_FIELDS = List.of("device");
+
+  private final Broker broker;
+
+  CredentialEndpoints(Broker broker) {
+    this.broker = broker;
+  }
+
+  List<Endpoint> all() {
+    return List.of(
+        new Endpoint(
+            "POST",
+            "/v1/sign-ins",
+            _ -> MAX_BODY_BYTES,
+            call -> signIn(call).thenApply(CredentialEndpoints::reply)),
+        new Endpoint(
+            "POST",
+            "/v1/tokens",
+            _ -> MAX_BODY_BYTES,
+            call -> mint(call).thenApply(CredentialEndpoints::reply)));
+  }
+
+  private CompletableFuture<SignedIn> signIn(Call call) {
+    Map<String, String> fields = StreamedJson.strings(call.body(), SIGN_IN_FIELDS);
+    // Two requests without an id must not pass for retries of each other, and share a code.
+    String requestId = fields.remove("request_id");
+    String key = fields.get("key");
+    if (key == null) {
+      return broker
+          .signIns()
+          .withCode(
+              Specs.required(fields.get("user"), "user"),
+              Specs.required(fields.get("password"), "password"),
+              Specs.required(fields.get("code"), "code"),
+              requestId == null ? UUID.randomUUID().toString() : Specs.requestId(requestId),
+              call.source());
+    }
+    if (fields.size() > 1) {
+      throw Refused.invalid("Give either a key, or a user with a password and a code.");
+    }
+    return broker.signIns().withKey(key, call.source());
+  }
+
+  private CompletableFuture<MintedToken> mint(Call call) {
+    String credential = call.bearer();
+    String device = StreamedJson.strings(call.body(), TOKEN_FIELDS).get("device");
+    return broker.mints().mint(credential, Specs.required(device, "device"), call.source());
+  }
+
+  private static Reply reply(SignedIn signedIn) {
+    return Reply.json(
+        StreamedJson.object(
+            json -> {
+              json.writeStringProperty("credential", signedIn.credential());
+              json.writeStringProperty("id", signedIn.signIn().subject().id());
+              json.writeStringProperty("expires_at", time(signedIn.signIn().expiresAtMs()));
+            }));
+  }
+
+  private static Reply reply(MintedToken minted) {
+    return Reply.json(
+        StreamedJson.object(
+            json -> {
+              json.writeStringProperty("token", minted.token().text());
+              json.writeStringProperty("id", minted.id());
+              json.writeStringProperty("user", minted.user());
+              json.writeStringProperty("expires_at", time(minted.expiresAtMs()));
+            }));
+  }
+
+  private static String time(long unixMs) {
+    return Instant.ofEpochMilli(unixMs).toString();
+  }
+}
