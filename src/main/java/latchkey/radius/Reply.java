@@ -4,7 +4,7 @@ import java.util.List;
 
 /** A decision, before it is signed. */
 public record Reply(Code code, List<Attribute> attributes) {
-  public static final Reply RECORDED = new Reply(Code.ACCOUNTING_RESPONSE, List.of());
+  static final Reply RECORDED = new Reply(Code.ACCOUNTING_RESPONSE, List.of());
 
   public static Reply accept(List<Attribute> attributes) {
     return new Reply(Code.ACCESS_ACCEPT, attributes);

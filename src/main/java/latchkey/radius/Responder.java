@@ -75,16 +75,16 @@ public final class Responder {
     completedFuture(request)
         .thenCompose(_ -> decide(request, client, secret))
         .whenComplete((_, _) -> open.remove(id))
-        .thenAccept(reply -> reply.flatMap(it -> sign(request, it, secret)).ifPresent(send));
+        .thenAccept(reply -> sign(request, reply, secret).ifPresent(send));
   }
 
-  private CompletableFuture<Optional<Reply>> decide(Packet request, Client client, Secret secret) {
+  private CompletableFuture<Reply> decide(Packet request, Client client, Secret secret) {
     if (request.code() == Code.ACCOUNTING_REQUEST) {
-      return client.account(request);
+      return client.account(request).thenApply(_ -> Reply.RECORDED);
     }
     if (request.code() == Code.STATUS_SERVER) {
       Reply alive = port == Port.ACCOUNTING ? Reply.RECORDED : Reply.accept(List.of());
-      return completedFuture(Optional.of(alive));
+      return completedFuture(alive);
     }
     String password = secret.password(request);
     if (password != null) {
@@ -92,7 +92,7 @@ public final class Responder {
     }
     String reason = "Only PAP can work, because only hashes of tokens are kept.";
     client.refusedMethod(request, reason);
-    return completedFuture(Optional.of(Reply.reject(reason)));
+    return completedFuture(Reply.reject(reason));
   }
 
   private Secret secretOf(Packet request, Client client) throws MalformedPacketException {

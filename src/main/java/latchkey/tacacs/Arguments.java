@@ -1,8 +1,7 @@
 package latchkey.tacacs;
 
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.StringJoiner;
 
 /** Arguments in their order, each {@code name=value} or, if optional, {@code name*value} (§6.1). */
 public record Arguments(List<String> all) {
@@ -12,22 +11,44 @@ public record Arguments(List<String> all) {
     return new Arguments(List.of(all));
   }
 
-  /** The value of the first argument with this name. */
-  public @Nullable String first(String name) {
-    List<String> values = values(name);
-    return values.isEmpty() ? null : values.getFirst();
-  }
-
-  /** The values of every argument with this name. */
-  public List<String> values(String name) {
-    int end = name.length();
-    var values = new ArrayList<String>();
+  /** The value of the first argument with this name; empty if there is none. */
+  public String first(String name) {
     for (String argument : all) {
-      if (argument.startsWith(name)
-          && (argument.startsWith("=", end) || argument.startsWith("*", end))) {
-        values.add(argument.substring(end + 1));
+      if (isNamed(argument, name)) {
+        return argument.substring(name.length() + 1);
       }
     }
-    return values;
+    return "";
+  }
+
+  /**
+   * Every cmd and cmd-arg that has a value, joined by spaces. Empty means the shell itself (§8.2).
+   */
+  public String command() {
+    var words = new StringJoiner(" ");
+    for (String argument : all) {
+      int start = wordStart(argument);
+      if (start > 0 && start < argument.length()) {
+        words.add(argument.substring(start));
+      }
+    }
+    return words.toString();
+  }
+
+  public List<String> withoutCommand() {
+    return all.stream().filter(argument -> wordStart(argument) == 0).toList();
+  }
+
+  /** Where the value starts in an argument that is part of the command, and 0 in any other. */
+  private static int wordStart(String argument) {
+    if (isNamed(argument, "cmd")) {
+      return "cmd=".length();
+    }
+    return isNamed(argument, "cmd-arg") ? "cmd-arg=".length() : 0;
+  }
+
+  private static boolean isNamed(String argument, String name) {
+    return argument.startsWith(name)
+        && (argument.startsWith("=", name.length()) || argument.startsWith("*", name.length()));
   }
 }

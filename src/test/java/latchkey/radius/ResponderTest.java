@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -23,13 +22,13 @@ class ResponderTest {
   private static final byte[] OLD_KEY = "the old key".getBytes(UTF_8);
   private static final byte[] NEW_KEY = "the new key".getBytes(UTF_8);
   private static final byte[] RANDOM = "sixteen bytes...".getBytes(UTF_8);
-  private static final Optional<Reply> ACCEPT = Optional.of(Reply.accept(List.of()));
+  private static final Reply ACCEPT = Reply.accept(List.of());
 
   private final Secret secret = new Secret(OLD_KEY);
   private final List<String> complaints = new ArrayList<>();
   private final List<String> passwords = new ArrayList<>();
   private final List<byte[]> replies = new ArrayList<>();
-  private CompletableFuture<Optional<Reply>> decision = completedFuture(ACCEPT);
+  private CompletableFuture<Reply> decision = completedFuture(ACCEPT);
   private boolean strict = true;
   private Responder responder =
       new Responder(new Inventory(), Responder.Port.AUTHENTICATION_AND_ACCOUNTING);
@@ -91,7 +90,7 @@ class ResponderTest {
     decision = new CompletableFuture<>();
     send(DEVICE, login());
     send(DEVICE, login());
-    decision.complete(Optional.empty());
+    decision.completeExceptionally(new IllegalStateException("undecided"));
     assertThat(passwords).hasSize(1);
     assertThat(replies).isEmpty();
 
@@ -180,7 +179,7 @@ class ResponderTest {
     }
 
     @Override
-    public CompletableFuture<Optional<Reply>> logIn(Packet request, String password) {
+    public CompletableFuture<Reply> logIn(Packet request, String password) {
       passwords.add(password);
       return decision;
     }
@@ -191,8 +190,8 @@ class ResponderTest {
     }
 
     @Override
-    public CompletableFuture<Optional<Reply>> account(Packet request) {
-      return completedFuture(Optional.of(Reply.RECORDED));
+    public CompletableFuture<?> account(Packet request) {
+      return completedFuture(null);
     }
   }
 }

@@ -1,0 +1,84 @@
+package latchkey.server.audit;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
+
+/**
+ * The stored form of records: one JSON object a line, in ASCII. Everything else is escaped, so no
+ * user's text can start a line or steer a terminal. For one thread.
+ */
+final class JsonLines {
+  static final int FORMAT_VERSION = 1;
+
+  /** Some records as they are stored, and where each one's line ends. */
+  record Block(ByteBuffer bytes, List<Integer> ends) {
+    /** One record, without its newline. */
+    ByteBuffer line(int index) {
+      int start = index == 0 ? 0 : ends.get(index - 1);
+      return bytes.slice(start, ends.get(index) - start - 1);
+    }
+  }
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+          .rootValueSeparator("")
+          .build();
+  private static final DateTimeFormatter MILLISECONDS =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+  private static final int TYPICAL_LINE_BYTES = 320;
+
+  private final String server;
+  private long formattedMs = Long.MIN_VALUE;
+  private String formatted = "";
+
+  JsonLines(String server) {
+    this.server = server;
+  }
+
+  Block format(List<Entry> entries) {
+    var out = new ByteArrayOutputStream(entries.size() * TYPICAL_LINE_BYTES);
+    var ends = new ArrayList<Integer>(entries.size());
+    try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
+      for (Entry entry : entries) {
+        write(entry, json);
+        ends.add(out.size() + json.streamWriteOutputBuffered());
+      }
+    }
+    return new Block(ByteBuffer.wrap(out.toByteArray()), ends);
+  }
+
+  /** RFC 3339, in UTC. */
+  String time(Entry entry) {
+    if (entry.wallMs() != formattedMs) {
+      formattedMs = entry.wallMs();
+      formatted = MILLISECONDS.format(Instant.ofEpochMilli(formattedMs));
+    }
+    return formatted;
+  }
+
+  private void write(Entry entry, JsonGenerator json) {
+    json.writeStartObject()
+        .writeNumberProperty("v", FORMAT_VERSION)
+        .writeStringProperty("time", time(entry))
+        .writeStringProperty("server", server)
+        .writeStringProperty("event", entry.event());
+    String[] fields = entry.fields();
+    for (int i = 1; i < fields.length; i += 2) {
+      if (!fields[i].isEmpty()) {
+        json.writeStringProperty(fields[i - 1], Redaction.apply(fields[i]));
+      }
+    }
+    json.writeEndObject().writeRaw('\n');
+  }
+}

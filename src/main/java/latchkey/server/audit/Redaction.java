@@ -1,0 +1,40 @@
+package latchkey.server.audit;
+
+import java.util.regex.Pattern;
+import latchkey.model.Token;
+
+/**
+ * Keeps credentials out of the log. People type them at user-name prompts and paste them in
+ * commands.
+ */
+final class Redaction {
+  private static final String MASK = "[token]";
+
+  private static final Pattern KEY_OR_SIGN_IN =
+      Pattern.compile("lk_[0-9a-f]{16}_[0-9a-f]{40}|lk1\\.[\\w-]{16,}+\\.[\\w-]{43}");
+
+  private Redaction() {}
+
+  /** The text with every token, job key and sign-in masked. Linear in its length. */
+  static String apply(String text) {
+    return withoutTokens(
+        text.contains("lk") ? KEY_OR_SIGN_IN.matcher(text).replaceAll("[credential]") : text);
+  }
+
+  /** Finds a token by its checksum, even where other letters touch it. */
+  private static String withoutTokens(String text) {
+    StringBuilder masked = null;
+    int copied = 0;
+    int run = 0;
+    for (int end = 1; end <= text.length(); end++) {
+      run = Character.isLetterOrDigit(text.charAt(end - 1)) ? run + 1 : 0;
+      int start = end - Token.LENGTH;
+      if (run >= Token.LENGTH && Token.parse(text.substring(start, end)).isPresent()) {
+        masked = masked == null ? new StringBuilder() : masked;
+        masked.append(text, copied, Math.max(copied, start)).append(MASK);
+        copied = end;
+      }
+    }
+    return masked == null ? text : masked.append(text, copied, text.length()).toString();
+  }
+}

@@ -1,0 +1,73 @@
+package latchkey.server.device;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import latchkey.radius.Attribute;
+import latchkey.radius.Packet;
+import latchkey.tacacs.AccountingRequest;
+import latchkey.tacacs.Arguments;
+
+/**
+ * What an accounting record says, whichever protocol brought it.
+ *
+ * @param task the device's name for the shell, or empty
+ * @param details its other fields, less any that differ between copies of one record
+ * @param elapsedMs how long the shell has run, or 0 if the device does not say
+ */
+record Activity(Kind kind, String command, String task, List<String> details, long elapsedMs) {
+  enum Kind {
+    START,
+    STOP,
+    COMMAND,
+    OTHER
+  }
+
+  private static final Pattern SECONDS = Pattern.compile("[0-9]{1,10}");
+
+  /** The flags alone do not tell: on IOS-XE and Junos a command's record is a STOP too. */
+  static Activity of(AccountingRequest record, Profile profile) {
+    Arguments arguments = record.arguments();
+    String command = arguments.command();
+    boolean shell = profile.mayBeShellRecord(arguments.first("service"));
+    Kind kind;
+    if (shell
+        && record.flags() == AccountingRequest.START
+        && isNoneOr(profile.startCommand(), command)) {
+      kind = Kind.START;
+    } else if (shell
+        && record.flags() == AccountingRequest.STOP
+        && isNoneOr(profile.stopCommand(), command)) {
+      kind = Kind.STOP;
+    } else {
+      kind = command.isEmpty() ? Kind.OTHER : Kind.COMMAND;
+    }
+    String elapsed = arguments.first("elapsed_time");
+    long elapsedMs =
+        kind == Kind.STOP && SECONDS.matcher(elapsed).matches()
+            ? 1000 * Long.parseLong(elapsed)
+            : 0;
+    return new Activity(
+        kind, command, arguments.first("task_id"), arguments.withoutCommand(), elapsedMs);
+  }
+
+  static Activity of(Packet record) {
+    long status = record.integer(Attribute.ACCT_STATUS_TYPE).orElse(0);
+    Kind kind =
+        status == Attribute.STATUS_START
+            ? Kind.START
+            : status == Attribute.STATUS_STOP ? Kind.STOP : Kind.OTHER;
+    String task = record.text(Attribute.ACCT_SESSION_ID);
+    var details = new ArrayList<>(List.of("status_type=" + status, "session_id=" + task));
+    var elapsed = record.integer(Attribute.ACCT_SESSION_TIME);
+    elapsed.ifPresent(seconds -> details.add("session_time=" + seconds));
+    record
+        .integer(Attribute.ACCT_TERMINATE_CAUSE)
+        .ifPresent(cause -> details.add("terminate_cause=" + cause));
+    return new Activity(kind, "", task, details, 1000 * elapsed.orElse(0));
+  }
+
+  private static boolean isNoneOr(String expected, String command) {
+    return command.isEmpty() || command.equals(expected);
+  }
+}

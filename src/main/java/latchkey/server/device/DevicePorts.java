@@ -1,0 +1,107 @@
+package latchkey.server.device;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.Predicate;
+import latchkey.link.Transport;
+import latchkey.radius.RadiusListener;
+import latchkey.radius.Responder;
+import latchkey.server.Broker;
+import latchkey.tacacs.TacacsListener;
+import org.jspecify.annotations.Nullable;
+
+/** A server's TACACS+ and RADIUS ports, and the threads that serve them. */
+public final class DevicePorts implements AutoCloseable {
+  /**
+   * @param radius takes logins and accounting
+   * @param radiusAccounting a second port, for devices that cannot send both to one
+   * @param balancers the senders that may name a device other than themselves
+   */
+  public record Options(
+      InetSocketAddress tacacs,
+      InetSocketAddress radius,
+      @Nullable InetSocketAddress radiusAccounting,
+      Predicate<InetAddress> balancers,
+      int threads) {}
+
+  private static final int MAX_CONNECTIONS = 65_536;
+
+  private final EventLoopGroup threads;
+
+  private DevicePorts(int threadCount) {
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("devices", true), Transport.ioHandlers());
+  }
+
+  /** Listens from now on, so call it after {@link Broker#whenOpen}. It blocks while it binds. */
+  public static DevicePorts open(Options options, Broker broker) throws IOException {
+    var ports = new DevicePorts(options.threads());
+    try {
+      ports.bindTacacs(options.tacacs(), new Inventory.OverTacacs(broker, options.balancers()));
+      var clients = new Inventory.OverRadius(broker, options.balancers());
+      ports.bindRadius(
+          options.radius(), new Responder(clients, Responder.Port.AUTHENTICATION_AND_ACCOUNTING));
+      if (options.radiusAccounting() != null) {
+        ports.bindRadius(
+            options.radiusAccounting(), new Responder(clients, Responder.Port.ACCOUNTING));
+      }
+      return ports;
+    } catch (IOException e) {
+      ports.close();
+      throw e;
+    }
+  }
+
+  /** Closes the ports and every connection. */
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private void bindTacacs(InetSocketAddress address, Inventory.OverTacacs clients)
+      throws IOException {
+    ChannelFactory<ServerSocketChannel> sockets = Transport::newServerSocket;
+    var bootstrap = new ServerBootstrap().group(threads).channelFactory(sockets);
+    await("TACACS+", address, TacacsListener.bind(bootstrap, address, clients, maxConnections()));
+  }
+
+  private void bindRadius(InetSocketAddress address, Responder responder) throws IOException {
+    ChannelFactory<DatagramChannel> sockets =
+        Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
+    var bootstrap = new Bootstrap().group(threads).channelFactory(sockets);
+    await("RADIUS", address, RadiusListener.bind(bootstrap, address, responder));
+  }
+
+  private static void await(String protocol, InetSocketAddress address, ChannelFuture bound)
+      throws IOException {
+    if (!bound.awaitUninterruptibly().isSuccess()) {
+      throw new IOException(
+          "cannot listen for " + protocol + " on " + address + ": " + bound.cause(), bound.cause());
+    }
+  }
+
+  /** Devices may not use up the files that the links, the API and the audit log need. */
+  private static int maxConnections() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? Math.clamp(unix.getMaxFileDescriptorCount() / 10 * 9, 1, MAX_CONNECTIONS)
+        : MAX_CONNECTIONS;
+  }
+}

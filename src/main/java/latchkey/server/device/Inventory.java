@@ -1,0 +1,62 @@
+package latchkey.server.device;
+
+import java.net.InetAddress;
+import java.util.List;
+import java.util.function.Predicate;
+import latchkey.model.Device;
+import latchkey.model.Prefix;
+import latchkey.server.Broker;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the sender of each packet in the broker's current view. */
+abstract sealed class Inventory<D extends KnownDevice> {
+  static final class OverTacacs extends Inventory<TacacsDevice> implements latchkey.tacacs.Clients {
+    OverTacacs(Broker broker, Predicate<InetAddress> balancers) {
+      super("TACACS+", broker, balancers, TacacsDevice::new);
+    }
+  }
+
+  static final class OverRadius extends Inventory<RadiusDevice> implements latchkey.radius.Clients {
+    OverRadius(Broker broker, Predicate<InetAddress> balancers) {
+      super("RADIUS", broker, balancers, RadiusDevice::new);
+    }
+  }
+
+  private interface Maker<D> {
+    D make(Broker broker, Device device, List<byte[]> keys);
+  }
+
+  private final Broker broker;
+  private final Predicate<InetAddress> balancers;
+  private final Maker<D> maker;
+  private final Complaints complaints;
+
+  private Inventory(
+      String protocol, Broker broker, Predicate<InetAddress> balancers, Maker<D> maker) {
+    this.broker = broker;
+    this.balancers = balancers;
+    this.maker = maker;
+    this.complaints = Complaints.logged(protocol);
+  }
+
+  public @Nullable D at(InetAddress address) {
+    Device device = broker.view().estate().deviceAt(Prefix.of(address));
+    if (device == null) {
+      return null;
+    }
+    List<byte[]> keys = broker.secretsOf(device);
+    if (keys.isEmpty()) {
+      complain(address, "this server's keyring does not open the secret of " + device.name());
+      return null;
+    }
+    return maker.make(broker, device, keys);
+  }
+
+  public boolean isBalancer(InetAddress sender) {
+    return balancers.test(sender);
+  }
+
+  public void complain(InetAddress sender, String problem) {
+    complaints.add(sender, problem);
+  }
+}

@@ -1,0 +1,54 @@
+package latchkey.server.device;
+
+import java.util.Set;
+import latchkey.model.Platform;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one platform words its requests, and wants its replies worded.
+ *
+ * @param execService its own name for a shell; null if the device's owner may choose any
+ * @param startCommand the command in a shell's start record, where most platforms send none
+ * @param stopCommand the same in its stop record
+ */
+record Profile(
+    boolean passwordInStart,
+    @Nullable String execService,
+    String startCommand,
+    String stopCommand,
+    Dialect dialect) {
+  private static final String SHELL = "shell";
+
+  /** Those of RFC 8907 §8.2 that start and stop on a user's port while the shell goes on. */
+  private static final Set<String> OTHER_SERVICES =
+      Set.of("connection", "system", "tty-daemon", "firewall", "ppp", "slip", "arap");
+
+  private static final Profile IOS = new Profile(false, SHELL, "", "", Dialect.CISCO);
+  private static final Profile IOSXR = new Profile(true, SHELL, "", "", Dialect.CISCO);
+  private static final Profile NXOS = new Profile(false, SHELL, "", "", Dialect.NEXUS);
+  private static final Profile EOS = new Profile(false, SHELL, "", "", Dialect.ARISTA);
+  private static final Profile JUNOS =
+      new Profile(false, "junos-exec", "login", "logout", Dialect.JUNIPER);
+  private static final Profile LINUX = new Profile(false, null, "", "", Dialect.STANDARD);
+
+  static Profile of(Platform platform) {
+    return switch (platform) {
+      case IOS -> IOS;
+      case IOSXR -> IOSXR;
+      case NXOS -> NXOS;
+      case EOS -> EOS;
+      case JUNOS -> JUNOS;
+      case LINUX -> LINUX;
+    };
+  }
+
+  /** Whether an authorization of this service is about a shell. Nothing else is permitted. */
+  boolean authorizes(String service) {
+    return execService == null || service.equals(SHELL) || service.equals(execService);
+  }
+
+  /** Whether a record can be a shell's. Devices name that service in many ways, or not at all. */
+  boolean mayBeShellRecord(String service) {
+    return execService == null || !OTHER_SERVICES.contains(service);
+  }
+}

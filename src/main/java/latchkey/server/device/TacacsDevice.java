@@ -1,0 +1,118 @@
+package latchkey.server.device;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import latchkey.model.Device;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Rights;
+import latchkey.server.Asker;
+import latchkey.server.Authorization;
+import latchkey.server.Broker;
+import latchkey.tacacs.AccountingReply;
+import latchkey.tacacs.AccountingRequest;
+import latchkey.tacacs.Arguments;
+import latchkey.tacacs.AuthenticationReply;
+import latchkey.tacacs.AuthenticationReply.Status;
+import latchkey.tacacs.AuthorizationReply;
+import latchkey.tacacs.AuthorizationRequest;
+import latchkey.tacacs.Caller;
+import latchkey.tacacs.Client;
+
+/** Answers one device's TACACS+ requests from the broker. */
+final class TacacsDevice extends KnownDevice implements Client {
+  /** The broker answers sooner, unless its loop is stalled. Silence would let the command run. */
+  private static final long DENY_ANYWAY_MS = 1950;
+
+  private static final AuthorizationReply TOO_SLOW =
+      AuthorizationReply.fail(Refusal.OVERLOADED.message());
+  private static final AuthenticationReply PASS = new AuthenticationReply(Status.PASS, "");
+  private static final AccountingReply KEPT =
+      new AccountingReply(AccountingReply.Status.SUCCESS, "");
+  private static final AccountingReply NOT_KEPT =
+      new AccountingReply(
+          AccountingReply.Status.ERROR, "The record may not be stored. Send it again.");
+
+  TacacsDevice(Broker broker, Device device, List<byte[]> keys) {
+    super(broker, device, keys);
+  }
+
+  @Override
+  public boolean sendsPasswordInStart() {
+    return profile.passwordInStart();
+  }
+
+  @Override
+  public CompletableFuture<AuthenticationReply> logIn(
+      Caller caller, String password, int sessionId) {
+    byte[] protocolId = ByteBuffer.allocate(Integer.BYTES).putInt(sessionId).array();
+    return broker
+        .logins()
+        .redeem(asker(caller), password, protocolId)
+        .thenApply(
+            it ->
+                it.refusal()
+                    .map(why -> new AuthenticationReply(Status.FAIL, why.message()))
+                    .orElse(PASS))
+        .exceptionally(
+            failure -> new AuthenticationReply(Status.ERROR, Refused.reasonOf(failure).message()));
+  }
+
+  @Override
+  public void refusedMethod(Caller caller, String reason) {
+    auditUnsupported("redeem", asker(caller), reason);
+  }
+
+  @Override
+  public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request) {
+    Asker asker = asker(request.caller());
+    if (!profile.authorizes(request.arguments().first("service"))) {
+      auditUnsupported("authorize", asker, String.join(" ", request.arguments().all()));
+      return completedFuture(
+          AuthorizationReply.fail("Only shells and their commands are authorized."));
+    }
+    String command = request.arguments().command();
+    return command.isEmpty()
+        ? reply(broker.authorizer().exec(asker), this::execArguments)
+        : reply(broker.authorizer().command(asker, command), _ -> Arguments.NONE);
+  }
+
+  @Override
+  public CompletableFuture<AccountingReply> account(AccountingRequest request) {
+    return keep(asker(request.caller()), Activity.of(request, profile))
+        .handle((_, failure) -> failure == null ? KEPT : NOT_KEPT);
+  }
+
+  private static CompletableFuture<AuthorizationReply> reply(
+      CompletableFuture<Authorization> decision, Function<Rights, Arguments> arguments) {
+    return decision
+        .thenApply(
+            authorization ->
+                switch (authorization) {
+                  case Authorization.Permit(Rights rights) ->
+                      AuthorizationReply.pass(arguments.apply(rights));
+                  case Authorization.Deny(Refusal reason) ->
+                      AuthorizationReply.fail(reason.message());
+                })
+        .completeOnTimeout(TOO_SLOW, DENY_ANYWAY_MS, MILLISECONDS);
+  }
+
+  private Arguments execArguments(Rights rights) {
+    var shell = Shell.of(rights.privilege(), rights, broker.settings().loginLifetime());
+    var arguments = new ArrayList<>(profile.dialect().tacacs(shell));
+    if (device.platform().enforcesSessionTime()) {
+      arguments.add("timeout=" + Math.max(1, shell.lifetime().toMinutes())); // 0 would mean never
+    }
+    return new Arguments(arguments);
+  }
+
+  private Asker asker(Caller caller) {
+    return new Asker(device, caller.user(), caller.port(), caller.remoteAddress(), false);
+  }
+}

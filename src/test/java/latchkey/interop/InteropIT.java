@@ -1,0 +1,222 @@
+package latchkey.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.api.ChangesRequest;
+import latchkey.api.DeviceSpec;
+import latchkey.api.Outcome;
+import latchkey.api.SignInRequest;
+import latchkey.client.Client;
+import latchkey.client.HttpsTransport;
+import latchkey.client.ProblemException;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients that others wrote, against a lab of real processes. */
+class InteropIT {
+  private static final String SCRIPTS = "src/test/resources/interop/";
+  private static final String REGION = "west";
+
+  /** The Perl client cannot choose its source address, so the lab gets a device at its default. */
+  private static final DeviceSpec LOCALHOST =
+      DeviceSpec.of("localhost", "127.0.0.1", "ios", REGION, List.of(), "a secret for Perl");
+
+  private static Lab lab;
+  private static HttpsTransport transport;
+  private static Client client;
+  private static LabFile.Server server;
+  private static String user;
+  private static String credential;
+
+  @BeforeAll
+  static void startLab(@TempDir Path dir) throws IOException {
+    lab = Lab.up(dir, new LabOptions().servers(1));
+    server = lab.file().region(REGION).servers().getFirst();
+    transport = new HttpsTransport(Path.of(lab.file().ca()), 1);
+    client = new Client(transport, List.of(URI.create(server.api())));
+    var change =
+        ChangesRequest.upserting(
+            Client.newRequestId(), List.of(), List.of(LOCALHOST), List.of(), List.of());
+    assertThat(client.apply(signIn(lab.file().adminKey()), change).join().outcome())
+        .isEqualTo(Outcome.SAVED);
+    LabFile.Job operator =
+        lab.file().jobs().stream()
+            .filter(job -> job.role().equals("operator"))
+            .findFirst()
+            .orElseThrow();
+    user = operator.name();
+    credential = signIn(operator.key());
+  }
+
+  @AfterAll
+  static void stopLab() {
+    try (var _ = lab;
+        var _ = transport) {
+      // Closes whichever of them started.
+    }
+  }
+
+  @Test
+  void scapyLogsInRunsCommandsAndLogsOut() throws Exception {
+    Tool.SCAPY.require();
+    LabFile.Device ios = device("ios");
+    String token = mint(ios.name());
+
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show")).isEqualTo("fail");
+    assertThat(scapy(ios, "tty1", "ascii", token)).isEqualTo("pass");
+    assertThat(scapy(ios, "tty2", "ascii", token)).isEqualTo("fail");
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd*"))
+        .isEqualTo("pass add priv-lvl=15 timeout=480");
+    assertThat(scapy(ios, "tty1", "start", "task_id=1", "service=shell")).isEqualTo("success");
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=reload", "cmd-arg=<cr>"))
+        .isEqualTo("fail");
+
+    // A command's record is a STOP too, and must not end the login.
+    assertThat(scapy(ios, "tty1", "stop", "task_id=1", "service=shell", "cmd=echo " + token))
+        .isEqualTo("success");
+    assertThat(audit()).contains("echo [token]").doesNotContain(token);
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show", "cmd-arg=version"))
+        .isEqualTo("pass add");
+
+    assertThat(scapy(ios, "tty1", "stop", "task_id=1", "service=shell")).isEqualTo("success");
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show")).isEqualTo("fail");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          iosxr; ascii; service=shell cmd*;              priv-lvl=15
+          eos;   ascii; service=shell cmd*;              priv-lvl=15
+          nxos;  pap;   service=shell cmd= shell:roles*; shell:roles*network-admin
+          linux; pap;   service=shell protocol=ssh;      priv-lvl=15
+          junos; ascii; service=junos-exec;              local-user-name=operator deny-commands=^((reload|erase)( .*)?)$
+          """)
+  void scapyGetsEachPlatformsExecReply(String platform, String method, String exec, String reply)
+      throws Exception {
+    Tool.SCAPY.require();
+    LabFile.Device device = device(platform);
+    assertThat(scapy(device, "0", method, mint(device.name()))).isEqualTo("pass");
+    assertThat(scapy(device, "0", "authorize", exec.split(" "))).isEqualTo("pass add " + reply);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ascii", "pap"})
+  void perlLogsInOnceWithAToken(String method) throws Exception {
+    Tool.PERL.require();
+    String token = mint(LOCALHOST.name());
+    var login =
+        List.of(
+            SCRIPTS + "perl_client.pl", server.tacacs(), LOCALHOST.secret(), user, token, method);
+    assertThat(Tool.PERL.run("", login)).isEqualTo("pass");
+    assertThat(Tool.PERL.run("", login)).isEqualTo("fail");
+  }
+
+  @Test
+  void radclientLogsInOnceAndAccounts() throws Exception {
+    Tool.RADCLIENT.require();
+    String who = "User-Name=" + user + ",NAS-Port=7,";
+    String login =
+        who
+            + "Message-Authenticator=0x00,Proxy-State=0xbeef,User-Password="
+            + mint(device("ios").name());
+
+    assertThat(radclient("auth", login))
+        .containsSubsequence(
+            "Received Access-Accept",
+            "Message-Authenticator",
+            "Session-Timeout",
+            "shell:priv-lvl=15",
+            "Proxy-State = 0xbeef");
+    assertThat(radclient("auth", login))
+        .containsSubsequence("Received Access-Reject", "used already");
+    assertThat(radclient("acct", who + "Acct-Status-Type=Stop,Acct-Session-Id=from-radclient"))
+        .contains("Received Accounting-Response");
+    assertThat(audit()).contains("from-radclient");
+  }
+
+  @Test
+  void radclientSeesThatTheServerIsUp() throws Exception {
+    Tool.RADCLIENT.require();
+    assertThat(radclient("status", "Message-Authenticator=0x00"))
+        .contains("Received Access-Accept");
+  }
+
+  @Test
+  void aCodeFromOathtoolSignsInOnce() throws Exception {
+    Tool.OATHTOOL.require();
+    LabFile.Engineer engineer = lab.file().engineers().getFirst();
+    String code = Tool.OATHTOOL.run("", List.of("--totp", "--base32", engineer.totpSecret()));
+
+    assertThat(signIn(engineer, code)).isNotEmpty();
+    assertThatThrownBy(() -> signIn(engineer, code))
+        .cause()
+        .isInstanceOfSatisfying(
+            ProblemException.class,
+            refused -> assertThat(refused.problem().status()).isEqualTo(401));
+  }
+
+  private static String scapy(LabFile.Device device, String port, String verb, String... words)
+      throws IOException {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                SCRIPTS + "scapy_client.py",
+                server.tacacs(),
+                device.address(),
+                device.secret(),
+                user,
+                port,
+                verb));
+    arguments.addAll(List.of(words));
+    return Tool.SCAPY.run("", arguments);
+  }
+
+  private static String radclient(String verb, String attributes) throws IOException {
+    LabFile.Device device = device("ios");
+    return Tool.RADCLIENT.run(
+        attributes + ",Packet-Src-IP-Address=" + device.address() + "\n",
+        List.of("-x", server.radius(), verb, device.secret()));
+  }
+
+  private static LabFile.Device device(String platform) {
+    return lab.file().devices().stream()
+        .filter(device -> device.region().equals(REGION) && device.platform().equals(platform))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String signIn(String key) {
+    return client.signIn(SignInRequest.withKey(key)).join().credential();
+  }
+
+  private static String signIn(LabFile.Engineer engineer, String code) {
+    var request =
+        SignInRequest.withCode(engineer.name(), engineer.password(), code, Client.newRequestId());
+    return client.signIn(request).join().credential();
+  }
+
+  private static String mint(String device) {
+    return client.mint(credential, device).join().token();
+  }
+
+  private static String audit() throws IOException {
+    return Files.readString(Path.of(server.auditDir(), "audit.jsonl"));
+  }
+}

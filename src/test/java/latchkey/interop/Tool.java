@@ -1,0 +1,56 @@
+package latchkey.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A client that others wrote. Where it is missing a test skips, or fails if CI is "true". */
+enum Tool {
+  SCAPY("python3-scapy", "/usr/bin/python3", "-c", "import scapy.contrib.tacacs"),
+  PERL("libauthen-tacacsplus-perl", "/usr/bin/perl", "-MAuthen::TacacsPlus", "-e1"),
+  RADCLIENT("freeradius-utils", "radclient", "-v"),
+  OATHTOOL("oathtool", "oathtool", "--version");
+
+  private final String debianPackage;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<String> probe;
+
+  Tool(String debianPackage, String... probe) {
+    this.debianPackage = debianPackage;
+    this.probe = List.of(probe);
+  }
+
+  void require() throws InterruptedException {
+    if (!isInstalled()) {
+      String missing = "the Debian package " + debianPackage + " is not installed";
+      assertThat(System.getenv("CI")).withFailMessage(missing).isNotEqualTo("true");
+      System.err.println("Skipped: " + missing);
+      abort(missing);
+    }
+  }
+
+  /** All that the program prints, errors too, given this input. */
+  String run(String input, List<String> arguments) throws IOException {
+    var command = new ArrayList<>(arguments);
+    command.addFirst(probe.getFirst());
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    try (var in = process.getOutputStream()) {
+      in.write(input.getBytes(UTF_8));
+    }
+    return new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+  }
+
+  private boolean isInstalled() throws InterruptedException {
+    try {
+      var quiet = new ProcessBuilder(probe).redirectErrorStream(true);
+      return quiet.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() == 0;
+    } catch (IOException noSuchProgram) {
+      return false;
+    }
+  }
+}
