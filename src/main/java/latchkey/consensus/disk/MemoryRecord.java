@@ -13,14 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A store member's promise record: a file in memory, which outlives the process but not the boot.
@@ -31,13 +28,13 @@ import org.slf4j.LoggerFactory;
 public final class MemoryRecord implements PromiseRecord {
   private static final FileFormat FORMAT = new FileFormat("LKPR", 1);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
-  private static final Logger LOG = LoggerFactory.getLogger(MemoryRecord.class);
 
   private final Path runDirectory;
   private final Path file;
   private final String owner;
   private @Nullable FileChannel channel;
 
+  /** The run directory must be in memory, where no restore of a disk reaches it. */
   public MemoryRecord(Path runDirectory, String cluster, String member) {
     this(runDirectory, cluster, member, bootId());
   }
@@ -52,9 +49,6 @@ public final class MemoryRecord implements PromiseRecord {
   public synchronized CompletableFuture<Optional<Promise>> begin() {
     try {
       Files.createDirectories(runDirectory);
-      if (!Set.of("tmpfs", "ramfs").contains(Files.getFileStore(runDirectory).type())) {
-        LOG.warn("{} is not in memory: never restore it from a backup", runDirectory);
-      }
       Optional<Promise> last = read();
       Path draft = file.resolveSibling(file.getFileName() + ".draft");
       if (channel != null) {

@@ -215,8 +215,8 @@ public final class Floor {
         answers ->
             loop.execute(
                 () -> {
-                  Position longest = longestLog(answers.values());
-                  if (vouch(answers) && !admits(max(longest, disk.position()))) {
+                  Position longest = max(disk.position(), longestLog(answers.values()));
+                  if (vouch(answers) && !admits(longest)) {
                     LOG.warn("{} lowers its floor to {}: no log goes on", self, describe(longest));
                     moveTo(longest);
                   }
