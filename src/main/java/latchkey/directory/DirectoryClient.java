@@ -59,13 +59,11 @@ public final class DirectoryClient {
   }
 
   /**
-   * The directory's time, from a leader that has just proved its majority. A change is sent only
-   * after this, so that in a cut it fails with {@link Refusal#NO_MAJORITY} without having left
-   * (P8).
+   * Asks for a leader that can prove its majority. A change is sent only after this, so that in a
+   * cut it fails with {@link Refusal#NO_MAJORITY} without having left (P8).
    */
-  public CompletableFuture<Long> checkMajority() {
-    return read(new DirectoryRequest.CheckMajority(), DirectoryRequest.Majority.class)
-        .thenApply(DirectoryRequest.Majority::timeMs);
+  public CompletableFuture<Majority> checkMajority() {
+    return read(new DirectoryRequest.CheckMajority(), Majority.class);
   }
 
   public CompletableFuture<Locks> locksOn(Subject subject) {

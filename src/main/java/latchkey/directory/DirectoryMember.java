@@ -107,7 +107,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               .thenApply(_ -> new DirectoryRequest.Applied(markIndex()));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
       case DirectoryRequest.CheckMajority() ->
-          replica.barrier().thenApply(_ -> new DirectoryRequest.Majority(replica.nowMs()));
+          replica.barrier().thenApply(_ -> new Majority(replica.nowMs(), markIndex()));
       case DirectoryRequest.ReadLocks(Subject subject) ->
           replica.barrier().thenApply(_ -> state.locksOn(subject));
       case DirectoryRequest.Propose(Proposal proposal) ->

@@ -23,6 +23,4 @@ sealed interface DirectoryRequest {
   record ReadLocks(Subject subject) implements DirectoryRequest {}
 
   record Applied(long index) {}
-
-  record Majority(long timeMs) {}
 }

@@ -13,6 +13,7 @@ import latchkey.consensus.Done;
 import latchkey.directory.Locks;
 import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
+import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
@@ -38,6 +39,7 @@ public final class Changes {
   private static final Codec<MarkList> MARKS = Codec.of(MarkList.class);
   private static final int MAX_UNLOCK_LOOKUPS = 100;
   private static final int MAX_IN_DOUBT = 10_000;
+  private static final long CATCH_UP_MS = 5000;
 
   private final Core core;
 
@@ -109,6 +111,20 @@ public final class Changes {
       result = failedFuture(invalid);
     }
     return audited(result, by, requestId, "edits", edits.size(), source);
+  }
+
+  /** A view that has every change saved before this call, or {@link Refusal#NO_MAJORITY}. */
+  public CompletableFuture<View> latest() {
+    return core.loop
+        .call(core.directory::checkMajority)
+        .thenCompose(
+            majority ->
+                core.progress.await(() -> core.mirror.index() >= majority.index(), CATCH_UP_MS))
+        .thenCompose(
+            reached ->
+                reached
+                    ? completedFuture(core.view())
+                    : failedFuture(new Refused(Refusal.NO_MAJORITY)));
   }
 
   /** The locks that stand now, from a directory majority. */

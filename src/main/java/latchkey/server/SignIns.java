@@ -171,12 +171,12 @@ public final class SignIns {
         core.directory
             .checkMajority()
             .thenApply(
-                timeMs ->
+                majority ->
                     new Proposal.SpendCode(
                         name,
                         enrolment.version(),
                         attempt,
-                        CodeSteps.matches(secret, code, timeMs),
+                        CodeSteps.matches(secret, code, majority.timeMs()),
                         terms))
             .thenCompose(spend -> core.directory.propose(spend, SignIn.class)),
         Refusal.NO_MAJORITY);
