@@ -1,0 +1,45 @@
+# One-time codes that work once
+
+## The problem
+
+RFC 6238 forbids accepting a code twice. With three regions, someone who watches an engineer type a
+code can send it to another region within the same second.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A last-step watermark per region, merged by maximum | Both regions accept before they merge |
+| Give each engineer a home region | Works in a cut, for those whose home is on their side. But P4 asks for refusal, and losing a region would lock out a third of the staff |
+| Remember used code strings | A space or a full-width digit gets past it, and it says nothing of earlier steps |
+| **The last step, in the directory's log** | Chosen. Check and spend are one entry |
+
+## Details that turned out to matter
+
+**The same digits in two steps.** Six digits repeat in nearby steps about once in 300,000 codes. "Step
+greater than the last" then accepts them twice. The command therefore carries every nearby step that
+the digits match, and is refused if one of them is among the four steps at or below the last spent.
+`CodeStepsTest` has three real collisions, one, two and three steps apart.
+
+**Who opens the secret.** The first sketch had the state machine open the sealed secret and compute
+the code. That makes replicas diverge if one lacks a key during a rotation. The second had the leader
+do it. The third is simpler than both: the server asks for a majority anyway, the reply carries the
+directory's time, and the server sends the matching steps. The directory then needs no keyring, and
+never sees a secret. A right code and a wrong one take the same path, so only a commit tells them
+apart, and a cut region is no oracle.
+
+**A replay is not a guess.** The design says that the command either spends the step or counts a
+failure. Counting replays would let anyone who has a password and saw one code lock its owner out
+with five copies, and so would a client that races one code through six servers. A replay teaches
+a guesser nothing, since the refusal reads the same, so it is not counted.
+
+**Retries.** The answer is remembered for two minutes by a hash of user, enrolment, code and request
+id. A wrong code that is resent after a leader change is counted once.
+
+**Wrong passwords.** Counting per server multiplies the budget by 300. Counting per user lets anyone
+lock a user out. The witness's leader keeps one allowance for each user name and source address: 20,
+and one more every 15 s. It is taken before the hash is computed, so parallel guesses gain nothing,
+and given back if the password was right. It is not replicated; an election grants one more burst.
+
+**After an override** the log may have lost a spend, so every step up to the next one counts as spent
+for everyone. That costs up to a minute of sign-ins.

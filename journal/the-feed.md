@@ -1,0 +1,48 @@
+# The feed: deltas and images of an immutable view
+
+## The problem
+
+Every rule in the system leans on one sentence: a process at index *i* has every mark up to *i*. The
+feed must keep that true while it is paged over a WAN that can be cut between any two pages, with a
+million marks and 450,000 devices, and without pausing requests to take snapshots.
+
+## Options
+
+**Records by key, each with the index of its last change; fetch all newer than mine.** The obvious
+design, and wrong. If a principal is marked at 5 and again at 100, a page that ends at 50 holds
+neither. A witness cut off after that page claims index 50 without the mark at 5.
+
+**The whole log, compacted below the horizon.** Right, but compaction folds the whole inventory on the
+loop, and a follower in the compacted part must restart whenever the horizon moves.
+
+**Recent deltas, or else an image that takes effect whole.** Chosen. What made it cheap is that the
+view is immutable: maps of 1,024 copy-on-write buckets, and for revoked credentials 4,096 sorted
+arrays of (hash, index). Then
+
+- a server's threads read it with no lock and always see one index;
+- a Raft snapshot of it is a reference;
+- an image is cut lazily from a pinned view, the same on every member;
+- a server's sealed snapshots are the same pages, written to disk;
+- all or nothing is free: a change that does not fit throws before the new view is published.
+
+A million marks take 16 MB. The price is a 64-bit hash in place of the id: a needless denial about
+once in 10^13 credentials per million marks, and never a permit.
+
+## Indexes are dense
+
+The index counts deltas, not Raft entries. Ticks and sign-ins would leave gaps, and "gapless" would
+need a proof instead of a subtraction.
+
+That has one trap. After an operator's override the directory may have lost its newest deltas, and
+would use their numbers again; a witness that has the old ones would skip the new marks in silence.
+So an override moves the group's term to a new era, the state machine sees that in its first entry,
+and the index leaps past any that an earlier era could have used. The horizon leaps with it, which
+kills every older credential. Everyone signs in again, and no lost revocation is lifted.
+
+## Where we read the design differently
+
+- **A revoked key is dead for good.** By the letter, a revocation kills only what came before it, and
+  the stolen key would sign in again a second later.
+- **A device's mark is held against the mint**, not the sign-in's epoch. Otherwise revoking one device
+  would keep every signed-in user off it for twelve hours.
+- **A change that leaves no usable admin is refused.** Nothing could ever be revoked again.
