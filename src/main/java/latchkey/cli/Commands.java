@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The list of commands, and what they share: {@code --help}, and errors of one line. */
@@ -39,6 +39,9 @@ final class Commands {
 
     // For operators.
     all.put("init", () -> new InitCommand());
+    all.put("directory", () -> new ProcessCommands.Directory());
+    all.put("store", () -> new ProcessCommands.Store());
+    all.put("server", () -> new ProcessCommands.Server());
     all.put("revoke", () -> new MarkCommand.Revoke());
     all.put("lock", () -> new MarkCommand.Lock());
     all.put("unlock", () -> new MarkCommand.Unlock());
@@ -53,6 +56,11 @@ final class Commands {
     return all;
   }
 
+  static @Nullable Object named(String name) {
+    Supplier<Object> command = all().get(name);
+    return command == null ? null : command.get();
+  }
+
   /** Loads only the command that the arguments name, if any: reflection on all of them is slow. */
   static CommandLine parserFor(String... args) {
     var commands = all();
@@ -64,13 +72,14 @@ final class Commands {
     return parser
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler(Commands::report);
+        .setExecutionExceptionHandler((failure, _, _) -> report(failure));
   }
 
-  private static int report(Exception failure, CommandLine command, ParseResult parsed) {
-    command.getErr().println("latchkey: " + describe(failure));
+  /** Prints the failure, and returns the exit status. */
+  static int report(Exception failure) {
+    System.err.println("latchkey: " + describe(failure));
     if (System.getenv("LATCHKEY_DEBUG") != null) {
-      failure.printStackTrace(command.getErr());
+      failure.printStackTrace(System.err);
     }
     return FAILED;
   }

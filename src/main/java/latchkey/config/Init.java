@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import latchkey.consensus.raft.RaftLog;
 import latchkey.link.Authority;
 import latchkey.link.Identity;
 import latchkey.model.JobKey;
@@ -18,11 +19,14 @@ import latchkey.model.Keyring;
 
 /** Makes a new cluster from a topology: its keys, and a folder for each process. */
 public final class Init {
+  /** The job that a new cluster starts with. */
+  public static final String FIRST_ADMIN = "admin";
+
   private final SecureRandom random = new SecureRandom();
   private final String cluster = HexFormat.of().toHexDigits(random.nextLong());
   private final Authority authority = Authority.create(cluster);
   private final Keyring keyring = Keyring.generate(random);
-  private final JobKey adminKey = JobKey.generate("admin", random);
+  private final JobKey adminKey = JobKey.generate(FIRST_ADMIN, random);
   private final Topology topology;
   private final ClusterFolder out;
 
@@ -67,7 +71,7 @@ public final class Init {
     } else {
       config.put("run_dir", "/dev/shm/latchkey-" + cluster + "-" + id);
     }
-    Files.createDirectories(out.dataDir(id)); // FORMAT
+    RaftLog.format(out.dataDir(id), cluster, id);
     Files.writeString(out.config(id), Yaml.format(config));
   }
 

@@ -11,7 +11,7 @@ import latchkey.model.Prefix;
  * file may differ.
  *
  * @param proxySenders load balancers, which may name the device that a request comes from
- * @param threads how many serve devices, and how many serve the API; 0 picks by the CPUs
+ * @param threads how many serve devices; 0 picks by the CPUs
  */
 public record ServerOptions(
     List<Prefix> proxySenders,
@@ -20,7 +20,7 @@ public record ServerOptions(
     int auditFiles,
     Optional<Endpoint> syslog) {
   public static final ServerOptions DEFAULT =
-      new ServerOptions(List.of(), 0, 128, 16, Optional.empty());
+      new ServerOptions(List.of(), 0, 128, 64, Optional.empty());
 
   /** Reads the document's {@code server_options} key. */
   static ServerOptions in(Yaml document) {

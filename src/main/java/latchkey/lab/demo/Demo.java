@@ -14,9 +14,8 @@ public final class Demo {
   public static void run(Path dir, Narrator tell) throws IOException {
     tell.chapter("Three regions, 80 ms apart: west, central and east");
     var options = new LabOptions().wanRtt("80ms");
-    tell.act(
-        "3 directory members, 9 store members and 6 servers start", () -> Lab.up(dir, options));
-    try (Lab lab = Lab.open(dir);
+    String start = "3 directory members, 9 store members and 6 servers start";
+    try (Lab lab = tell.make(start, () -> Lab.up(dir, options));
         var transport = new HttpsTransport(Path.of(lab.file().ca()), 1)) {
       new Story(lab, transport, tell).run();
       tell.chapter("The end");

@@ -37,9 +37,19 @@ public final class Narrator {
   }
 
   void act(String what, Runnable action) {
+    make(
+        what,
+        () -> {
+          action.run();
+          return DONE;
+        });
+  }
+
+  <T> T make(String what, Supplier<T> maker) {
     long start = System.nanoTime();
-    action.run();
+    T made = maker.get();
     report(what, DONE, DONE, since(start), true);
+    return made;
   }
 
   /** The first decided answer must be the expected one. */

@@ -1,0 +1,98 @@
+package latchkey.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import latchkey.config.DirectoryConfig;
+import latchkey.config.Endpoint;
+import latchkey.config.Init;
+import latchkey.config.StoreConfig;
+import latchkey.consensus.PromiseRecord;
+import latchkey.consensus.ReplicatedLog;
+import latchkey.consensus.disk.MemoryRecord;
+import latchkey.consensus.raft.MemberOptions;
+import latchkey.consensus.raft.RaftLog;
+import latchkey.consensus.raft.Timing;
+import latchkey.directory.DirectoryMember;
+import latchkey.link.LinkListener;
+import latchkey.link.Service;
+import latchkey.model.Account;
+import latchkey.model.Principal;
+import latchkey.server.audit.AuditFile;
+import latchkey.store.PromiseInWitness;
+import latchkey.store.StoreMember;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a directory or store member. Given a reason, the member may start without a floor. */
+public final class MemberNode {
+  private MemberNode() {}
+
+  public static void runDirectory(Path configFile, @Nullable String overrideReason)
+      throws IOException, InterruptedException {
+    DirectoryConfig config = DirectoryConfig.read(configFile);
+    var node = new Node(config.process());
+    List<String> members = node.config.layout().directoryMembers();
+    var admin = new Principal(Init.FIRST_ADMIN, Principal.Kind.JOB, List.of(), true);
+    var account = new Account(admin, Optional.empty(), List.of(config.firstAdminKey()));
+    run(
+        node,
+        config.listen(),
+        new MemberOptions(
+            node.config.cluster(), members, config.dataDir(), Timing.WAN, overrideReason),
+        new PromiseInWitness(node.around),
+        log -> DirectoryMember.start(node.around, log, account));
+  }
+
+  public static void runStore(Path configFile, @Nullable String overrideReason)
+      throws IOException, InterruptedException {
+    StoreConfig config = StoreConfig.read(configFile);
+    RunFolder.prepare(config.runDir());
+    var node = new Node(config.process());
+    List<String> members = node.config.layout().members(config.shard());
+    run(
+        node,
+        config.listen(),
+        new MemberOptions(
+            node.config.cluster(), members, config.dataDir(), Timing.REGION, overrideReason),
+        new MemoryRecord(config.runDir(), node.config.cluster(), node.id()),
+        log -> StoreMember.start(node.around, config.shard(), log));
+  }
+
+  private static void run(
+      Node node,
+      Endpoint listen,
+      MemberOptions options,
+      PromiseRecord record,
+      Function<ReplicatedLog, Service> logic)
+      throws IOException, InterruptedException {
+    // The listener outlasts the log, which needs it to hand over a leadership.
+    LinkListener listener = node.own(new LinkListener(node.credentials));
+    RaftLog log =
+        node.own(
+            RaftLog.open(
+                options,
+                node.loop,
+                node.credentials,
+                node.addresses,
+                listener,
+                record,
+                what -> auditOverride(node, what)));
+    listener.bind(listen.resolve());
+    listener.serve(node.loop, logic.apply(log));
+    node.runUntilStopped("link " + listen);
+  }
+
+  /** Returns once the record is on disk. An override that cannot be audited does not happen. */
+  private static void auditOverride(Node node, String what) {
+    try (var audit = AuditFile.open(AuditFile.Options.in(node.config.auditDir()), node.id())) {
+      audit
+          .record("floor_override", "operator", System.getProperty("user.name"), "detail", what)
+          .join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

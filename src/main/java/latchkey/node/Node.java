@@ -1,0 +1,84 @@
+package latchkey.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import latchkey.config.ProcessConfig;
+import latchkey.consensus.Surroundings;
+import latchkey.link.Credentials;
+import latchkey.link.Halt;
+import latchkey.link.NettyLoop;
+import latchkey.link.TlsLink;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every process has: a loop, a link, and parts to close when it is told to stop. */
+final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** Stopping abruptly is always safe, so a part that hangs is not waited for. */
+  private static final long STOP_LIMIT_MS = 10_000;
+
+  final ProcessConfig config;
+  final Credentials credentials;
+  final Map<String, InetSocketAddress> addresses;
+  final NettyLoop loop;
+  final Surroundings around;
+
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  Node(ProcessConfig config) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
+    this.config = config;
+    credentials = config.keys().credentials(config.identity());
+    addresses =
+        config.peers().entrySet().stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, peer -> peer.getValue().unresolved()));
+    loop = own(new NettyLoop("loop"));
+    TlsLink link = own(new TlsLink(loop, credentials, addresses));
+    around =
+        new Surroundings(
+            config.identity(), config.layout(), config.settings(), loop, link, new SecureRandom());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+  }
+
+  String id() {
+    return config.identity().id();
+  }
+
+  /** Parts close in the reverse of the order in which they were given. */
+  synchronized <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Never returns: the process ends on a signal, or halts. */
+  void runUntilStopped(String listening) throws InterruptedException {
+    LOG.info("{} has started: {}", id(), listening);
+    new CountDownLatch(1).await();
+  }
+
+  private void stop() {
+    try {
+      Thread.ofPlatform().daemon().name("close").start(this::closeParts).join(STOP_LIMIT_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    LOG.info("{} has stopped", id());
+  }
+
+  private synchronized void closeParts() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A part did not close cleanly", e);
+      }
+    }
+  }
+}

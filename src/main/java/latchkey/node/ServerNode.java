@@ -1,0 +1,109 @@
+package latchkey.node;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import latchkey.config.Endpoint;
+import latchkey.config.ServerConfig;
+import latchkey.config.ServerOptions;
+import latchkey.feed.Mirror;
+import latchkey.model.Keyring;
+import latchkey.model.Prefix;
+import latchkey.runtime.Metrics;
+import latchkey.server.Broker;
+import latchkey.server.api.ApiServer;
+import latchkey.server.audit.AuditFile;
+import latchkey.server.device.DevicePorts;
+import latchkey.server.snapshot.Folder;
+import latchkey.server.snapshot.Seal;
+import latchkey.server.snapshot.Snapshots;
+
+/** Runs a server. */
+public final class ServerNode {
+  private static final int CPUS = Runtime.getRuntime().availableProcessors();
+  private static final int MOST_DEVICE_THREADS = 8;
+
+  /** A few seconds of hashing. Later sign-ins are told to try again. */
+  private static final int WAITING_PASSWORDS = 64;
+
+  private final ServerConfig config;
+  private final Node node;
+  private final Keyring keyring;
+  private final Metrics metrics = new Metrics();
+
+  private ServerNode(ServerConfig config) throws IOException {
+    this.config = config;
+    keyring = config.process().keys().keyring();
+    node = new Node(config.process());
+  }
+
+  public static void run(Path configFile) throws IOException, InterruptedException {
+    new ServerNode(ServerConfig.read(configFile)).run();
+  }
+
+  private void run() throws IOException, InterruptedException {
+    Broker broker =
+        Broker.start(node.around, keyring, openAudit(), restoreMirror(), passwordPool());
+    node.own(
+        ApiServer.start(
+            config.api().resolve(), node.config.keys().api(), broker, node.id(), metrics));
+    broker.whenOpen().join();
+    node.own(DevicePorts.open(devicePorts(), broker));
+    node.runUntilStopped(
+        "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
+  }
+
+  private AuditFile openAudit() throws IOException {
+    ServerOptions options = config.options();
+    var files =
+        new AuditFile.Options(
+            node.config.auditDir(),
+            (long) options.auditFileMib() << 20,
+            options.auditFiles(),
+            options.syslog().map(Endpoint::resolve).orElse(null));
+    return node.own(AuditFile.open(files, node.id()));
+  }
+
+  /** What the snapshots prove. They may be old, so the broker serves it only under a lease (P9). */
+  private Mirror restoreMirror() {
+    var seal = new Seal(keyring, node.config.cluster(), node.config.identity().region());
+    var snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
+    var mirror = new Mirror();
+    mirror.jumpTo(snapshots.restore());
+    Executor writer =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("snapshots").factory());
+    snapshots.follow(mirror, node.loop, node.config.settings().snapshotInterval(), writer);
+    return mirror;
+  }
+
+  /** A quarter of the CPUs at most, so that a crowd signing in leaves the rest to devices. */
+  private static Executor passwordPool() {
+    int threads = Math.clamp(CPUS / 4, 1, 4);
+    return new ThreadPoolExecutor(
+        threads,
+        threads,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(WAITING_PASSWORDS),
+        Thread.ofPlatform().daemon().name("passwords-", 0).factory());
+  }
+
+  private DevicePorts.Options devicePorts() {
+    ServerOptions options = config.options();
+    Predicate<InetAddress> isBalancer =
+        sender ->
+            options.proxySenders().stream().anyMatch(listed -> listed.contains(Prefix.of(sender)));
+    return new DevicePorts.Options(
+        config.tacacs().resolve(),
+        config.radius().resolve(),
+        config.radiusAccounting().map(Endpoint::resolve).orElse(null),
+        isBalancer,
+        options.threads() > 0 ? options.threads() : Math.min(CPUS, MOST_DEVICE_THREADS));
+  }
+}

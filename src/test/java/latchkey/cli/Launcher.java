@@ -1,0 +1,42 @@
+package latchkey.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the packaged {@code latchkey} command in a process of its own, as a user would. */
+final class Launcher {
+  record Result(int status, String output) {}
+
+  private Launcher() {}
+
+  /** It goes round {@code ./latchkey}, which might rebuild the jar under the running tests. */
+  static ProcessBuilder command(Path temporaryDir, Object... arguments) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@src/main/resources/jvm/common.options");
+    command.add("@src/main/resources/jvm/command.options");
+    command.addAll(List.of("-Djava.io.tmpdir=" + temporaryDir, "-jar", "target/latchkey.jar"));
+    for (Object argument : arguments) {
+      command.add(argument.toString());
+    }
+    return new ProcessBuilder(command).redirectErrorStream(true);
+  }
+
+  static Result run(Path temporaryDir, Object... arguments)
+      throws IOException, InterruptedException {
+    Process process = command(temporaryDir, arguments).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Result(process.waitFor(), output);
+  }
+
+  /** The processes whose arguments name something in this folder. */
+  static List<ProcessHandle> processesIn(Path dir) {
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(dir + "/"))
+        .toList();
+  }
+}
