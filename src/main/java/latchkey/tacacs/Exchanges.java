@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import latchkey.tacacs.AuthenticationReply.Status;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The open exchanges of one connection. Each is answered when its own decision comes, so a slow one
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * session id.
  */
 final class Exchanges {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
+
   static final int MAX_OPEN_PER_TYPE = 4096;
   static final long PROMPT_MS = 120_000;
 
@@ -132,7 +136,11 @@ final class Exchanges {
     CompletableFuture<byte[]> sealed =
         completedFuture(asker)
             .thenCompose(ask -> ask.get().thenApply(body -> seal(header, key, body)))
-            .exceptionally(_ -> seal(header, key, undecided(header, "Internal error.")));
+            .exceptionally(
+                failure -> {
+                  LOG.error("A TACACS+ request failed unexpectedly", failure);
+                  return seal(header, key, undecided(header, "Internal error."));
+                });
     if (sealed.isDone()) {
       transport.send(sealed.join());
       return;

@@ -53,7 +53,9 @@ final class GroupCommit<T> implements AutoCloseable {
   /** Completes, on the writer's thread, once the item is on disk, and fails if it may not be. */
   synchronized CompletableFuture<Void> submit(T item, long bytes) {
     if (closed || queued.bytes >= maxQueuedBytes) {
-      queued.refused++;
+      if (queued.refused++ == 0 && !closed) {
+        LOG.error("The audit log's disk is too slow, so accounting is refused");
+      }
       return CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
     }
     var waiter = new CompletableFuture<Void>();
@@ -101,19 +103,17 @@ final class GroupCommit<T> implements AutoCloseable {
   }
 
   private void commit(Group<T> group) {
-    if (group.refused > 0) {
-      LOG.error("The audit log's disk is too slow: {} records were refused", group.refused);
-    }
     try {
       writer.write(group.items);
     } catch (IOException | RuntimeException e) {
       if (lost == 0) {
         LOG.error("Cannot write the audit log, so accounting is refused: {}", e.toString());
       }
-      lost += group.items.size();
+      lost += group.items.size() + group.refused;
       group.waiters.forEach(waiter -> waiter.completeExceptionally(e));
       return;
     }
+    lost += group.refused;
     if (lost > 0) {
       LOG.warn("The audit log works again. It lacks up to {} records", lost);
       lost = 0;

@@ -1,0 +1,38 @@
+package latchkey.server.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Locale;
+import java.util.Random;
+import latchkey.model.JobKey;
+import latchkey.model.Keyring;
+import latchkey.model.Layout;
+import latchkey.model.Token;
+import org.junit.jupiter.api.Test;
+
+class RedactionTest {
+  private final Random random = new Random(1);
+  private final String token = Token.generate(new Layout.Shard(1, 0), random).text();
+
+  @Test
+  void aTokenIsMaskedWhereverAndHoweverItIsTyped() {
+    assertThat(Redaction.apply(token)).isEqualTo("[token]");
+    assertThat(Redaction.apply("alice" + token.toUpperCase(Locale.ROOT) + token + "x y"))
+        .isEqualTo("alice[token][token]x y");
+    assertThat(Redaction.apply("copy scp://bob:" + token + "@host"))
+        .isEqualTo("copy scp://bob:[token]@host");
+  }
+
+  @Test
+  void keysAndSignInsAreMasked() {
+    String key = JobKey.generate("backup", random).text();
+    String signIn = Keyring.generate(random).sign(Keyring.Purpose.SIGN_IN, new byte[30]);
+    assertThat(Redaction.apply(key + " " + signIn)).isEqualTo("[credential]_backup [credential]");
+  }
+
+  @Test
+  void otherLongWordsStay() {
+    String command = "verify /md5 flash:a.bin d41d8cd98f00b204e9800998ecf8427e";
+    assertThat(Redaction.apply(command)).isEqualTo(command);
+  }
+}

@@ -1,0 +1,67 @@
+package latchkey.server.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.model.Platform;
+import latchkey.radius.Attribute;
+import latchkey.radius.Secret;
+import latchkey.tacacs.AccountingRequest;
+import latchkey.tacacs.Arguments;
+import latchkey.tacacs.Caller;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ActivityTest {
+  private static final int ACCT_DELAY_TIME = 41;
+
+  @ParameterizedTest
+  @CsvSource({
+    "IOS,   2,  service=shell,                           START",
+    "IOS,   4,  service=shell,                           STOP",
+    "IOS,   4,  service=shell;cmd=show version <cr>,     COMMAND",
+    "IOS,   4,  service=shell;cmd=logout,                COMMAND",
+    "IOS,   4,  service=connection;protocol=telnet,      OTHER",
+    "IOS,   10, service=shell,                           OTHER",
+    "NXOS,  4,  service=none;cmd=,                       STOP",
+    "JUNOS, 2,  service=shell;cmd=login,                 START",
+    "JUNOS, 4,  service=shell;cmd=logout,                STOP",
+    "JUNOS, 4,  service=shell;cmd=logout <cr>,           COMMAND",
+    "LINUX, 4,  service=ppp,                             STOP",
+    "LINUX, 2,  service=shell;cmd=/usr/bin/ls,           COMMAND"
+  })
+  void onlyAShellsOwnRecordsStartAndStopIt(
+      Platform platform, int flags, String arguments, Activity.Kind kind) {
+    assertThat(tacacs(platform, flags, arguments.split(";")).kind()).isEqualTo(kind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 12000", "-1, 0", "soon, 0", "99999999999999999999, 0"})
+  void anElapsedTimeThatIsNoNumberCountsAsUnsaid(String said, long elapsedMs) {
+    assertThat(tacacs(Platform.IOS, AccountingRequest.STOP, "elapsed_time=" + said).elapsedMs())
+        .isEqualTo(elapsedMs);
+  }
+
+  @Test
+  void aDelayedCopyOfARadiusStopIsTheSameStop() {
+    assertThat(radiusStop("a", 0).kind()).isEqualTo(Activity.Kind.STOP);
+    assertThat(radiusStop("a", 0).details())
+        .isEqualTo(radiusStop("a", 5).details())
+        .isNotEqualTo(radiusStop("b", 0).details());
+  }
+
+  private static Activity tacacs(Platform platform, int flags, String... arguments) {
+    var record = new AccountingRequest(flags, new Caller("alice", "", ""), Arguments.of(arguments));
+    return Activity.of(record, Profile.of(platform));
+  }
+
+  private static Activity radiusStop(String session, int delaySeconds) {
+    var attributes =
+        List.of(
+            Attribute.integer(Attribute.ACCT_STATUS_TYPE, Attribute.STATUS_STOP),
+            Attribute.text(Attribute.ACCT_SESSION_ID, session),
+            Attribute.integer(ACCT_DELAY_TIME, delaySeconds));
+    return Activity.of(new Secret(new byte[16]).accountingRequest(delaySeconds, attributes));
+  }
+}
