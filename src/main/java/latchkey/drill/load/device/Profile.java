@@ -72,13 +72,17 @@ enum Profile {
   boolean accepts(Arguments reply, int privilege) {
     boolean level = Integer.toString(privilege).equals(reply.first("priv-lvl"));
     return switch (this) {
-      case IOS -> level && reply.first("shell:roles") == null;
+      case IOS -> level && !has(reply, "shell:roles");
       case EOS -> level && reply.all().stream().noneMatch(it -> it.startsWith("shell:roles="));
-      case IOSXR -> level || reply.first("task") != null;
-      case NXOS -> reply.first("shell:roles") != null;
-      case JUNOS -> reply.first("local-user-name") != null;
+      case IOSXR -> level || has(reply, "task");
+      case NXOS -> has(reply, "shell:roles");
+      case JUNOS -> has(reply, "local-user-name");
       case LINUX -> level;
     };
+  }
+
+  private static boolean has(Arguments arguments, String name) {
+    return !arguments.values(name).isEmpty();
   }
 
   /** The arguments with which the device asks about a command line. */
