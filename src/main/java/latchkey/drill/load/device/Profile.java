@@ -82,7 +82,8 @@ enum Profile {
   }
 
   private static boolean has(Arguments arguments, String name) {
-    return !arguments.values(name).isEmpty();
+    return arguments.all().stream()
+        .anyMatch(it -> it.startsWith(name + "=") || it.startsWith(name + "*"));
   }
 
   /** The arguments with which the device asks about a command line. */
