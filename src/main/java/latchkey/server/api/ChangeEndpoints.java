@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
+import latchkey.api.Diff;
 import latchkey.api.Json;
 import latchkey.api.LocksReply;
 import latchkey.api.MarksRequest;
@@ -109,16 +110,23 @@ final class ChangeEndpoints implements AutoCloseable {
     ChangesRequest request = read(body, ChangesRequest.class);
     Digest content = Digest.of(body.getMessageDigest().digest());
     String requestId = Specs.requestId(request.requestId());
-    var plan =
-        new ChangePlan(
-            request, broker.view().estate(), new Specs(broker.keyring(), broker.layout()));
-    if (request.dryRun()) {
-      return completedFuture(new ChangeReply(Outcome.CHECKED, null, plan.diff(), null));
-    }
+    var specs = new Specs(broker.keyring(), broker.layout());
     return broker
         .changes()
-        .apply(call.bearer(), requestId, content, plan.edits(), call.source())
-        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), plan.diff(), null));
+        .latest()
+        .thenComposeAsync(
+            view -> {
+              var plan = new ChangePlan(request, view.estate(), specs);
+              Diff diff = plan.diff();
+              if (request.dryRun()) {
+                return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
+              }
+              return broker
+                  .changes()
+                  .apply(call.bearer(), requestId, content, plan.edits(), call.source())
+                  .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), diff, null));
+            },
+            changeWorker);
   }
 
   private CompletableFuture<Reply> locks(Call call) {

@@ -41,11 +41,13 @@ final class ChangePlan {
     flaws.rejectIfAny();
     Specs.listed(request.prune(), "prune").stream().distinct().forEach(this::prune);
 
+    edits.removeIf(edit -> !before.differs(edit));
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
     diff = Differences.between(before, editor.done(), kind -> names(kind).keySet());
   }
 
+  /** Only those that change something, so the estate must have been the latest. */
   List<Edit> edits() {
     return edits;
   }

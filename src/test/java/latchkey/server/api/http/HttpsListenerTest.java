@@ -13,12 +13,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import latchkey.client.HttpsTransport;
 import latchkey.client.NoAnswerException;
 import latchkey.client.Transport.Request;
@@ -208,13 +205,7 @@ class HttpsListenerTest {
 
   /** Sends the text, and returns all that the server says until it closes the connection. */
   private String converse(String text) throws Exception {
-    var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-    trusted.load(null, null);
-    trusted.setCertificateEntry("ca", AUTHORITY.certificate());
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(trusted);
-    var tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
+    var tls = Trust.only(AUTHORITY.certificate());
     try (Socket socket =
         tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), listener.port())) {
       socket.setSoTimeout(30_000);

@@ -1,0 +1,187 @@
+package latchkey.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import latchkey.model.Totp;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The packaged commands, each as its own process, against a lab. */
+class UserCommandsIT {
+  private record Result(int exit, String out, String err) {
+    JsonNode json() {
+      return new JsonMapper().readTree(out);
+    }
+  }
+
+  @TempDir static Path labDir;
+  private static Lab lab;
+
+  @TempDir Path home;
+  private final Map<String, String> environment = new HashMap<>();
+
+  @BeforeAll
+  static void start() {
+    lab = Lab.up(labDir, new LabOptions().servers(1));
+  }
+
+  @AfterAll
+  static void stop() {
+    lab.close();
+  }
+
+  @Test
+  void anEngineerIsAddedSignsInMintsAndSignsOut() throws Exception {
+    String link =
+        typing("a long enough password\n", 0, "new engineer carol --groups noc --dir HOME")
+            .out()
+            .strip();
+    Files.writeString(home.resolve("secret"), "shared secret\n");
+    run(
+        0,
+        "apply --lab LAB --device-secret-file HOME/secret HOME/carol.yaml examples/estate.yaml examples/devices.csv");
+    String code =
+        Totp.code(
+            Totp.parseSecret(link.replaceAll(".*secret=", "")),
+            Totp.stepAt(System.currentTimeMillis()));
+    String login =
+        "login carol --ca "
+            + lab.file().ca()
+            + " --server "
+            + lab.file().servers().getFirst().api();
+
+    assertThat(run(1, "token core-1").err()).contains("not signed in");
+    assertThat(typing("wrong\n" + code + "\n", 1, login).err()).contains("wrong");
+    typing("a long enough password\n" + code + "\n", 0, login);
+
+    Path saved = home.resolve("sign-in.json");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(saved)))
+        .isEqualTo("rw-------");
+    assertThat(run(0, "token core-1").out()).matches("[A-Za-z][A-Za-z0-9]{10,24}\n");
+    assertThat(run(1, "revoke job-0").err()).contains("Only an admin");
+
+    byte[] copy = Files.readAllBytes(saved);
+    run(0, "logout");
+    assertThat(saved).doesNotExist();
+    Files.write(saved, copy);
+    assertThat(run(1, "token core-1").err()).contains("revoked");
+    run(0, "logout");
+  }
+
+  @Test
+  void aJobWorksFromItsEnvironmentUnlessItIsLocked() throws Exception {
+    String token = "token " + lab.file().devices().getFirst().name();
+    LabFile.Job job = lab.file().jobs().get(3);
+    Map<String, String> asJob =
+        Map.of(
+            "LATCHKEY_KEY",
+            job.key(),
+            "LATCHKEY_CA",
+            lab.file().ca(),
+            "LATCHKEY_SERVERS",
+            lab.file().servers().getFirst().api());
+
+    long lock = run(0, "lock --lab LAB --json " + job.name()).json().get("index").asLong();
+    assertThat(run(1, "unlock --lab LAB --lock " + (lock - 1) + " " + job.name()).err())
+        .contains("The lock on");
+    environment.putAll(asJob);
+    assertThat(run(1, token).err()).contains("locked");
+
+    environment.clear();
+    run(0, "unlock --lab LAB " + job.name());
+    environment.putAll(asJob);
+    String id = run(0, token + " --json").json().get("id").asString();
+    assertThat(home.resolve("sign-in.json")).doesNotExist();
+
+    environment.clear();
+    assertThat(run(0, "revoke --lab LAB --reason leaked " + id).out()).startsWith("Saved at index");
+  }
+
+  @Test
+  void applyNamesEachErrorAndChangesNothingUntilAllIsRight() throws Exception {
+    Path file = home.resolve("devices.csv");
+    String good = "name,address,platform,region,secret\nd1,203.0.113.1,ios,west,s\n";
+    Files.writeString(file, good + "d2,203.0.113.1,ios,west,s\nd3,203.0.113.3,vms,west,s\n");
+    assertThat(run(1, "apply --lab LAB " + file).err())
+        .contains(
+            file + ":3: The device at " + file + ":2 has the same address.",
+            file + ":4: A platform is one of");
+
+    Files.writeString(file, good);
+    assertThat(run(0, "apply --lab LAB --dry-run " + file).out())
+        .contains("add    device d1", "dry run");
+    assertThat(run(0, "apply --lab LAB " + file).out()).contains("1 added", "Saved");
+    assertThat(run(0, "apply --lab LAB " + file).out())
+        .contains("0 added, 0 changed, 0 removed, 1 unchanged");
+    assertThat(
+            run(0, "apply --lab LAB --dry-run --prune devices --json " + file)
+                .json()
+                .at("/diff/removed")
+                .asInt())
+        .isGreaterThanOrEqualTo(lab.file().devices().size());
+  }
+
+  @Test
+  void aCutRegionRefusesAndCannotSettleARetry() throws Exception {
+    lab.cut("east");
+    try {
+      assertThat(run(3, "revoke job-5 --lab LAB --region east").out()).startsWith("Refused");
+      assertThat(run(4, "revoke job-5 --lab LAB --region east --retry earlier").out())
+          .contains("--retry earlier");
+      assertThat(run(0, "status --lab LAB --region east").out())
+          .contains("west: unreachable", "east: cut", "to the ceiling");
+    } finally {
+      lab.heal("east");
+    }
+    JsonNode saved = run(0, "revoke job-5 --lab LAB --retry earlier --json").json();
+    assertThat(run(0, "revoke job-5 --lab LAB --retry earlier --json").json()).isEqualTo(saved);
+  }
+
+  private Result run(int exit, String line) throws Exception {
+    return typing("", exit, line);
+  }
+
+  private Result typing(String input, int exit, String line) throws Exception {
+    var command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@src/main/resources/jvm/common.options",
+                "@src/main/resources/jvm/command.options",
+                "-jar",
+                "target/latchkey.jar"));
+    for (String word : line.split(" ", -1)) {
+      command.add(
+          word.replaceFirst("^LAB", labDir.toString()).replaceFirst("^HOME", home.toString()));
+    }
+    Path in = Files.writeString(home.resolve("stdin"), input);
+    Path out = home.resolve("stdout");
+    Path err = home.resolve("stderr");
+    var builder =
+        new ProcessBuilder(command)
+            .redirectInput(in.toFile())
+            .redirectOutput(out.toFile())
+            .redirectError(err.toFile());
+    builder.environment().keySet().removeIf(name -> name.startsWith("LATCHKEY_"));
+    builder.environment().putAll(environment);
+    builder.environment().put("LATCHKEY_HOME", home.toString());
+    var result =
+        new Result(builder.start().waitFor(), Files.readString(out), Files.readString(err));
+    assertThat(result.exit()).as("%s: %s", line, result).isEqualTo(exit);
+    return result;
+  }
+}

@@ -1,0 +1,217 @@
+package latchkey.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import latchkey.link.Pem;
+import latchkey.model.Totp;
+import latchkey.server.api.http.Trust;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JDK's own HTTP client against a lab. Every reply is checked against the OpenAPI file. */
+class ApiIT {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  @TempDir static Path dir;
+  private static Lab lab;
+  private static HttpClient http;
+  private static String admin;
+
+  private final Set<String> answered = new HashSet<>();
+
+  @BeforeAll
+  static void start() throws Exception {
+    lab = Lab.up(dir, new LabOptions().servers(1));
+    http =
+        HttpClient.newBuilder()
+            .sslContext(Trust.only(Pem.readCertificate(Path.of(lab.file().ca()))))
+            .build();
+    admin = new ApiIT().signIn(lab.file().adminKey());
+  }
+
+  @AfterAll
+  static void stop() {
+    lab.close();
+  }
+
+  @Test
+  void everyDocumentedPathAnswersAsDocumented() throws Exception {
+    String job = signIn(lab.file().jobs().get(0).key());
+    assertThat(
+            call(200, "/v1/tokens", job, "{'device': '" + device() + "'}").get("user").asString())
+        .isEqualTo("job-0");
+    JsonNode locked =
+        call(
+            200,
+            "/v1/marks",
+            admin,
+            marks("lock-1", "{'kind': 'lock', 'principal': 'job-1', 'reason': 'test'}"));
+    assertThat(call(200, "/v1/locks?principal=job-1", admin, null).at("/locks/0/index"))
+        .isEqualTo(locked.get("index"));
+    assertThat(
+            call(
+                    200,
+                    "/v1/changes",
+                    admin,
+                    "{'request_id': 'c', 'roles': [{'name': 'r', 'privilege': 1, 'rules': []}]}")
+                .at("/diff/added")
+                .asInt())
+        .isEqualTo(1);
+    assertThat(call(200, "/v1/cluster", job, null).findValuesAsString("state"))
+        .contains("leader", "follower", "current");
+    for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
+      call(200, path, null, null);
+    }
+    assertThat(answered).containsExactlyInAnyOrderElementsOf(OpenApi.paths());
+  }
+
+  @Test
+  void badInputGetsAProblemWithAStableCode() throws Exception {
+    for (String body :
+        List.of(
+            "",
+            "null",
+            "[]",
+            "{",
+            "{'device': 7}",
+            "{'device': 'a', 'device': 'b'}",
+            "{'devise': 'a'}",
+            "{} {}",
+            "{}")) {
+      for (String path : List.of("/v1/sign-ins", "/v1/tokens", "/v1/marks", "/v1/changes")) {
+        assertThat(code(400, path, admin, body)).isEqualTo("invalid");
+      }
+    }
+    for (String mark :
+        List.of(
+            "",
+            "null",
+            "{}",
+            "{'kind': 'revoke'}",
+            "{'kind': 'ban', 'principal': 'job-1'}",
+            "{'kind': 'revoke', 'principal': 'job-1', 'device': 'a'}",
+            "{'kind': 'revoke', 'token': 'nonsense'}")) {
+      assertThat(code(400, "/v1/marks", admin, marks("bad", mark))).isEqualTo("invalid");
+    }
+    assertThat(
+            code(
+                404,
+                "/v1/marks",
+                admin,
+                marks("nobody", "{'kind': 'revoke', 'principal': 'nobody'}")))
+        .isEqualTo("unknown_subject");
+    assertThat(code(400, "/v1/locks", admin, null)).isEqualTo("invalid");
+    assertThat(code(401, "/v1/sign-ins", null, "{'key': 'wrong'}")).isEqualTo("bad_credentials");
+    assertThat(code(401, "/v1/tokens", null, "{'device': 'a'}")).isEqualTo("credential_required");
+    assertThat(code(401, "/v1/tokens", "forged", "{'device': 'a'}")).isEqualTo("bad_sign_in");
+    assertThat(code(401, "/v1/cluster", "forged", null)).isEqualTo("bad_sign_in");
+  }
+
+  @Test
+  void onlyAnAdminMayChangeAnythingOrSendALargeBody() throws Exception {
+    String job = signIn(lab.file().jobs().get(2).key());
+    String revoke = "{'kind': 'revoke', 'token': 'token:0000000000000001:job-3:r1'}";
+    String many = String.join(",", Collections.nCopies(5000, revoke));
+
+    assertThat(code(403, "/v1/marks", job, marks("a", revoke))).isEqualTo("not_admin");
+    assertThat(code(403, "/v1/marks", job, marks("b", many))).isEqualTo("not_admin");
+    assertThat(code(403, "/v1/changes", job, "{'request_id': 'c'}")).isEqualTo("not_admin");
+    assertThat(code(403, "/v1/locks?principal=job-1", job, null)).isEqualTo("not_admin");
+    assertThat(code(413, "/v1/tokens", job, "{'device': '" + "x".repeat(9000) + "'}"))
+        .isEqualTo("body_too_large");
+    assertThat(code(400, "/v1/marks", admin, marks("d", many + "," + revoke))).isEqualTo("invalid");
+    call(200, "/v1/marks", admin, marks("e", many));
+  }
+
+  @Test
+  void aRetriedChangeIsSavedOnceThoughItWouldNowPruneNothing() throws Exception {
+    String grant =
+        "{'name': '%s', 'principal_groups': ['*'], 'device_groups': ['*'], 'role': 'read-only'}";
+    call(
+        200,
+        "/v1/changes",
+        admin,
+        "{'request_id': 'add', 'grants': [" + grant.formatted("old") + "]}");
+    String prune =
+        "{'request_id': 'prune', 'prune': ['grants'], 'grants': [" + grant.formatted("new") + "]}";
+
+    JsonNode first = call(200, "/v1/changes", admin, prune);
+
+    assertThat(first.findValuesAsString("name")).contains("old");
+    assertThat(call(200, "/v1/changes", admin, prune).get("index")).isEqualTo(first.get("index"));
+    assertThat(code(409, "/v1/changes", admin, prune.replace("new", "other")))
+        .isEqualTo("conflict");
+  }
+
+  @Test
+  void twoSignInsWithoutARequestIdDoNotShareACode() throws Exception {
+    LabFile.Engineer engineer = lab.file().engineers().getFirst();
+    String code =
+        Totp.code(Totp.parseSecret(engineer.totpSecret()), Totp.stepAt(System.currentTimeMillis()));
+    String body =
+        "{'user': '%s', 'password': '%s', 'code': '%s'}"
+            .formatted(engineer.name(), engineer.password(), code);
+
+    call(200, "/v1/sign-ins", null, body);
+    assertThat(code(401, "/v1/sign-ins", null, body)).isEqualTo("bad_credentials");
+  }
+
+  private static String device() {
+    return lab.file().devices().getFirst().name();
+  }
+
+  private static String marks(String requestId, String marks) {
+    return "{'request_id': '" + requestId + "', 'marks': [" + marks + "]}";
+  }
+
+  private String signIn(String key) throws Exception {
+    return call(200, "/v1/sign-ins", null, "{'key': '" + key + "'}").get("credential").asString();
+  }
+
+  private String code(int status, String target, String credential, String body) throws Exception {
+    return call(status, target, credential, body).get("code").asString();
+  }
+
+  private JsonNode call(int status, String target, String credential, String body)
+      throws Exception {
+    URI url = URI.create(lab.file().servers().getFirst().api() + target);
+    var request = HttpRequest.newBuilder(url);
+    if (credential != null) {
+      request.header("Authorization", "Bearer " + credential);
+    }
+    String json = body == null ? null : body.replace('\'', '"');
+    if (json != null) {
+      request.POST(BodyPublishers.ofString(json));
+    }
+    var response = http.send(request.build(), BodyHandlers.ofString());
+    assertThat(response.statusCode())
+        .as("%s %.200s: %s", target, body, response.body())
+        .isEqualTo(status);
+
+    String type = response.headers().firstValue("Content-Type").orElseThrow();
+    JsonNode reply = type.contains("json") ? JSON.readTree(response.body()) : JSON.nullNode();
+    OpenApi.checkResponse(url.getPath(), json == null ? "get" : "post", status, type, reply);
+    if (status == 200 && json != null) {
+      OpenApi.checkRequest(url.getPath(), JSON.readTree(json));
+    }
+    answered.add(url.getPath());
+    return reply;
+  }
+}

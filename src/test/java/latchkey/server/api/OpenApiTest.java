@@ -1,0 +1,54 @@
+package latchkey.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Locale;
+import latchkey.api.ChangeReply;
+import latchkey.api.ChangesRequest;
+import latchkey.api.ClusterReply;
+import latchkey.api.LocksReply;
+import latchkey.api.MarksRequest;
+import latchkey.api.Problem;
+import latchkey.api.SignInReply;
+import latchkey.api.SignInRequest;
+import latchkey.api.StatusReply;
+import latchkey.api.TokenReply;
+import latchkey.api.TokenRequest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OpenApiTest {
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        SignInRequest.class,
+        SignInReply.class,
+        TokenRequest.class,
+        TokenReply.class,
+        MarksRequest.class,
+        ChangesRequest.class,
+        ChangeReply.class,
+        LocksReply.class,
+        StatusReply.class,
+        ClusterReply.class,
+        Problem.class
+      })
+  void aSchemaHasExactlyTheFieldsOfItsRecord(Class<?> shape) {
+    var fields = new ArrayList<String>();
+    for (RecordComponent field : shape.getRecordComponents()) {
+      fields.add(field.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT));
+      Class<?> type =
+          field.getGenericType() instanceof ParameterizedType list
+              ? (Class<?>) list.getActualTypeArguments()[0]
+              : field.getType();
+      if (type.isRecord()) {
+        aSchemaHasExactlyTheFieldsOfItsRecord(type);
+      }
+    }
+    assertThat(OpenApi.schema(shape.getSimpleName()).get("properties").propertyNames())
+        .containsExactlyElementsOf(fields);
+  }
+}
