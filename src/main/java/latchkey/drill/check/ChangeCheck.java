@@ -62,12 +62,13 @@ record ChangeCheck(Cluster cluster, Judge judge) {
                 () ->
                     new Example(
                         "the directory used an index again",
-                        List.of(
-                            "earlier: " + before,
-                            "later: " + change,
-                            "faults: "
-                                + cluster.faults.near(
-                                    new Span(before.savedUs(), change.savedUs())))));
+                        () ->
+                            List.of(
+                                "earlier: " + before,
+                                "later: " + change,
+                                "faults: "
+                                    + cluster.faults.near(
+                                        new Span(before.savedUs(), change.savedUs())))));
       }
     }
   }

@@ -106,7 +106,7 @@ public final class Checker {
                     () ->
                         new Example(
                             "a server never answered again",
-                            List.of(history.run().servers().get(server).id()))));
+                            () -> List.of(history.run().servers().get(server).id()))));
     return new Outcome(
         findings,
         sessionCheck.timeToDeny,

@@ -65,31 +65,32 @@ final class Enforcement {
    * One enforced mark shows that its change was saved by then, and so binds all its other marks.
    */
   void finish() {
-    unsettled.forEach(
-        (change, seen) -> {
-          if (seen.firstDenialUs == Times.NEVER) {
-            return;
-          }
-          var late =
-              seen.lastPermitByRegion.values().stream()
-                  .filter(
-                      permit ->
-                          cluster.deadlineUs(permit, seen.firstDenialUs) < permit.when().fromUs())
-                  .findAny();
-          judge
-              .findings()
-              .test(
-                  Check.P8,
-                  late.isEmpty(),
-                  () ->
-                      judge
-                          .evidence()
-                          .of(
-                              late.orElseThrow(),
-                              "a change ("
-                                  + change
-                                  + ") half applied: it was enforced at "
-                                  + Times.text(seen.firstDenialUs)));
-        });
+    unsettled
+        .values()
+        .forEach(
+            seen -> {
+              if (seen.firstDenialUs == Times.NEVER) {
+                return;
+              }
+              var late =
+                  seen.lastPermitByRegion.values().stream()
+                      .filter(
+                          permit ->
+                              cluster.deadlineUs(permit, seen.firstDenialUs)
+                                  < permit.when().fromUs())
+                      .findAny();
+              judge
+                  .findings()
+                  .test(
+                      Check.P8,
+                      late.isEmpty(),
+                      () ->
+                          judge
+                              .evidence()
+                              .of(
+                                  late.orElseThrow(),
+                                  "its change half applied, being enforced at "
+                                      + Times.text(seen.firstDenialUs)));
+            });
   }
 }

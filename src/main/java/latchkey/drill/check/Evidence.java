@@ -15,6 +15,12 @@ record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
   private static final int NEIGHBOURS = 8;
 
   Example of(Request request, String what) {
+    return new Example(
+        request.operation().key() + " got " + answerOf(request.timed()) + ": " + what,
+        () -> context(request));
+  }
+
+  private List<String> context(Request request) {
     var context = new ArrayList<String>();
     context.add("request: " + describe(request.timed()));
     switch (request.owner()) {
@@ -32,7 +38,7 @@ record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
     }
     var faults = cluster.faults.near(request.when());
     context.add("faults: " + (faults.isEmpty() ? "none near" : faults));
-    return new Example(what, context);
+    return context;
   }
 
   private void describe(Session session, Request request, List<String> context) {
@@ -90,7 +96,10 @@ record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
         + " at "
         + cluster.run.servers().get(timed.server()).id()
         + " -> "
-        + timed.answer()
-        + (timed.reason().isEmpty() ? "" : " (" + timed.reason() + ")");
+        + answerOf(timed);
+  }
+
+  private static String answerOf(Timed timed) {
+    return timed.answer() + (timed.reason().isEmpty() ? "" : " (" + timed.reason() + ")");
   }
 }

@@ -1,7 +1,6 @@
 package latchkey.drill.check;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 /** What the checker found. */
 public final class Findings {
   private static final int EXAMPLES = 3;
+  private static final int SYMPTOMS_PER_CHECK = 12;
 
   private static final class Counts<K extends Enum<K>> {
     private final Map<K, long[]> counts;
@@ -33,7 +33,7 @@ public final class Findings {
   private final Counts<Cause> denials = new Counts<>(Cause.class);
   private final Counts<Operation> requests = new Counts<>(Operation.class);
   private final Counts<Operation> unexplained = new Counts<>(Operation.class);
-  private final Map<String, List<Example>> examples = new LinkedHashMap<>();
+  private final Map<String, Map<String, Symptom>> symptoms = new LinkedHashMap<>();
 
   Findings() {}
 
@@ -62,9 +62,9 @@ public final class Findings {
     return unexplained.of(operation);
   }
 
-  /** The first few cases of each violated check, and of each operation's unexplained silences. */
-  public Map<String, List<Example>> examples() {
-    return Collections.unmodifiableMap(examples);
+  /** The first few symptoms of each violated check, and of unexplained silence. */
+  public List<Symptom> symptoms() {
+    return symptoms.values().stream().flatMap(ofCheck -> ofCheck.values().stream()).toList();
   }
 
   /** Counts one case, and a violation unless it {@code held}. */
@@ -72,7 +72,7 @@ public final class Findings {
     checked.add(check);
     if (!held) {
       violations.add(check);
-      keep(check.key(), example);
+      keep(check.key(), example.get());
     }
   }
 
@@ -84,15 +84,21 @@ public final class Findings {
     requests.add(operation);
   }
 
-  void countUnexplained(Operation operation, Supplier<Example> example) {
+  void countUnexplained(Operation operation, Example example) {
     unexplained.add(operation);
-    keep("unexplained " + operation.key(), example);
+    keep("unexplained", example);
   }
 
-  private void keep(String heading, Supplier<Example> example) {
-    var kept = examples.computeIfAbsent(heading, _ -> new ArrayList<>());
-    if (kept.size() < EXAMPLES) {
-      kept.add(example.get());
+  private void keep(String check, Example example) {
+    var ofCheck = symptoms.computeIfAbsent(check, _ -> new LinkedHashMap<>());
+    var what = example.what();
+    var known = ofCheck.getOrDefault(what, new Symptom(check, what, 0, new ArrayList<>()));
+    if (known.cases() == 0 && ofCheck.size() == SYMPTOMS_PER_CHECK) {
+      return;
     }
+    if (known.cases() < EXAMPLES) {
+      known.examples().add(example.context().get());
+    }
+    ofCheck.put(what, new Symptom(check, what, known.cases() + 1, known.examples()));
   }
 }

@@ -67,7 +67,7 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
     if (permitted && request.need().isRecord()) {
       return;
     }
-    var what = "denied with no mark, rule, bar or fault to explain it";
+    var what = "no mark, rule, bar or fault explains it";
     test(Check.WRONG_DENIAL, request, permitted, what);
     testThroughFaults(request, permitted, what);
     testService(request, permitted, what);
@@ -119,8 +119,8 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
         || mayUseNewerSignIn(request)) {
       return;
     }
-    var what = "no yes or no, and no fault explains it";
-    findings.countUnexplained(request.operation(), () -> evidence.of(request, what));
+    var what = "no fault explains it";
+    findings.countUnexplained(request.operation(), evidence.of(request, what));
     if (request.answer() != Answer.NOT_SENT) {
       testService(request, false, what);
     }

@@ -11,10 +11,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import latchkey.drill.check.Cause;
 import latchkey.drill.check.Check;
-import latchkey.drill.check.Example;
 import latchkey.drill.check.Outcome;
 import latchkey.drill.check.Span;
 import latchkey.drill.check.Spans;
+import latchkey.drill.check.Symptom;
 import latchkey.drill.check.TimeToDeny;
 import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Usage;
@@ -41,7 +41,7 @@ record Figures(
     Map<String, Double> cpuS,
     Map<String, Double> peakPssMb,
     double loadLatenessP99Ms,
-    Map<String, List<Example>> examples) {
+    List<Symptom> symptoms) {
 
   private static final int VERSION = 1;
 
@@ -155,7 +155,7 @@ record Figures(
         byRole(measured.usage, Usage::cpuSeconds),
         byRole(measured.usage, Usage::peakPssMb),
         measured.lateness.stream().mapToInt(Lateness::p99Us).max().orElse(0) / 1e3,
-        findings.examples());
+        findings.symptoms());
   }
 
   private static <T> Map<String, Long> byName(

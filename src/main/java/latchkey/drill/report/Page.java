@@ -28,10 +28,11 @@ final class Page {
   static String of(Figures figures, Measurements measured) throws IOException {
     var page = new Page(figures, measured);
     page.addHead();
+    page.addSymptoms();
     Table.of(figures).forEach(page::addTable);
     page.addFaults();
     page.addCharts();
-    page.addExamples();
+
     return page.out.add("</html>\n").toString();
   }
 
@@ -140,18 +141,14 @@ final class Page {
     return timeline.each(second -> second.hasWaits() ? second.percentileMs(percent) : Double.NaN);
   }
 
-  private void addExamples() {
-    figures
-        .examples()
-        .forEach(
-            (heading, examples) -> {
-              out.add("<h2>Examples: {}</h2>\n", heading);
-              examples.forEach(
-                  example ->
-                      out.add(
-                          "<h3>{}</h3><pre>{}</pre>\n",
-                          example.what(),
-                          String.join("\n", example.context())));
-            });
+  private void addSymptoms() {
+    if (!figures.symptoms().isEmpty()) {
+      out.add("<h2>Wrong and missing answers</h2>\n");
+    }
+    for (var symptom : figures.symptoms()) {
+      out.add("<details><summary>{}</summary>\n", Summary.heading(symptom));
+      symptom.examples().forEach(context -> out.add("<pre>{}</pre>\n", String.join("\n", context)));
+      out.add("</details>\n");
+    }
   }
 }

@@ -31,7 +31,7 @@ public final class Report {
     return figures.passed();
   }
 
-  /** Tables, one example of each kind of violation, and the verdict. */
+  /** Tables, the symptoms of any violations, and the verdict. */
   public String summary() {
     return Summary.of(figures);
   }

@@ -3,6 +3,7 @@ package latchkey.drill.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import latchkey.drill.check.Symptom;
 
 /** The report as text for a terminal. */
 final class Summary {
@@ -14,13 +15,12 @@ final class Summary {
       lines.add(table.title());
       table.rows().forEach(row -> lines.add(aligned(row, table)));
     }
-    figures
-        .examples()
-        .forEach(
-            (heading, examples) -> {
-              lines.add(heading + ": " + examples.getFirst().what());
-              examples.getFirst().context().forEach(line -> lines.add("  " + line));
-            });
+    var symptoms = figures.symptoms();
+    symptoms.forEach(symptom -> lines.add(heading(symptom)));
+    if (!figures.passed() && !symptoms.isEmpty()) {
+      lines.add("For example (the report has more):");
+      symptoms.getFirst().examples().getFirst().forEach(line -> lines.add("  " + line));
+    }
     lines.add(heading(figures) + ": " + (figures.passed() ? "passed" : "FAILED"));
     figures.failures().forEach(failure -> lines.add("  " + failure));
     // Commands and servers' messages are users' text, and must not drive the terminal.
@@ -31,6 +31,10 @@ final class Summary {
 
   static String heading(Figures figures) {
     return figures.workload() + " (seed " + figures.seed() + ", scale " + figures.scale() + ")";
+  }
+
+  static String heading(Symptom symptom) {
+    return symptom.check() + " x" + symptom.cases() + ", " + symptom.what();
   }
 
   private static String aligned(List<String> row, Table table) {

@@ -150,11 +150,19 @@ class FaultsTest {
   }
 
   @Test
+  void aRareSymptomIsNotHiddenByACommonOne() {
+    drill.logIn(IOS, 1).command(2, NO).command(3, NO).command(4, NO).command(5, NO);
+    drill.token(IOS, 6).send(REDEEM, 0, 6, WEST_0, NO);
+
+    assertThat(drill.findings().symptoms()).extracting(Symptom::cases).containsExactly(4L, 1L);
+  }
+
+  @Test
   void anExampleNamesTheSessionServerMarkAndFault() {
     drill.hit(KILL, "west-server-0", 10, 11);
     drill.revoke(drill.logIn(IOS, 1).command(30, YES), 5);
 
-    assertThat(String.join("\n", drill.findings().examples().get("P9").getFirst().context()))
+    assertThat(String.join("\n", drill.findings().symptoms().getFirst().examples().getFirst()))
         .contains(
             "\"show version\" 30.0000s..30.0100s at west-server-0 -> YES",
             "backup (read-only) on ios-0",
