@@ -30,3 +30,11 @@ move a fake clock, so they take no time. Netty is the baseline; no other listene
   `deny-commands`, is unsafe: Junos lets an allow beat a deny, so "deny reload, permit .*" would allow
   reload. The `-regexps` attributes let a deny win, but cannot then deny by default, and need Junos
   18.1. A seeded test checks that the patterns never allow more than the rules.
+
+## A token that seemed to redeem twice
+
+The first run against Perl's Authen::TacacsPlus passed two logins with one token. Captured on a plain
+socket, runs within one second were identical byte for byte: the client seeds its session id from
+the clock. The second login was a resend, which P2 must answer alike, so the test was wrong. It now
+waits for the clock to move on, and still expects a refusal. No server can tell such a client from a retransmit;
+the manual states that limit.

@@ -17,13 +17,11 @@ public record Attribute(int type, byte[] value) {
   public static final int VENDOR_SPECIFIC = 26;
   public static final int SESSION_TIMEOUT = 27;
   public static final int CALLING_STATION_ID = 31;
-  public static final int NAS_IDENTIFIER = 32;
   public static final int PROXY_STATE = 33;
   public static final int ACCT_STATUS_TYPE = 40;
   public static final int ACCT_SESSION_ID = 44;
   public static final int ACCT_SESSION_TIME = 46;
   public static final int ACCT_TERMINATE_CAUSE = 49;
-  public static final int EVENT_TIMESTAMP = 55;
   public static final int MESSAGE_AUTHENTICATOR = 80;
   public static final int NAS_PORT_ID = 87;
   public static final int NAS_IPV6_ADDRESS = 95;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.api.ChangesRequest;
@@ -125,36 +126,70 @@ class InteropIT {
         List.of(
             SCRIPTS + "perl_client.pl", server.tacacs(), LOCALHOST.secret(), user, token, method);
     assertThat(Tool.PERL.run("", login)).isEqualTo("pass");
+    // Its session id comes from the clock's second. Any sooner, this would be a resend.
+    Thread.sleep(Duration.ofMillis(1100));
     assertThat(Tool.PERL.run("", login)).isEqualTo("fail");
   }
 
   @Test
   void radclientLogsInOnceAndAccounts() throws Exception {
     Tool.RADCLIENT.require();
-    String who = "User-Name=" + user + ",NAS-Port=7,";
-    String login =
-        who
-            + "Message-Authenticator=0x00,Proxy-State=0xbeef,User-Password="
-            + mint(device("ios").name());
+    String login = radiusLogin(mint(device("ios").name())) + ",Proxy-State=0xbeef";
 
-    assertThat(radclient("auth", login))
+    assertThat(radclient(device("ios"), "auth", login))
         .containsSubsequence(
             "Received Access-Accept",
             "Message-Authenticator",
             "Session-Timeout",
             "shell:priv-lvl=15",
             "Proxy-State = 0xbeef");
-    assertThat(radclient("auth", login))
+    assertThat(radclient(device("ios"), "auth", login))
         .containsSubsequence("Received Access-Reject", "used already");
-    assertThat(radclient("acct", who + "Acct-Status-Type=Stop,Acct-Session-Id=from-radclient"))
+    assertThat(
+            radclient(
+                device("ios"), "acct", "Acct-Status-Type=Stop,Acct-Session-Id=from-radclient"))
         .contains("Received Accounting-Response");
     assertThat(audit()).contains("from-radclient");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nxos,  Cisco-AVPair = \"shell:roles*network-admin\"",
+    "eos,   Arista-AVPair = \"shell:priv-lvl=15\"",
+    "junos, Juniper-Deny-Commands = \"^((reload|erase)( .*)?)$\"",
+    "linux, Management-Privilege-Level = 15"
+  })
+  void radclientReadsEachPlatformsAttributes(String platform, String attribute) throws Exception {
+    Tool.RADCLIENT.require();
+    assertThat(radclient(device(platform), "auth", radiusLogin(mint(device(platform).name()))))
+        .contains(attribute);
+  }
+
+  @Test
+  void withNoStoreALoginIsLeftUndecidedAndACommandIsDenied() throws Exception {
+    Tool.SCAPY.require();
+    Tool.RADCLIENT.require();
+    LabFile.Device ios = device("ios");
+    String token = mint(ios.name());
+    var stores = lab.file().region(REGION).stores().stream().map(LabFile.Member::id).toList();
+    lab.pause(stores);
+    try {
+      assertThat(scapy(ios, "tty3", "pap", token)).isEqualTo("error");
+      assertThat(radclient(ios, "auth", radiusLogin(token)))
+          .contains("No reply")
+          .doesNotContain("Received");
+      assertThat(scapy(ios, "tty3", "authorize", "service=shell", "cmd=show")).isEqualTo("fail");
+      assertThat(scapy(ios, "tty3", "stop", "task_id=1", "service=shell")).isEqualTo("error");
+    } finally {
+      lab.resume(stores);
+      lab.awaitServing(List.of(server.id()), Duration.ofMinutes(1));
+    }
   }
 
   @Test
   void radclientSeesThatTheServerIsUp() throws Exception {
     Tool.RADCLIENT.require();
-    assertThat(radclient("status", "Message-Authenticator=0x00"))
+    assertThat(radclient(device("ios"), "status", "Message-Authenticator=0x00"))
         .contains("Received Access-Accept");
   }
 
@@ -188,11 +223,15 @@ class InteropIT {
     return Tool.SCAPY.run("", arguments);
   }
 
-  private static String radclient(String verb, String attributes) throws IOException {
-    LabFile.Device device = device("ios");
+  private static String radiusLogin(String token) {
+    return "User-Name=" + user + ",NAS-Port=7,Message-Authenticator=0x00,User-Password=" + token;
+  }
+
+  private static String radclient(LabFile.Device device, String verb, String attributes)
+      throws IOException {
     return Tool.RADCLIENT.run(
         attributes + ",Packet-Src-IP-Address=" + device.address() + "\n",
-        List.of("-x", server.radius(), verb, device.secret()));
+        List.of("-x", "-r1", "-t4", server.radius(), verb, device.secret()));
   }
 
   private static LabFile.Device device(String platform) {

@@ -17,6 +17,9 @@ final class Redaction {
 
   /** The text with every token, job key and sign-in masked. Linear in its length. */
   static String apply(String text) {
+    if (text.length() < Token.LENGTH) {
+      return text;
+    }
     return withoutTokens(
         text.contains("lk") ? KEY_OR_SIGN_IN.matcher(text).replaceAll("[credential]") : text);
   }
