@@ -18,8 +18,8 @@ move a fake clock, so they take no time. Netty is the baseline; no other listene
   in an authorization, an exception included, goes through one function that answers FAIL.
 - **Open exchanges are counted by type.** With one count, records waiting for a stalled disk would use
   up a shared connection's allowance, and commands that memory could answer would be shed.
-- **Lengths alone do not pick a key.** Under a wrong key, the four lengths of a START add up to a
-  40-byte body about three times in a million. With two keys, at 3,000 logins a second, that is a
+- **Lengths alone do not pick a key.** Under a wrong key, the four lengths of a START add up to
+  40 bytes of text about three times in a million. With two keys, at 3,000 logins a second, that is a
   garbled login every two minutes. Enumerated fields must also be under 16, which makes it 65,536
   times rarer. This is arithmetic, not a measurement.
 - **No cache of RADIUS replies.** The store's receipt already answers a resend, from any server. Only
