@@ -56,7 +56,7 @@ final class NodeSetup extends NodeOptions implements JRaftServiceFactory {
     raft.setMaxBodySize(256 << 10);
 
     NodeManager.getInstance().addAddress(peer(self).getEndpoint());
-    var node = new NodeImpl("latchkey", peer(self));
+    var node = new NodeImpl(LoopPool.groupOn(outbox.loop()), peer(self));
     if (!node.init(setup)) {
       throw new IllegalStateException("Raft could not start from " + member.dataDirectory());
     }

@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.Message;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -164,31 +163,27 @@ final class SnapshotAdapter implements SnapshotStorage {
     }
   }
 
-  /** A draft, which becomes the snapshot when JRaft closes it without an error. */
+  /** Replaces the snapshot. JRaft never copies one from a leader while this is at work. */
   final class Writer extends SnapshotWriter {
     private final Path draft = snapshots.newDraft();
 
     void write(ReplicatedLog.Frozen state) {
-      if (!storage.write(() -> snapshots.write(draft, position(getCurrentMeta()), state))) {
+      boolean written =
+          storage.write(
+              () -> {
+                snapshots.write(draft, position(getCurrentMeta()), state);
+                snapshots.publish(draft);
+              });
+      if (!written) {
         setError(RaftError.EIO, "the member has stopped");
       }
     }
 
     @Override
-    public void close() {
-      storage.write(
-          () -> {
-            if (isOk()) {
-              snapshots.publish(draft);
-            }
-            Files.deleteIfExists(draft);
-          });
-    }
+    public void close() {}
 
     @Override
-    public void close(boolean keepDataOnError) {
-      close();
-    }
+    public void close(boolean keepDataOnError) {}
 
     @Override
     public boolean saveMeta(SnapshotMeta meta) {
