@@ -12,6 +12,7 @@ import latchkey.model.Prefix;
  *
  * @param proxySenders load balancers, which may name the device that a request comes from
  * @param threads how many serve devices; 0 picks by the CPUs
+ * @param auditFiles how many to keep beside the current one; 0 keeps all
  */
 public record ServerOptions(
     List<Prefix> proxySenders,
@@ -20,7 +21,7 @@ public record ServerOptions(
     int auditFiles,
     Optional<Endpoint> syslog) {
   public static final ServerOptions DEFAULT =
-      new ServerOptions(List.of(), 0, 128, 64, Optional.empty());
+      new ServerOptions(List.of(), 0, 128, 0, Optional.empty());
 
   /** Reads the document's {@code server_options} key. */
   static ServerOptions in(Yaml document) {
@@ -35,7 +36,7 @@ public record ServerOptions(
         yaml.find("audit_file_mib")
             .map(size -> size.integer(1, 65_536))
             .orElse(DEFAULT.auditFileMib),
-        yaml.find("audit_files").map(count -> count.integer(2, 100_000)).orElse(DEFAULT.auditFiles),
+        yaml.find("audit_files").map(count -> count.integer(0, 100_000)).orElse(DEFAULT.auditFiles),
         yaml.find("syslog").map(value -> value.as(Endpoint::parse)));
   }
 

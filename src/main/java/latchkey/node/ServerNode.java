@@ -65,7 +65,7 @@ public final class ServerNode {
         new AuditFile.Options(
             node.config.auditDir(),
             (long) options.auditFileMib() << 20,
-            options.auditFiles(),
+            options.auditFiles() == 0 ? AuditFile.Options.KEEP_ALL : options.auditFiles() + 1,
             options.syslog().map(Endpoint::resolve).orElse(null));
     return node.own(AuditFile.open(files, node.id()));
   }

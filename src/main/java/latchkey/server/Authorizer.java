@@ -121,7 +121,7 @@ public final class Authorizer {
           "device",
           asker.device().name(),
           "user",
-          asker.user(),
+          core.loggable(asker.user()),
           "port",
           asker.port(),
           "remote_address",

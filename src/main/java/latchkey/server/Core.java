@@ -16,6 +16,7 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.Names;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
@@ -65,6 +66,11 @@ final class Core {
 
   View view() {
     return mirror.view();
+  }
+
+  /** A known principal's name, or nothing: the rest may be a secret, typed at the wrong prompt. */
+  String loggable(String user) {
+    return view().estate().accounts().get(Names.fold(user)) == null ? "" : user;
   }
 
   StoreClient homeOf(Device device) {

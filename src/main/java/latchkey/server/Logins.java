@@ -126,7 +126,7 @@ public final class Logins {
         "device",
         asker.device().name(),
         "user",
-        asker.user(),
+        core.loggable(asker.user()),
         "port",
         asker.port(),
         "remote_address",

@@ -57,8 +57,7 @@ public final class SignIns {
   public CompletableFuture<SignedIn> withCode(
       String user, String password, String code, String requestId, String source) {
     String name = Names.fold(user);
-    // What is no known name might be a password, typed in the wrong field.
-    String loggedName = core.view().estate().accounts().get(name) == null ? "" : name;
+
     return issued(
         core.loop.call(
             () -> {
@@ -71,7 +70,7 @@ public final class SignIns {
                   .thenCompose(enrolment -> spend(name, enrolment, code, requestId));
             }),
         "user",
-        loggedName,
+        core.loggable(name),
         "source",
         source);
   }

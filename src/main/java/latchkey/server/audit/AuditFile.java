@@ -17,6 +17,9 @@ public final class AuditFile implements Audit, Closeable {
    */
   public record Options(
       Path dir, long maxFileBytes, int maxFiles, @Nullable InetSocketAddress syslog) {
+    /** The default, since devices were told that these records are saved. */
+    public static final int KEEP_ALL = Integer.MAX_VALUE;
+
     public Options {
       if (maxFileBytes < 1 || maxFiles < 2) {
         throw new IllegalArgumentException("the audit log needs two or more files, of some size");
@@ -24,7 +27,7 @@ public final class AuditFile implements Audit, Closeable {
     }
 
     public static Options in(Path dir) {
-      return new Options(dir, 128L << 20, 64, null);
+      return new Options(dir, 128L << 20, KEEP_ALL, null);
     }
   }
 
