@@ -1,5 +1,6 @@
 package latchkey.api.files;
 
+import java.text.Normalizer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Columns {
   private static final Pattern NOT_IN_NAMES = Pattern.compile("[^a-z0-9]");
   private static final Pattern NOT_IN_GROUPS = Pattern.compile("[^\\p{L}0-9._-]+");
+  private static final Pattern ACCENTS = Pattern.compile("\\p{M}");
   private static final Pattern BETWEEN_GROUPS = Pattern.compile("[,;|\\s]+");
   private static final Pattern BETWEEN_TAGS = Pattern.compile("\\s*,\\s*");
   private static final Pattern VENDOR = Pattern.compile("^(cisco|arista|juniper)");
@@ -115,7 +117,12 @@ final class Columns {
   }
 
   private static String slug(String text) {
-    return NOT_IN_GROUPS.matcher(text.toLowerCase(Locale.ROOT)).replaceAll("-");
+    String plain = ACCENTS.matcher(Normalizer.normalize(text, Normalizer.Form.NFKD)).replaceAll("");
+    return NOT_IN_GROUPS
+        .matcher(plain.toLowerCase(Locale.ROOT))
+        .replaceAll(" ")
+        .strip()
+        .replace(' ', '-');
   }
 
   private static String squeezed(String text) {

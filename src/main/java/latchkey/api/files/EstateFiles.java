@@ -45,11 +45,16 @@ public final class EstateFiles {
       throws IOException {
     var estate = new EstateFiles(defaultDeviceSecret);
     for (Path file : files) {
+      int findingsBefore = estate.findings();
       String name = file.toString().toLowerCase(Locale.ROOT);
       switch (name.substring(name.lastIndexOf('.') + 1)) {
         case "yaml", "yml", "json" -> YamlEstate.read(file, estate);
         case "csv", "tsv", "txt" -> CsvInventory.read(file, estate);
         default -> estate.errors.add(file + ": The name must end in .yaml or .csv.");
+      }
+      // A failed export leaves such a file, and pruning would take it at its word.
+      if (estate.findings() == findingsBefore) {
+        estate.errors.add(file + ": The file holds no records.");
       }
     }
     return estate;
@@ -121,6 +126,10 @@ public final class EstateFiles {
 
   void error(Origin origin, String message) {
     errors.add(origin + ": " + message);
+  }
+
+  private int findings() {
+    return errors.size() + records.values().stream().mapToInt(List::size).sum();
   }
 
   private void append(String list, Object record, Origin origin) {

@@ -142,7 +142,7 @@ class EstateFilesTest {
                     "netbox.csv",
                     """
             Name,Status,Site,Role,Manufacturer,Platform,Region,IP Address,Tags
-            r1,Active,AMS 1,Core Router,Cisco,Cisco IOS-XE,West,192.0.2.1/24,"PCI scope,gold"
+            r1,Active,São Paulo (1),Core Router,Cisco,Cisco IOS-XE,West,192.0.2.1/24,"PCI scope,gold"
             """)
                 .devices())
         .containsExactly(
@@ -151,7 +151,7 @@ class EstateFilesTest {
                 "192.0.2.1",
                 "ios",
                 "west",
-                List.of("pci-scope", "gold", "role-core-router", "site-ams-1"),
+                List.of("pci-scope", "gold", "role-core-router", "site-sao-paulo-1"),
                 "default"));
   }
 
@@ -174,6 +174,13 @@ class EstateFilesTest {
         .singleElement()
         .asString()
         .contains("UTF-8");
+  }
+
+  @Test
+  void aFileWithNoRecordsIsAnError() throws IOException {
+    assertThat(errors("a.yaml", "")).containsExactly("a.yaml: The file holds no records.");
+    assertThat(errors("a.csv", "name,address\n"))
+        .containsExactly("a.csv: The file holds no records.");
   }
 
   @Test
