@@ -35,6 +35,8 @@ public final class Findings {
   private final Counts<Operation> unexplained = new Counts<>(Operation.class);
   private final Map<String, Map<String, Symptom>> symptoms = new LinkedHashMap<>();
 
+  private long healToReopenMaxUs;
+
   Findings() {}
 
   /** How many answers broke this check. */
@@ -62,6 +64,11 @@ public final class Findings {
     return unexplained.of(operation);
   }
 
+  /** The longest after its heal that a region past the ceiling still denied a good request. */
+  public long healToReopenMaxUs() {
+    return healToReopenMaxUs;
+  }
+
   /** The first few symptoms of each violated check, and of unexplained silence. */
   public List<Symptom> symptoms() {
     return symptoms.values().stream().flatMap(ofCheck -> ofCheck.values().stream()).toList();
@@ -78,6 +85,10 @@ public final class Findings {
 
   void countDenial(Cause cause) {
     denials.add(cause);
+  }
+
+  void noteClosedAfterHeal(long us) {
+    healToReopenMaxUs = Math.max(healToReopenMaxUs, us);
   }
 
   void countRequest(Operation operation) {

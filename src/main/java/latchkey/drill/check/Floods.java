@@ -24,7 +24,7 @@ final class Floods {
   }
 
   private static Span reconciling(Region region, Submission change) {
-    long healUs = region.outageBefore(change.savedUs()).map(Span::toUs).orElse(Long.MIN_VALUE);
+    long healUs = region.outageDelaying(change.savedUs()).map(Span::toUs).orElse(Long.MIN_VALUE);
     return new Span(
         Math.max(change.submittedUs(), healUs), Math.max(change.savedUs(), healUs) + Times.TO_HEAL);
   }

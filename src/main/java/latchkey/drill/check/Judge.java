@@ -62,6 +62,13 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
     var cause = denied(request) ? cluster.explainDenial(request) : null;
     if (cause != null) {
       findings.countDenial(cause);
+      if (cause == Cause.CEILING) {
+        long atUs = request.when().toUs();
+        cluster
+            .region(request.home())
+            .outageAround(atUs)
+            .ifPresent(outage -> findings.noteClosedAfterHeal(atUs - outage.toUs()));
+      }
       return;
     }
     if (permitted && request.need().isRecord()) {

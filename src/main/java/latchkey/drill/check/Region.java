@@ -106,9 +106,14 @@ final class Region {
     return behind == null ? connectedUs : behind.toUs();
   }
 
-  /** When the outage that holds up a mark saved at this time was lifted, if there is one. */
-  Optional<Span> outageBefore(long savedUs) {
-    return Optional.ofNullable(mayBeBehind.around(savedUs + Times.TO_DENY))
+  /** The outage that holds up a mark saved at this time, if there is one. */
+  Optional<Span> outageDelaying(long savedUs) {
+    return outageAround(savedUs + Times.TO_DENY);
+  }
+
+  /** The outage that the region may be in or catching up from, from its onset to its heal. */
+  Optional<Span> outageAround(long us) {
+    return Optional.ofNullable(mayBeBehind.around(us))
         .map(behind -> new Span(behind.fromUs(), healUs(behind)));
   }
 

@@ -93,7 +93,7 @@ public final class TimeToDeny {
     var outage =
         cluster
             .region(commands.getFirst().region())
-            .outageBefore(savedUs)
+            .outageDelaying(savedUs)
             .filter(span -> span.fromUs() <= deniesUs);
     if (outage.isEmpty()) {
       connected.add(server, deniesUs - savedUs);

@@ -93,6 +93,7 @@ record Table(String title, List<List<String>> rows) {
                 deny.afterHealServers()),
             row("gap in a region's answers", figures.longestGapMs(), "", ""),
             row("from restart to answer", figures.restartToAnswerMaxMs(), "", ""),
+            row("from heal to reopening", figures.healToReopenMaxMs(), "", ""),
             row("load generator's lateness, p99", figures.loadLatenessP99Ms(), "", "")));
   }
 

@@ -70,6 +70,7 @@ class FaultsTest {
     drill.logIn(IOS, 1).command(23, NO).command(59, NO).command(61, NO);
 
     assertThat(drill.violations()).containsExactly(P7, P7, WRONG_DENIAL, WRONG_DENIAL);
+    assertThat(drill.findings().healToReopenMaxUs()).isEqualTo(us(9.01));
   }
 
   @ParameterizedTest
