@@ -13,7 +13,7 @@ class ProfileTest {
             "service=shell", "cmd=do-exec", "cmd-arg=show", "cmd-arg=ip", "cmd-arg=<cr>");
     assertThat(Profile.IOSXR.command("exit").all())
         .containsExactly("service=shell", "cmd=exit", "cmd-arg=");
-    assertThat(Profile.LINUX.command("ping a").all())
+    assertThat(Profile.LINUX.command("do ping a").all())
         .containsExactly("service=shell", "cmd=/usr/bin/ping", "cmd-arg=a");
   }
 
