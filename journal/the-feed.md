@@ -46,3 +46,11 @@ kills every older credential. Everyone signs in again, and no lost revocation is
 - **A device's mark is held against the mint**, not the sign-in's epoch. Otherwise revoking one device
   would keep every signed-in user off it for twelve hours.
 - **A change that leaves no usable admin is refused.** Nothing could ever be revoked again.
+
+## Switching on a bulk change
+
+We guessed that applying 450,000 staged devices at the switch would take 200 ms. Measured under
+load, mints stalled for 2.1 s and a revocation for 2.9 s, since the directory, the witness and each
+server did it in turn. A new immutable estate per chunk would be quadratic: each chunk touches nearly
+every bucket. So each mirror keeps a mutable draft and feeds it chunks as they come. It is only a
+cache. If another edit passes between the chunks the draft starts again, three chunks per step.

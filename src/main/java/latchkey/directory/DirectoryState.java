@@ -237,7 +237,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
 
   /** Changes nothing unless the whole delta fits. */
   private Saved publish(Delta delta) {
-    View.Step step = view().after(delta);
+    View.Step step = mirror.next(delta);
     Estate before = view().estate();
     if (step.view().estate() != before
         || step.marks().stream().anyMatch(mark -> couldShutOut(mark, before))) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.Mark;
+import latchkey.model.Refused;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
 
@@ -27,6 +28,7 @@ public final class Mirror {
   private static final Codec<Page.Part> PARTS = Codec.of(Page.Part.class);
 
   private final Touches touches = new Touches();
+  private final Drafts drafts = new Drafts();
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Page.Part> collected = new ArrayList<>();
   private volatile View view = View.EMPTY;
@@ -58,14 +60,23 @@ public final class Mirror {
       case Page.Deltas deltas -> {
         while (deltas.after() <= index() && index() < deltas.reach()) {
           byte[] delta = deltas.deltas().get((int) (index() - deltas.after()));
-          take(view.after(Delta.CODEC.decode(delta)), delta);
+          take(next(Delta.CODEC.decode(delta)), delta);
         }
       }
       case Page.Part part -> collect(part);
     }
   }
 
-  /** Moves by a step that was worked out from the present view and this delta. */
+  /**
+   * What this delta would lead to, without moving.
+   *
+   * @throws Refused if its edits do not fit; the directory publishes no such delta
+   */
+  public View.Step next(Delta delta) {
+    return view.after(delta, drafts);
+  }
+
+  /** Moves by the step that {@link #next} has just given for this delta. */
   public void take(View.Step step, byte[] delta) {
     View next = step.view();
     for (Mark mark : step.marks()) {
@@ -75,6 +86,7 @@ public final class Mirror {
       touches.touchEverything(next.index());
     }
     view = next;
+    drafts.advance(next);
     if (!collected.isEmpty() && collected.getFirst().index() <= next.index()) {
       collected.clear();
     }

@@ -25,17 +25,16 @@ public record View(long index, Estate estate, Marks marks, Map<Long, List<List<E
   /** A next view, and the marks that came with it, whether written or implied by an edit. */
   public record Step(View view, List<Mark> marks) {}
 
-  /**
-   * The view at the next index.
-   *
-   * @throws Refused if the edits do not fit; the directory publishes no such delta
-   */
-  public Step after(Delta delta) {
+  Step after(Delta delta, Drafts drafts) {
     return switch (delta) {
       case Delta.Marked(List<Mark> written) -> step(estate, written, staged);
-      case Delta.Edited(List<Edit> edits) -> edited(List.of(edits), staged);
+      case Delta.Edited(List<Edit> edits) -> {
+        var editor = new EstateEditor(estate);
+        edits.forEach(editor::apply);
+        yield edited(editor, staged);
+      }
       case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
-      case Delta.SwitchedOn(long bulk) -> edited(chunksOf(bulk), without(bulk));
+      case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->
           new Step(new View(index + 1, estate, marks.withHorizon(horizon), staged), List.of());
@@ -56,9 +55,7 @@ public record View(long index, Estate estate, Marks marks, Map<Long, List<List<E
     return staged.getOrDefault(bulk, List.of());
   }
 
-  private Step edited(List<List<Edit>> chunks, Map<Long, List<List<Edit>>> stillStaged) {
-    var editor = new EstateEditor(estate);
-    chunks.forEach(chunk -> chunk.forEach(editor::apply));
+  private Step edited(EstateEditor editor, Map<Long, List<List<Edit>>> stillStaged) {
     return step(editor.done(), editor.ended().stream().map(Mark::revoke).toList(), stillStaged);
   }
 

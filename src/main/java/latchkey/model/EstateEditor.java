@@ -21,7 +21,11 @@ public final class EstateEditor {
   private final Table<Prefix, Device>.Editor byPrefix;
   private final Map<String, Role> roles;
   private final Map<String, Grant> grants;
-  private final Set<String> placed = new LinkedHashSet<>();
+  private final Set<Integer> lengths = new TreeSet<>(Comparator.reverseOrder());
+
+  /** Devices whose address another still had when they were put. It may yet give it up. */
+  private final Set<String> unplaced = new LinkedHashSet<>();
+
   private final List<Subject> ended = new ArrayList<>();
 
   public EstateEditor(Estate before) {
@@ -31,6 +35,7 @@ public final class EstateEditor {
     this.byPrefix = before.byPrefix.edit();
     this.roles = new TreeMap<>(before.policy().roles());
     this.grants = new TreeMap<>(before.policy().grants());
+    Arrays.stream(before.prefixLengths).forEach(lengths::add);
   }
 
   public void apply(Edit edit) {
@@ -55,15 +60,12 @@ public final class EstateEditor {
 
   /** Checks the result as a whole, so that two devices may swap addresses in one change. */
   public Estate done() {
-    var lengths = new TreeSet<Integer>(Comparator.reverseOrder());
-    Arrays.stream(before.prefixLengths).forEach(lengths::add);
-    for (String name : placed) {
+    for (String name : unplaced) {
       Device device = requireNonNull(devices.get(name));
       Device other = byPrefix.put(device.prefix(), device);
       if (other != null) {
         throw conflict("Devices %s and %s share %s.".formatted(other.name(), name, other.prefix()));
       }
-      lengths.add(device.prefix().length());
     }
     for (Grant grant : grants.values()) {
       if (!roles.containsKey(grant.role())) {
@@ -126,9 +128,15 @@ public final class EstateEditor {
 
   private void put(Device device) {
     Device old = devices.put(device.name(), device);
-    if (placed.add(device.name()) && old != null) {
-      byPrefix.remove(old.prefix());
+    if (old != null) {
+      unplace(old);
     }
+    if (byPrefix.get(device.prefix()) == null) {
+      byPrefix.put(device.prefix(), device);
+    } else {
+      unplaced.add(device.name());
+    }
+    lengths.add(device.prefix().length());
     // Its lines would now be looked for elsewhere, and found again if it moved back.
     if (old != null
         && (old.platform() != device.platform() || !old.region().equals(device.region()))) {
@@ -140,9 +148,13 @@ public final class EstateEditor {
     Device old = devices.remove(name);
     if (old != null) {
       ended.add(Subject.device(name));
-      if (!placed.remove(name)) {
-        byPrefix.remove(old.prefix());
-      }
+      unplace(old);
+    }
+  }
+
+  private void unplace(Device old) {
+    if (!unplaced.remove(old.name())) {
+      byPrefix.remove(old.prefix());
     }
   }
 

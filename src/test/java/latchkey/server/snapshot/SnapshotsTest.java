@@ -228,7 +228,7 @@ class SnapshotsTest {
   }
 
   private void step(Delta delta) {
-    mirror.take(mirror.view().after(delta), Delta.CODEC.encode(delta));
+    mirror.take(mirror.next(delta), Delta.CODEC.encode(delta));
     history.add(mirror.view());
   }
 
