@@ -184,6 +184,34 @@
           </execution>
         </executions>
       </plugin>
+      <!-- Records the ahead-of-time cache. Latchkey runs without one, so a failure stops nothing. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${java.home}/bin/java</executable>
+              <arguments>
+                <argument>@src/main/resources/jvm/common.options</argument>
+                <argument>@src/main/resources/jvm/command.options</argument>
+                <argument>-XX:AOTCacheOutput=${project.build.directory}/latchkey.aot</argument>
+                <argument>-cp</argument>
+                <argument>${project.build.directory}/latchkey.jar</argument>
+                <argument>latchkey.cli.Rehearsal</argument>
+                <argument>${project.build.directory}/rehearsal</argument>
+              </arguments>
+              <outputFile>${project.build.directory}/rehearsal.log</outputFile>
+              <successCodes>0,1,70</successCodes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>
         <artifactId>spotless-maven-plugin</artifactId>

@@ -38,8 +38,7 @@ public final class Init {
   /** Writes nothing if any file that it would write is there already. */
   public static void write(Topology topology, ClusterFolder out) throws IOException {
     var targets = new ArrayList<>(List.of(out.authority(), out.authorityKey(), out.adminKey()));
-    topology.members().forEach(member -> targets.add(out.of(member.identity().id())));
-    topology.servers().forEach(server -> targets.add(out.of(server.identity().id())));
+    topology.processes().forEach(process -> targets.add(out.of(process.id())));
     for (Path target : targets) {
       if (Files.exists(target, NOFOLLOW_LINKS)) {
         throw new ConfigException(target.toString(), "already exists, and init never overwrites");

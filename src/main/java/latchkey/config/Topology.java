@@ -56,6 +56,13 @@ public record Topology(
     return new TopologyReader(Yaml.read(file)).read();
   }
 
+  /** The members, then the servers. */
+  public List<Identity> processes() {
+    return Stream.concat(
+            members().stream().map(Member::identity), servers().stream().map(Server::identity))
+        .toList();
+  }
+
   public List<Member> members() {
     return regions.stream()
         .flatMap(region -> Stream.concat(Stream.of(region.directory()), region.stores().stream()))

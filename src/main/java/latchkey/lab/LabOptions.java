@@ -49,6 +49,11 @@ public final class LabOptions {
       description = "Keep a process on these CPUs, such as west-server-0=0-3.")
   private Map<String, String> pins = new LinkedHashMap<>();
 
+  @Option(
+      names = "--brief",
+      description = "Start sooner and run slower: JVM flags for few cores and little load.")
+  private boolean brief;
+
   private FleetSize fleet = FleetSize.DEFAULT;
 
   /** The folder that {@code --dir} named. */
@@ -76,6 +81,12 @@ public final class LabOptions {
   /** Written as on the command line, such as {@code 80ms}. */
   public LabOptions wanRtt(String roundTrip) {
     wanRtt = roundTrip;
+    return this;
+  }
+
+  /** For few cores and little load: the processes start sooner, and run slower. */
+  public LabOptions brief() {
+    brief = true;
     return this;
   }
 
@@ -118,6 +129,10 @@ public final class LabOptions {
       case 3 -> servers.get(region);
       default -> throw new IllegalArgumentException("--servers takes one number, or three");
     };
+  }
+
+  boolean isBrief() {
+    return brief;
   }
 
   int shardCount() {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import latchkey.config.ClusterFolder;
 import latchkey.config.Init;
 import latchkey.config.ProcessConfig;
@@ -29,11 +28,7 @@ final class Planner {
     String text = LabTopology.text(options, ports);
     lab.clear();
     Topology topology = Topology.read(Files.writeString(lab.topology(), text));
-    List<Identity> cluster =
-        Stream.concat(
-                topology.members().stream().map(Topology.Member::identity),
-                topology.servers().stream().map(Topology.Server::identity))
-            .toList();
+    List<Identity> cluster = topology.processes();
     for (String id : options.pins().keySet()) {
       if (!id.equals(Keeper.ID) && cluster.stream().noneMatch(each -> each.id().equals(id))) {
         Files.delete(lab.topology());
@@ -46,33 +41,40 @@ final class Planner {
 
     var processes = new LinkedHashMap<String, Plan.Launch>();
     List<String> keeper =
-        command(options.pins(), Keeper.ID, "tool", Keeper.class.getName(), lab.dir().toString());
+        command(options.pins(), Keeper.ID, "keeper", Keeper.class.getName(), lab.dir().toString());
     processes.put(Keeper.ID, new Plan.Launch(keeper, null));
     for (Identity process : cluster) {
-      processes.put(process.id(), launch(process, folder.config(process.id()), options.pins()));
+      processes.put(process.id(), launch(process, folder.config(process.id()), options));
     }
     new Plan(processes, LabTopology.routes(topology), roundTripMs, ports.guards(), owner)
         .write(lab);
   }
 
-  private static Plan.Launch launch(Identity process, Path config, Map<String, String> pins)
+  private static Plan.Launch launch(Identity process, Path config, LabOptions options)
       throws IOException {
-    String flags = process.kind() == Kind.SERVER ? "server" : "member";
+    String usual = process.kind() == Kind.SERVER ? "server" : "member";
+    String flags = options.isBrief() ? "command" : usual;
     String role = ProcessConfig.role(process.kind());
     return new Plan.Launch(
         command(
-            pins, process.id(), flags, "latchkey.cli.Main", role, "--config", config.toString()),
+            options.pins(),
+            process.id(),
+            flags,
+            "latchkey.cli.Main",
+            role,
+            "--config",
+            config.toString()),
         process.kind() == Kind.STORE ? StoreConfig.read(config).runDir().toString() : null);
   }
 
   private static List<String> command(
-      Map<String, String> pins, String id, String flags, String... arguments) {
+      Map<String, String> pins, String id, String flags, String... arguments) throws IOException {
     var command = new ArrayList<String>();
     String cpus = pins.get(id);
     if (cpus != null) {
       command.addAll(List.of("taskset", "--cpu-list", cpus));
     }
-    command.addAll(Processes.java(flags));
+    command.addAll(JavaCommand.forRole(flags));
     command.addAll(List.of(arguments));
     return command;
   }

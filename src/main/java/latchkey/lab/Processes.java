@@ -1,11 +1,9 @@
 package latchkey.lab;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -15,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Launches and signals a lab's JVMs. It acts only on processes that it has a pid file for. */
@@ -26,33 +23,6 @@ final class Processes {
 
   Processes(LabFolder folder) {
     this.folder = folder;
-  }
-
-  /** The command for a JVM like this one, with the flags of {@code jvm/ROLE.options}. */
-  static List<String> java(String role) {
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(flags("common"));
-    command.addAll(flags(role));
-    String extra = System.getenv().getOrDefault("LATCHKEY_JAVA_OPTIONS", "");
-    Stream.of(extra.split(" ")).filter(flag -> !flag.isEmpty()).forEach(command::add);
-    command.add("-cp");
-    command.add(
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .map(entry -> Path.of(entry).toAbsolutePath().toString())
-            .collect(Collectors.joining(File.pathSeparator)));
-    return command;
-  }
-
-  private static List<String> flags(String role) {
-    try (InputStream in = Processes.class.getResourceAsStream("/jvm/" + role + ".options")) {
-      return new String(requireNonNull(in).readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** In a session of its own, so that neither Ctrl-C nor a closed terminal reaches it. */

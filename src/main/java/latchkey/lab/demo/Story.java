@@ -49,9 +49,13 @@ final class Story {
     jobsShell = new Terminal(router, job.name, "tty2");
   }
 
-  void run() {
+  void runWithoutFaults() {
     logIn();
     revoke();
+  }
+
+  void run() {
+    runWithoutFaults();
     cut();
     restart();
     heal();
