@@ -16,7 +16,7 @@ public enum Answer {
   BROKEN,
   /** The server's port was closed, so nothing reached it. */
   UNREACHED,
-  /** The load process was out of sockets, so nothing was sent. */
+  /** The load process had no socket or connection to spare, so nothing was sent. */
   NOT_SENT,
   /** A reply that cannot be read, or whose attributes do not suit the platform. Always wrong. */
   MALFORMED;

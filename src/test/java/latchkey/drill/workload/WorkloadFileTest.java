@@ -29,7 +29,7 @@ class WorkloadFileTest {
     assertThat(workload.revocationsPerS()).isEqualTo(2);
     assertThat(workload.faults().getFirst().count()).isEqualTo(200);
     assertThat(workload.faults().getFirst().atS()).isEqualTo(7);
-    assertThat(workload.durationS()).isEqualTo(55);
+    assertThat(workload.durationS()).isEqualTo(60);
   }
 
   @Test
@@ -69,12 +69,12 @@ class WorkloadFileTest {
           "sessions_per_s": 60,   | ''                     | lacks the key "sessions_per_s"
           "sessions_per_s": 60    | "sessions_per_s": "60" | sessions_per_s must be a number from 0
           "accounting_share": 0.7 | "accounting_share": 70 | accounting_share must be a number from 0 to 1
-          "warmup_s": 5           | "warmup_s": 55         | warmup_s must be below duration_s
+          "warmup_s": 5           | "warmup_s": 60         | warmup_s must be below duration_s
           "p99": 40               | "p99": 4               | commands_per_session has a p99 below its median
           [0.5, 0.3, 0.2]         | [0.5, 0.5]             | region_share must have three numbers
           "jobs": 40              | "jobs": 0              | fleet needs jobs
           "cut_region"            | "cut"                  | faults[1].do must be one of [cut_region,
-          "peer": 2               | "peer": 1              | faults[5] cuts a region from itself
+          "peer": 2               | "peer": 1              | faults[6] cuts a region from itself
           "region": 2             | "region": 3            | faults[0].region must be a number from 0 to 2
           "seed": 2,              | "seed": 2              | w.json:4:
           "seed": 2,              | "seed": 2, "seed": 3,  | Duplicate

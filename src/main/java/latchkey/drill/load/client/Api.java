@@ -1,5 +1,6 @@
 package latchkey.drill.load.client;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static latchkey.drill.history.Clock.MILLISECOND;
 
 import java.net.URI;
@@ -18,6 +19,7 @@ import latchkey.client.Client;
 import latchkey.client.Transport;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
+import latchkey.drill.history.Answer;
 import latchkey.drill.history.Call;
 import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
@@ -42,11 +44,13 @@ public final class Api {
   private final Stage stage;
   private final Transport transport;
   private final List<URI> servers;
+  private final List<Connections> connections;
 
   public Api(Stage stage, Transport transport) {
     this.stage = stage;
     this.transport = transport;
     this.servers = stage.plan().lab().servers().stream().map(it -> URI.create(it.api())).toList();
+    this.connections = servers.stream().map(_ -> new Connections()).toList();
   }
 
   /** A token that a lost reply held is never used, so a mint in doubt is simply given up. */
@@ -95,21 +99,39 @@ public final class Api {
     }
 
     void ask(int server) {
+      long giveUpUs = stage.nowUs() + MICROSECONDS.convert(request.timeout());
+      connections.get(server).use(() -> send(server, giveUpUs));
+    }
+
+    private boolean send(int server, long giveUpUs) {
       long sentUs = stage.nowUs();
+      if (sentUs >= giveUpUs) {
+        stage
+            .reactor()
+            .after(0, () -> heard(server, sentUs, 0, new Heard<>(Answer.NOT_SENT, 0, "", null)));
+        return false;
+      }
       transport
           .send(servers.get(server), request)
           .whenComplete(
               (response, failure) -> {
-                long answeredUs = stage.nowUs();
-                stage.reactor().execute(() -> heard(server, sentUs, answeredUs, response, failure));
+                long tookUs = stage.nowUs() - sentUs;
+                stage.reactor().execute(() -> ended(server, sentUs, tookUs, response, failure));
               });
+      return true;
     }
 
-    private void heard(
-        int server, long sentUs, long answeredUs, @Nullable Response response, Throwable failure) {
-      long tookUs = answeredUs - sentUs;
-      Heard<T> heard =
-          response == null ? Heard.nothing(failure, request, tookUs) : Heard.from(response, shape);
+    private void ended(
+        int server, long sentUs, long tookUs, @Nullable Response response, Throwable failure) {
+      connections.get(server).free();
+      heard(
+          server,
+          sentUs,
+          tookUs,
+          response == null ? Heard.nothing(failure, request, tookUs) : Heard.from(response, shape));
+    }
+
+    private void heard(int server, long sentUs, long tookUs, Heard<T> heard) {
       calls.add(
           new Call(
               server,
@@ -117,7 +139,7 @@ public final class Api {
               (int) (sentUs - dueUs),
               (int) tookUs,
               heard.answer(),
-              response == null ? 0 : response.status(),
+              heard.status(),
               heard.reason(),
               heard.id(),
               heard.index()));

@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** What one HTTPS request came to, in the history's terms. */
-record Heard<T>(Answer answer, String reason, @Nullable T reply) {
+record Heard<T>(Answer answer, int status, String reason, @Nullable T reply) {
   static <T> Heard<T> from(Response response, Class<T> shape) {
     int status = response.status();
     try {
       if (status == 200) {
-        return new Heard<>(Answer.YES, "", Json.readReply(response.body(), shape));
+        return new Heard<>(Answer.YES, status, "", Json.readReply(response.body(), shape));
       }
       String code = String.valueOf(Json.readReply(response.body(), Problem.class).code());
       Answer answer =
@@ -30,9 +30,9 @@ record Heard<T>(Answer answer, String reason, @Nullable T reply) {
             case 504 -> Answer.UNKNOWN;
             default -> status / 100 == 4 ? Answer.NO : Answer.MALFORMED;
           };
-      return new Heard<>(answer, code, null);
+      return new Heard<>(answer, status, code, null);
     } catch (JacksonException e) {
-      return new Heard<>(Answer.MALFORMED, "not the API's JSON", null);
+      return new Heard<>(Answer.MALFORMED, status, "not the API's JSON", null);
     }
   }
 
@@ -43,7 +43,7 @@ record Heard<T>(Answer answer, String reason, @Nullable T reply) {
     }
     boolean late = tookUs >= MICROSECONDS.convert(request.timeout());
     Answer answer = late ? Answer.TIMEOUT : silence.sent() ? Answer.BROKEN : Answer.UNREACHED;
-    return new Heard<>(answer, "", null);
+    return new Heard<>(answer, 0, "", null);
   }
 
   String id() {

@@ -18,6 +18,7 @@ final class Linux {
 
   static final int EINTR = 4;
   static final int EAGAIN = 11;
+  static final int EMFILE = 24;
   static final int EADDRNOTAVAIL = 99;
   static final int ECONNREFUSED = 111;
   static final int EINPROGRESS = 115;

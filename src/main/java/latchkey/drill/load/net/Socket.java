@@ -87,9 +87,13 @@ public final class Socket {
       return;
     }
     Linux linux = poller.linux;
-    fd =
-        Linux.checked(
-            SOCKET, linux.call(SOCKET, AF_INET, transport.type | Linux.NONBLOCK_CLOEXEC, 0));
+    int opened = linux.call(SOCKET, AF_INET, transport.type | Linux.NONBLOCK_CLOEXEC, 0);
+    if (opened == -Linux.EMFILE) {
+      DESCRIPTORS.release();
+      fail(Answer.NOT_SENT);
+      return;
+    }
+    fd = Linux.checked(SOCKET, opened);
     if (source == null) {
       switchOn(SOL_SOCKET, SO_LINGER);
     } else {
