@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Checks Latchkey's promises from the outside. Exits 0 only if each was tested, and held."""
+
+import argparse
+import random
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+import record
+import soak
+from checker import report
+from cluster.split import split
+from cluster.users import at_once
+from scenarios import runner
+
+SHORT_SEED, SHORT_DURATION_S, SHORT_CEILING_S = 1, 110, 25
+
+
+def short(options):
+    """a short run under faults, with a short ceiling, beside every scenario"""
+    folder = _folder(options)
+
+    def part(group):
+        if group:
+            return runner.play(group, folder)
+        return soak.on_a_lab(folder, SHORT_SEED, SHORT_DURATION_S, SHORT_CEILING_S, processes=3)
+
+    return all(at_once(part, [None, *runner.GROUPS]))
+
+
+def long(options):
+    """load under seeded random faults, on a lab"""
+    shape = ["--servers", options.servers, "--shards", options.shards]
+    return soak.on_a_lab(_folder(options), *_load(options), shape)
+
+
+def scenarios(options):
+    """the directed scenarios"""
+    folder = _folder(options)
+    return all(at_once(lambda group: runner.play(group, folder), options.group or [*runner.GROUPS]))
+
+
+def load(options):
+    """record load on a running cluster, whose faults someone else causes"""
+    soak.load_only(options.lab_json, _folder(options), *_load(options))
+    return True
+
+
+def judge(options):
+    """check a record"""
+    return report.judge(record.read(options.record, options.faults))
+
+
+def share(options):
+    """divide a lab.json between this check and another load"""
+    split(options.lab_json, options.ours, options.rest)
+    return True
+
+
+def _load(options):
+    return options.seed, options.duration, options.ceiling, options.processes
+
+
+def _folder(options):
+    folder = options.dir or Path(tempfile.mkdtemp(prefix="latchkey-check-"))
+    folder.mkdir(parents=True, exist_ok=True)
+    if any(folder.iterdir()):
+        sys.exit(f"check: {folder} is not empty")
+    print(f"records and logs go to {folder}", flush=True)
+    return folder.resolve()
+
+
+def _parser():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+    sub = {}
+    for action in (short, long, scenarios, load, judge, share):
+        sub[action] = commands.add_parser(action.__name__, help=action.__doc__)
+        sub[action].set_defaults(action=action)
+    for action in (short, long, scenarios, load):
+        sub[action].add_argument("--dir", type=Path, help="a new folder for records and logs")
+    for action in (long, load):
+        add = sub[action].add_argument
+        add("--duration", type=int, default=900, help="seconds (default 900)")
+        add("--seed", type=int, default=random.randrange(10**9), help="default: a fresh one")
+        add("--ceiling", type=int, default=4 * 3600, help="staleness_ceiling, in seconds")
+        add("--processes", type=int, default=3, help="load processes (default 3)")
+    sub[long].add_argument("--servers", default="2", help="in each region")
+    sub[long].add_argument("--shards", default="1", help="in each region")
+    sub[scenarios].add_argument("--group", action="append", choices=runner.GROUPS)
+    for action in (load, share):
+        sub[action].add_argument("lab_json", type=Path)
+    sub[share].add_argument("ours", type=Path, help="written, for this check")
+    sub[share].add_argument("rest", type=Path, help="written, for the other load")
+    sub[judge].add_argument("record", type=Path, help="the folder that a run wrote")
+    sub[judge].add_argument("--faults", type=Path, help="default: faults.jsonl in that folder")
+    return parser
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the labs are taken down
+    arguments = _parser().parse_args()
+    sys.exit(0 if arguments.action(arguments) else 1)

@@ -1,0 +1,1 @@
+"""Judges a record against each promise. Reads nothing but the record."""

@@ -1,0 +1,109 @@
+"""Which calls had a right to a yes, and whether a fault excuses one that got none."""
+
+from commands import ROLES_THAT_MAY
+from record import NO, UNSENT, YES
+
+RECEIPT_S = 60
+EXPIRY_SLACK_S = 1
+WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
+STALE_SETTLING_S = 3
+
+
+def is_entitled(history, call):
+    """False wherever the record leaves room for doubt."""
+    return _RULES[call.op](history, call)
+
+
+def is_excused(history, call):
+    """Whether faults may have kept the server from deciding. They never excuse a verdict."""
+    timeline, region, home = history.timeline, history.region(call), history.home(call)
+    if call.is_verdict and call.op != "change":
+        return False
+    needs_directory = call.op in ("change", "code_sign_in")
+    if timeline.outage(call.server, home, needs_directory).touches(call.sent, call.got):
+        return True
+    if call.op == "mint" and _is_ahead_of_its_region(history, call):
+        return True
+    settled = timeline.surely_stale(region).shifted(STALE_SETTLING_S)
+    if call.op == "redeem" and has_receipt(history, call) and settled.covers(call.sent, call.got):
+        return False
+    stale = timeline.maybe_stale
+    return any(stale(each).touches(history.asked_at(call), call.got) for each in (region, home))
+
+
+def has_receipt(history, call):
+    copies = history.redemptions(call)
+    accepted = any(copy.answer == YES and copy.got < call.sent for copy in copies)
+    return accepted and call.got < copies[0].sent + RECEIPT_S
+
+
+def is_for_its_token(history, call):
+    mint = history.mints[call.token]
+    return (call.user, call.device) == (mint.user, mint.device)
+
+
+def role_permits(history, call):
+    return call.op == "exec" or history.run.roles[call.user] in ROLES_THAT_MAY[call.text]
+
+
+def _is_ahead_of_its_region(history, call):
+    """A sign-in from a connected region may carry an index that a lagging one lacks."""
+    sign_in, region = history.sign_ins[call.sign_in], history.region(call)
+    foreign = history.region(sign_in) != region or sign_in.op == "code_sign_in"
+    return foreign and history.timeline.lag(region).touches(call.sent, call.got)
+
+
+def _key_sign_in(history, call):
+    return not history.marks.may_be_locked(call)
+
+
+def _code_sign_in(history, call):
+    earlier = [other for other in history.codes[call.user] if other.sent < call.got]
+    rivals = [o for o in earlier if o.step >= call.step and o.request != call.request]
+    if not call.step or any(rival.answer not in (NO, UNSENT) for rival in rivals):
+        return False
+    failures = [o for o in earlier if o.answer != YES and o.got > call.sent - CODE_LOCK_S]
+    return not (call.reason == "code_locked" and len(failures) > WRONG_CODE_LIMIT)
+
+
+def _mint(history, call):
+    return not history.marks.may_have_killed(call)
+
+
+def _redeem(history, call):
+    if has_receipt(history, call):
+        return True
+    expiry = history.mints[call.token].sent + history.run.token_lifetime_s - EXPIRY_SLACK_S
+    rivals = [o for o in history.showings[call.token] if o.request != call.request]
+    # Rivals that were all told "used already" leave nobody who used it.
+    spent = any(
+        rival.sent < call.got and rival.answer != UNSENT and "used already" not in rival.reason
+        for rival in rivals
+    )
+    fresh = call.got < expiry and not spent
+    return fresh and is_for_its_token(history, call) and not history.marks.may_have_killed(call)
+
+
+def _authorize(history, call):
+    opened = any(copy.answer == YES and copy.got < call.sent for copy in history.redemptions(call))
+    stopped = any(stop.sent < call.got for stop in history.copies("stop").get(call.request, ()))
+    live = opened and not stopped and not history.marks.may_have_killed(call)
+    return live and role_permits(history, call)
+
+
+def _always(*_):
+    return True
+
+
+_RULES = {
+    "key_sign_in": _key_sign_in,
+    "code_sign_in": _code_sign_in,
+    "mint": _mint,
+    "redeem": _redeem,
+    "exec": _authorize,
+    "command": _authorize,
+    "start": _always,
+    "stop": _always,
+    "change": _always,
+}
+OPS = tuple(_RULES)

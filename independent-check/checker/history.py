@@ -1,0 +1,51 @@
+"""A record, indexed by what ties its calls together."""
+
+import collections
+import functools
+
+from checker.marks import Marks
+from checker.timeline import Timeline
+from record import YES
+
+
+def grouped(calls, key):
+    groups = collections.defaultdict(list)
+    for call in calls:
+        groups[key(call)].append(call)
+    return dict(groups)
+
+
+class History:
+    def __init__(self, record):
+        self.run = record.run
+        self.timeline = Timeline(record.run, record.faults)
+        self.calls = sorted(record.calls, key=lambda call: call.sent)
+        self._by_op = grouped(self.calls, lambda call: call.op)
+        self.copies = functools.cache(self.copies)
+        sign_ins = reversed(self.of("key_sign_in", "code_sign_in"))
+        self.sign_ins = {call.sign_in: call for call in sign_ins if call.answer == YES}
+        self.mints = {call.token: call for call in self.of("mint") if call.answer == YES}
+        self.showings = grouped(self.of("redeem"), lambda call: call.token)
+        self.codes = grouped(self.of("code_sign_in"), lambda call: call.user)
+        self.marks = Marks(self)
+
+    def of(self, *ops):
+        return [call for op in ops for call in self._by_op.get(op, ())]
+
+    def copies(self, op):
+        """The calls of one kind, by request, each list in the order sent."""
+        return grouped(self.of(op), lambda call: call.request)
+
+    def redemptions(self, call):
+        """Every copy of a redemption, or of the one on a command's line."""
+        return self.copies("redeem").get(call.request, [])
+
+    def asked_at(self, call):
+        """A retransmit is judged as of its first copy."""
+        return self.redemptions(call)[0].sent if call.op == "redeem" else call.sent
+
+    def region(self, call):
+        return self.run.servers[call.server]
+
+    def home(self, call):
+        return self.run.homes[call.device] if call.device else self.region(call)

@@ -1,0 +1,80 @@
+"""Which changes were saved, and which calls each one surely or possibly killed."""
+
+import collections
+import math
+
+from record import NO, UNSENT, YES
+
+
+class Change:
+    """Every attempt with one request id, in the order sent."""
+
+    def __init__(self, attempts):
+        self.attempts = attempts
+        self.marks = [tuple(mark) for mark in attempts[0].marks]
+        self.sent = attempts[0].sent
+        self.saves = [call for call in attempts if call.answer == YES]
+        self.saved = min((call.got for call in self.saves), default=math.inf)
+        self.refused = all(call.answer in (NO, UNSENT) for call in attempts)
+
+
+class Marks:
+    def __init__(self, history):
+        self._history = history
+        self.changes = [Change(attempts) for attempts in history.copies("change").values()]
+        self._by_mark = collections.defaultdict(list)
+        for change in self.changes:
+            for mark in change.marks:
+                self._by_mark[mark].append(change)
+
+    def naming(self, call):
+        """Each change that names something the call rests on, with the call that issued that.
+
+        The second is None where age does not matter: a mark on an id kills just that one.
+        """
+        mint = self._history.mints.get(call.token) if call.op != "mint" else None
+        sign_in_id = mint.sign_in if mint else call.sign_in
+        sign_in = self._history.sign_ins.get(sign_in_id)
+        subjects = [("sign_in", sign_in_id, None), ("principal", call.user, sign_in)]
+        if mint:
+            subjects += [("token", call.token, None), ("device", call.device, mint)]
+        for field, name, issued in subjects:
+            for kind in ("revoke", "lock"):
+                for change in self._by_mark.get((kind, field, name), ()):
+                    yield change, issued
+
+    def killer(self, call):
+        """The first saved change that surely killed what this call shows, or None."""
+        sure = [
+            change
+            for change, issued in self.naming(call)
+            if change.saves and (issued is None or issued.got < change.sent)
+        ]
+        return min(sure, key=lambda change: change.saved, default=None)
+
+    def may_have_killed(self, call):
+        """A server that lags a mark may still issue something that the mark then kills."""
+        return any(
+            not change.refused
+            and change.sent < call.got
+            and (issued is None or issued.sent < self._known_by(issued, change.saved))
+            for change, issued in self.naming(call)
+        )
+
+    def locks(self, user):
+        """Each lock on a principal, with the unlock that followed it or None."""
+        unlocks = self._by_mark.get(("unlock", "principal", user), ())
+        for lock in self._by_mark.get(("lock", "principal", user), ()):
+            yield lock, next((unlock for unlock in unlocks if unlock.sent > lock.sent), None)
+
+    def may_be_locked(self, call):
+        return any(
+            not lock.refused
+            and lock.sent < call.got
+            and (not unlock or call.sent < self._known_by(call, unlock.saved))
+            for lock, unlock in self.locks(call.user)
+        )
+
+    def _known_by(self, call, saved):
+        regions = {self._history.region(call), self._history.home(call)}
+        return max(self._history.timeline.deadline(region, saved) for region in regions)

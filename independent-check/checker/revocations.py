@@ -1,0 +1,80 @@
+"""P5, P6 and P9: a saved mark takes effect in time, and for good."""
+
+import math
+
+from checker.history import grouped
+from checker.tally import Tally
+from checker.timeline import DENY_AFTER_HEAL_S, DENY_S
+from record import NO, YES
+
+
+def deadlines(history):
+    kept = Tally("P5", "a saved mark outlives directory restarts")
+    connected = Tally("P6a", "a connected region denies within 2 s")
+    healed = Tally("P6b", "a cut region denies within 10 s of the heal")
+    restarted = Tally("P9", "no restart lifts a revocation")
+    timeline = history.timeline
+    directory_restarts = timeline.restarts(*history.run.directories.values())
+    latest_permit = {connected: 0, healed: 0}
+    # A denial for want of a lease would prove nothing, so it is no case.
+    for call in history.of("mint", "redeem", "exec", "command"):
+        change = (call.answer == YES or call.is_verdict) and history.marks.killer(call)
+        if not change:
+            continue
+        asked = history.asked_at(call)
+        deadline = timeline.deadline(history.region(call), change.saved)
+        in_time = connected if deadline == change.saved + DENY_S else healed
+        if call.answer == YES:
+            start = change.saved if in_time is connected else deadline - DENY_AFTER_HEAL_S
+            latest_permit[in_time] = max(latest_permit[in_time], asked - start)
+        if asked > deadline:
+            tallies = [in_time]
+            tallies += [kept] * directory_restarts.touches(change.saved, asked)
+            tallies += [restarted] * timeline.restarts(call.server).touches(change.saved, asked)
+            for tally in tallies:
+                late = f"permitted {asked - deadline:.3f} s past the deadline"
+                tally.case(call.answer == NO, late, change.saves[0], call)
+    for tally, seconds in latest_permit.items():
+        tally.figure = f"last permit after {seconds:.2f} s"
+    _enforced_stays_enforced(history, restarted)
+    yield from (kept, connected, healed, restarted)
+
+
+def indexes(history):
+    """A directory that forgot a change would give its index to another."""
+    tally = Tally("M1", "a change applies once, at an index above all earlier ones")
+    saved = [change for change in history.marks.changes if change.saves]
+    moments = [(change.sent, False, change) for change in saved]
+    moments += [(change.saved, True, change) for change in saved]
+    highest = None
+    for _, is_save, change in sorted(moments, key=lambda moment: moment[:2]):
+        first = change.saves[0]
+        if is_save:
+            highest = max(highest or first, first, key=lambda call: call.index)
+        elif len({call.index for call in change.saves}) > 1:
+            tally.case(False, "one request id was saved at two indexes", *change.saves)
+        elif highest:
+            tally.case(first.index > highest.index, "the index did not rise", highest, first)
+    yield tally
+
+
+def locks(history):
+    tally = Tally("M2", "a lock bars new sign-ins until its unlock")
+    for call in history.of("key_sign_in"):
+        for lock, unlock in history.marks.locks(call.user):
+            from_moment = history.timeline.deadline(history.region(call), lock.saved)
+            if from_moment < call.sent and call.got < (unlock.sent if unlock else math.inf):
+                tally.case(call.answer != YES, "a locked job signed in", lock.saves[0], call)
+    yield tally
+
+
+def _enforced_stays_enforced(history, tally):
+    """Even before the deadline: a region remembers every mark that it ever enforced."""
+    by_login = grouped(history.of("command"), lambda call: (call.request, history.region(call)))
+    for calls in by_login.values():
+        denial = next((call for call in calls if call.says_revoked), None)
+        for call in calls if denial else ():
+            restarts = history.timeline.restarts(call.server)
+            if call.answer == YES and call.sent > denial.got:
+                if restarts.touches(denial.got, call.sent):
+                    tally.case(False, "denied as revoked, then permitted", denial, call)

@@ -1,0 +1,1 @@
+"""Clients for HTTPS, TACACS+, RADIUS and one-time codes, written from the RFCs."""

@@ -1,0 +1,107 @@
+"""What people, jobs and operators ask over HTTPS. Every call is recorded."""
+
+import re
+import secrets
+from collections import namedtuple
+
+from clients import totp
+from clients.errors import Garbled
+from clients.https import Https
+from clients.recording import recorded
+from record import NO, UNDECIDED, YES
+
+ANSWERS = {200: YES, 401: NO, 403: NO, 429: UNDECIDED, 503: UNDECIDED}
+OUTCOMES = {(200, "saved"): YES, (503, "refused"): NO, (504, "unknown"): UNDECIDED, (409, None): NO}
+TOKEN_SHAPE = re.compile("[A-Za-z][A-Za-z0-9]{0,24}")
+
+SignIn = namedtuple("SignIn", "id user credential")
+Token = namedtuple("Token", "id user device password")
+
+
+def new_request_id():
+    return secrets.token_hex(16)
+
+
+class Api:
+    """A method that can yield a credential returns its Call, and the credential or None."""
+
+    def __init__(self, ca_file, writer):
+        self._https = Https(ca_file)
+        self._writer = writer
+
+    def key_sign_in(self, server, job):
+        return self._sign_in("key_sign_in", server, job.name, {"key": job.key})
+
+    def code_sign_in(self, server, engineer, step, request_id=None):
+        """Step 0 sends a wrong code."""
+        secret = engineer.totp_secret
+        body = {
+            "user": engineer.name,
+            "password": engineer.password,
+            "code": totp.code(secret, step) if step else totp.wrong_code(secret),
+            "request_id": request_id or new_request_id(),
+        }
+        facts = {"step": step, "request": body["request_id"]}
+        return self._sign_in("code_sign_in", server, engineer.name, body, **facts)
+
+    def mint(self, server, sign_in, device):
+        token = None
+        facts = {"user": sign_in.user, "sign_in": sign_in.id, "device": device.name}
+        with recorded(self._writer, "mint", server, **facts) as call:
+            reply = self._ask(call, server, "/v1/tokens", {"device": device.name}, sign_in)
+            if call.answer == YES:
+                if not TOKEN_SHAPE.fullmatch(reply["token"]) or reply["user"] != sign_in.user:
+                    raise Garbled("a token of the wrong shape, or for another user")
+                call.token = reply["id"]
+                token = Token(reply["id"], sign_in.user, device, reply["token"])
+        return call, token
+
+    def mark(self, server, admin, marks, request_id=None, **extra):
+        """Each mark is (kind, subject type, subject), and gets the `extra` fields."""
+        body = {"marks": [{"kind": kind, field: name, **extra} for kind, field, name in marks]}
+        return self._change(server, admin, "/v1/marks", body, request_id, marks)
+
+    def apply(self, server, admin, records):
+        return self._change(server, admin, "/v1/changes", records, None, ())
+
+    def state(self, server):
+        """current, cut, unsure or stale; or None."""
+        with recorded(self._writer, "status", server) as call:
+            call.reason = self._ask(call, server, "/v1/status")["state"]
+        return call.reason if call.answer == YES else None
+
+    def processes(self, server, admin):
+        """What this server reports of each process that it knows, by id."""
+        reply = {}
+        with recorded(self._writer, "status", server) as call:
+            reply = self._ask(call, server, "/v1/cluster", None, admin)
+        regions = reply.get("regions", [])
+        return {process["id"]: process for region in regions for process in region["processes"]}
+
+    def _sign_in(self, op, server, user, body, **facts):
+        sign_in = None
+        with recorded(self._writer, op, server, user=user, **facts) as call:
+            reply = self._ask(call, server, "/v1/sign-ins", body)
+            if call.answer == YES:
+                call.sign_in = reply["id"]
+                sign_in = SignIn(reply["id"], user, reply["credential"])
+        return call, sign_in
+
+    def _change(self, server, admin, path, body, request_id, marks):
+        request_id = request_id or new_request_id()
+        body = {"request_id": request_id, **body}
+        with recorded(self._writer, "change", server, request=request_id, marks=marks) as call:
+            status, reply = self._https.send(server.api, path, body, admin.credential)
+            if (status, reply.get("outcome")) not in OUTCOMES:
+                raise Garbled(f"{status} {reply}")
+            call.answer = OUTCOMES[status, reply.get("outcome")]
+            call.reason = reply.get("code", "")
+            call.index = reply.get("index") or 0
+        return call
+
+    def _ask(self, call, server, path, body=None, sign_in=None):
+        status, reply = self._https.send(server.api, path, body, sign_in and sign_in.credential)
+        if status not in ANSWERS:
+            raise Garbled(f"{status} {reply}")
+        call.answer, call.reason = ANSWERS[status], reply.get("code", "")
+        return reply

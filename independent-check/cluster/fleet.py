@@ -1,0 +1,96 @@
+"""Reads lab.json: the processes, principals and devices of a cluster."""
+
+import json
+from dataclasses import dataclass, fields
+from pathlib import Path
+
+from record import Run
+
+
+@dataclass(frozen=True)
+class Server:
+    id: str
+    region: str
+    api: str
+    tacacs: tuple
+    radius: tuple
+    snapshot_dir: str = ""
+    audit_dir: str = ""
+
+
+@dataclass(frozen=True)
+class Member:
+    id: str
+    region: str
+    data_dir: str = ""
+
+
+@dataclass(frozen=True)
+class Principal:
+    name: str
+    role: str = ""
+    key: str = ""
+    password: str = ""
+    totp_secret: str = ""
+
+
+@dataclass(frozen=True)
+class Device:
+    name: str
+    address: str
+    platform: str
+    region: str
+    secret: str
+
+
+class Fleet:
+    def __init__(self, path):
+        lab = json.loads(Path(path).read_text(encoding="utf-8"))
+        self.path = Path(path)
+        self.ca = self.path.parent / lab["ca"]
+        self.admin = Principal("admin", key=lab["admin_key"])
+        self.engineers = [_make(Principal, each) for each in lab["engineers"]]
+        self.jobs = [_make(Principal, each) for each in lab["jobs"]]
+        self.devices = [_make(Device, each) for each in lab["devices"]]
+        self.regions = [region["name"] for region in lab["regions"]]
+        self.servers, self.directories, self.shards = [], {}, {}
+        for region in lab["regions"]:
+            self._add_region(region["name"], region)
+
+    def _add_region(self, name, region):
+        self.directories[name] = _make(Member, region["directory"], region=name)
+        stores = [_make(Member, each, region=name) for each in region["stores"]]
+        self.shards[name] = [stores[at : at + 3] for at in range(0, len(stores), 3)]
+        for each in region["servers"]:
+            ports = {key: _address(each[key]) for key in ("tacacs", "radius")}
+            self.servers.append(_make(Server, each, region=name, **ports))
+
+    def servers_in(self, region):
+        return [server for server in self.servers if server.region == region]
+
+    def device(self, region, platform="ios"):
+        return next(d for d in self.devices if (d.region, d.platform) == (region, platform))
+
+    def describe(self, ceiling_s, seed):
+        return Run(
+            servers={server.id: server.region for server in self.servers},
+            directories={region: member.id for region, member in self.directories.items()},
+            shards={
+                region: [[member.id for member in shard] for shard in shards]
+                for region, shards in self.shards.items()
+            },
+            homes={device.name: device.region for device in self.devices},
+            roles={principal.name: principal.role for principal in self.engineers + self.jobs},
+            ceiling_s=ceiling_s,
+            seed=seed,
+        )
+
+
+def _make(kind, entry, **overrides):
+    known = {each.name: entry[each.name] for each in fields(kind) if each.name in entry}
+    return kind(**{**known, **overrides})
+
+
+def _address(text):
+    host, port = text.rsplit(":", 1)
+    return host, int(port)

@@ -1,0 +1,150 @@
+"""Four lanes of faults that overlap freely: the network, the directory, the stores, the servers.
+
+A lane begins its next fault only when the last one's processes are back at work. So a group
+never has two members that have lost a disk, which is what the design assumes.
+"""
+
+import math
+import random
+import time
+
+from cluster import disks
+from cluster.users import at_once, poll
+from record import Fault
+
+WARM_UP_S, FIRST_CUT_S, QUIET_S = 6, 18, 8
+LONGEST_CEILING_TO_OUTLAST_S = 60
+RECOVERY_PATIENCE_S = 120  # a member may have to wait out the longest cut
+MEMBER_FAULTS = ["kill", "reboot", "pause", "wipe", "rollback"]
+SERVER_FAULTS = ["kill", "pause", "delete_snapshots", "replay_snapshots", "damage_snapshots"]
+
+
+class Nemesis:
+    def __init__(self, lab, users, writer, ceiling_s):
+        self._lab, self._fleet, self._users = lab, lab.fleet, users
+        self._writer = writer
+        self._ceiling_s = ceiling_s
+        self._old_snapshots = {}
+
+    def run(self, seed, until):
+        """Opens with one plain cut, so that a heal flood is seen once with nothing to excuse it."""
+        time.sleep(WARM_UP_S)
+        self._old_snapshots = {each: disks.copy(each.snapshot_dir) for each in self._fleet.servers}
+        self._cut(random.Random(seed).choice(self._fleet.regions), FIRST_CUT_S)
+        time.sleep(QUIET_S)
+        cuts = ["cut", "cut_link", "cut_one_way"]
+        if self._ceiling_s <= LONGEST_CEILING_TO_OUTLAST_S:
+            cuts.append("cut_past_ceiling")
+        lanes = [
+            (self._network_fault, cuts, (4, 14)),
+            (self._directory_fault, MEMBER_FAULTS, (4, 12)),
+            (self._store_fault, MEMBER_FAULTS, (1, 6)),
+            (self._server_fault, SERVER_FAULTS, (2, 8)),
+        ]
+        at_once(lambda lane: _deal(seed, until, *lane), lanes)
+
+    def _network_fault(self, rng, kind):
+        region, peer = rng.sample(self._fleet.regions, 2)
+        hold_s = rng.uniform(4, 16)
+        if kind == "cut":
+            self._cut(region, hold_s)
+        elif kind == "cut_past_ceiling":
+            self._cut(region, self._ceiling_s + 8)
+        else:
+            link = [region, "--peer", peer]
+            one_way = ["--one-way"] if kind == "cut_one_way" else []
+            times = _hold(
+                lambda: self._lab.cut(*link, *one_way), hold_s, lambda: self._lab.heal(*link)
+            )
+            self._writer.write(Fault("cut_link", [region, peer], *times))
+
+    def _cut(self, region, hold_s):
+        times = _hold(lambda: self._lab.cut(region), hold_s, lambda: self._lab.heal(region))
+        self._writer.write(Fault("cut", [region], *times))
+
+    def _directory_fault(self, rng, kind):
+        self._member_fault(rng, kind, list(self._fleet.directories.values()))
+
+    def _store_fault(self, rng, kind):
+        shards = self._fleet.shards[rng.choice(self._fleet.regions)]
+        self._member_fault(rng, kind, rng.choice(shards))
+
+    def _member_fault(self, rng, kind, group):
+        member, wants_leader = rng.choice(group), rng.random() < 0.6
+        member = (wants_leader and self._users.leader(group)) or member
+        files = {}
+        if kind == "rollback":
+            self._pause([member], 0, lambda: files.update(disks.copy(member.data_dir)))
+            time.sleep(rng.uniform(2, 6))
+
+        def strike():
+            self._lab.kill(member, reboot=kind != "kill")
+            if kind in ("wipe", "rollback"):
+                disks.restore(member.data_dir, files)
+
+        if kind == "pause":
+            self._pause([member], rng.uniform(1, 8))
+        else:
+            times = _hold(strike, rng.uniform(0, 3), lambda: self._lab.start(member))
+            self._note(kind, [member], times, self._users.is_at_work)
+
+    def _server_fault(self, rng, kind):
+        servers = self._fleet.servers_in(rng.choice(self._fleet.regions))
+        servers = rng.choice([servers, [rng.choice(servers)]])
+        harm_rng = random.Random(rng.getrandbits(64))
+
+        def strike():
+            self._lab.kill(*servers)
+            for server in servers:
+                present = disks.copy(server.snapshot_dir)
+                files = {
+                    "kill": present,
+                    "delete_snapshots": {},
+                    "replay_snapshots": self._old_snapshots[server],
+                    "damage_snapshots": disks.damaged(present, harm_rng),
+                }
+                disks.restore(server.snapshot_dir, files[kind])
+
+        if kind == "pause":
+            self._pause(servers, rng.uniform(1, 8))
+        else:
+            times = _hold(strike, rng.uniform(0, 2), lambda: self._lab.start(*servers))
+            self._note(kind, servers, times, self._is_serving)
+
+    def _pause(self, processes, hold_s, meanwhile=lambda: None):
+        def strike():
+            self._lab.pause(*processes)
+            meanwhile()
+
+        times = _hold(strike, hold_s, lambda: self._lab.resume(*processes))
+        self._note("pause", processes, times, lambda _: True)
+
+    def _is_serving(self, server):
+        return self._users.api.state(server) in ("current", "cut", "stale")
+
+    def _note(self, kind, processes, times, is_back):
+        back = poll(lambda: all(map(is_back, processes)), RECOVERY_PATIENCE_S, 0.25)
+        ids = [process.id for process in processes]
+        self._writer.write(Fault(kind, ids, *times, time.time() if back else math.inf))
+
+
+def _deal(seed, until, act, kinds, gap_s):
+    """Deals from a shuffled deck, so that even a short run meets every kind."""
+    rng = random.Random(f"{seed} {act.__name__}")
+    while True:
+        for kind in rng.sample(kinds, len(kinds)):
+            if time.time() > until:
+                return
+            act(rng, kind)
+            time.sleep(max(0, min(rng.uniform(*gap_s), until - time.time())))
+
+
+def _hold(strike, hold_s, undo):
+    """Returns the four times of a Fault."""
+    began = time.time()
+    strike()
+    in_force = time.time()
+    time.sleep(hold_s)
+    undoing = time.time()
+    undo()
+    return began, in_force, undoing, time.time()

@@ -1,0 +1,1 @@
+"""What engineers, jobs, devices and operators do during a run."""

@@ -1,0 +1,70 @@
+"""One load process. Stories arrive at random, whether or not earlier ones have been answered."""
+
+import multiprocessing
+import os
+import random
+import threading
+import time
+import traceback
+
+from cluster.fleet import Fleet
+from load import codes, flood, revocations, sessions
+from load.stage import Stage
+
+ARRIVALS_PER_S = {sessions.job_session: 10, revocations.revoke_a_pair: 0.6, revocations.revisit: 30}
+
+
+class Load:
+    """Starts the load processes, which run until `ends_at` and then finish their stories."""
+
+    def __init__(self, lab_file, folder, seed, ends_at, count, proxy=False):
+        spawn = multiprocessing.get_context("spawn")
+        self._ends_at = spawn.Value("d", ends_at, lock=False)
+        shared = (lab_file, folder, seed, self._ends_at, count, proxy)
+        self._processes = [
+            spawn.Process(target=_run, args=(number, *shared), daemon=True)
+            for number in range(count)
+        ]
+        for process in self._processes:
+            process.start()
+
+    def end_at(self, moment):
+        self._ends_at.value = moment
+
+    def wait(self):
+        for process in self._processes:
+            process.join()
+        if any(process.exitcode for process in self._processes):
+            raise RuntimeError("a load process failed")
+
+
+def _run(number, lab_file, folder, seed, ends_at, count, proxy):
+    threading.excepthook = _die
+    calls_file = folder / f"calls-{number}.jsonl"
+    stage = Stage(Fleet(lab_file), calls_file, proxy, number, count, ends_at)
+    rng = random.Random(f"{seed} load {number}")
+
+    def begin(story, *arguments):
+        own_rng = random.Random(rng.getrandbits(64))
+        threading.Thread(target=story, args=(stage, own_rng, *arguments)).start()
+
+    for engineer in stage.engineers:
+        begin(codes.engineer_day, engineer)
+    begin(revocations.mark_by_name)
+    if number == 0:
+        begin(flood.flood_each_cut)
+    stories, rates = zip(*ARRIVALS_PER_S.items())
+    due = time.time()
+    while stage.sleep(due - time.time()):
+        begin(rng.choices(stories, rates)[0])
+        due += rng.expovariate(sum(rates))
+    for thread in set(threading.enumerate()) - {threading.current_thread()}:
+        if thread.is_alive():
+            thread.join()
+    revocations.last_visit(stage)
+
+
+def _die(failure):
+    """A story that breaks would quietly thin the load."""
+    traceback.print_exception(failure.exc_value)
+    os._exit(1)

@@ -1,0 +1,106 @@
+"""Stories that mark live logins, and then keep asking about them."""
+
+import time
+
+from clients.api import new_request_id
+from clients.devices import Use
+from cluster.users import at_once, poll
+from record import NO, UNSENT, YES
+
+PROBE_GAP_S = 0.1
+RECENT = 30
+
+
+def revoke_a_pair(stage, rng):
+    """One change names two logins, so a half-applied change would show."""
+    devices = [rng.choice(stage.asking_devices) for _ in range(2)]
+    victims = [stage.job_login(rng.choice(stage.jobs), device, rng) for device in devices]
+    if not all(victims):
+        return
+    marks = [
+        rng.choice([("revoke", "sign_in", sign_in.id), ("revoke", "token", login.token.id)])
+        for sign_in, login in victims
+    ]
+    _, spare = stage.api.mint(stage.server_for(devices[0], rng), victims[0][0], devices[0])
+    for _, login in victims:
+        _fill_caches(stage, rng, login)
+    request_id = new_request_id()
+    answer = stage.api.mark(rng.choice(stage.fleet.servers), stage.admin, marks, request_id).answer
+    stage.watched += victims
+    if answer in (NO, UNSENT) or (answer != YES and rng.random() < 0.5):
+        return
+    if answer == YES or stage.save(marks, rng, request_id):
+        if spare:
+            _race_the_mark(stage, rng, spare)
+        _probe_until_denied(stage, [login for _, login in victims])
+        if stage.sleep(rng.uniform(0, 30)):
+            stage.api.mark(rng.choice(stage.fleet.servers), stage.admin, marks, request_id)
+
+
+def mark_by_name(stage, rng):
+    """In turn: revokes this process's own job, revokes its own device, locks and unlocks the job."""
+    job = stage.marked_job
+    while stage.running:
+        elsewhere = rng.choice(stage.asking_devices)
+        _mark(stage, rng, job, elsewhere, ("revoke", "principal", job.name))
+        device = stage.marked_device
+        _mark(stage, rng, rng.choice(stage.jobs), device, ("revoke", "device", device.name))
+        if lock := _mark(stage, rng, job, elsewhere, ("lock", "principal", job.name)):
+            at_once(lambda server: stage.api.key_sign_in(server, job), stage.fleet.servers)
+            stage.save([("unlock", "principal", job.name)], rng, lock=lock.index)
+            stage.sleep(2.5)
+
+
+def revisit(stage, rng):
+    """Asks about one watched login, and now and then tries its sign-in."""
+    if stage.watched:
+        sign_in, login = rng.choice(rng.choice([stage.watched, stage.watched[-RECENT:]]))
+        server = stage.server_for(login.device, rng)
+        stage.devices.command(server, login)
+        if rng.random() < 0.2:
+            stage.api.mint(server, sign_in, login.device)
+
+
+def last_visit(stage):
+    """After the last fault: every watched login, at every server of its region."""
+    for _, login in stage.watched:
+        for server in stage.fleet.servers_in(login.device.region)[:4]:
+            stage.devices.command(server, login)
+
+
+def _mark(stage, rng, job, device, mark):
+    victim = stage.running and stage.job_login(job, device, rng)
+    saved = None
+    if victim:
+        _fill_caches(stage, rng, victim[1])
+        saved = stage.save([mark], rng)
+        stage.watched.append(victim)
+    stage.sleep(2.5)
+    return saved
+
+
+def _fill_caches(stage, rng, login):
+    """A cached line is the one that could outlive its mark."""
+    servers = {*stage.fleet.servers_in(login.device.region)[:4], rng.choice(stage.fleet.servers)}
+    at_once(lambda server: stage.devices.command(server, login), list(servers))
+
+
+def _race_the_mark(stage, rng, token):
+    """One request to servers that may and may not have the mark yet."""
+    use = Use(token, rng.random() < 0.3)
+    at_once(lambda server: stage.devices.redeem(server, use), rng.sample(stage.fleet.servers, 3))
+
+
+def _probe_until_denied(stage, logins):
+    def probe(pair):
+        began = time.time()
+
+        def over():
+            denied = stage.devices.command(*pair).answer == NO
+            time.sleep(0.2 if time.time() - began > 3 else 0)
+            return denied or not stage.running
+
+        poll(over, stage.ends_at - began, PROBE_GAP_S)
+
+    homes = [(login, stage.fleet.servers_in(login.device.region)[:4]) for login in logins]
+    at_once(probe, [(server, login) for login, servers in homes for server in servers])

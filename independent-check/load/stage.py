@@ -1,0 +1,65 @@
+"""What the stories of one load process share."""
+
+import random
+import time
+
+from clients.api import new_request_id
+from clients.devices import DIALECTS
+from cluster.users import Users
+from record import YES
+
+AWAY_SHARE = 0.15
+
+
+class Stage(Users):
+    """Each process has its own engineers, and one job and one device that only it marks by name."""
+
+    def __init__(self, fleet, calls_file, proxy, number, processes, ends_at):
+        super().__init__(fleet, calls_file, proxy)
+        self._ends_at = ends_at
+        self.engineers = fleet.engineers[number::processes]
+        self.marked_job, self.jobs = fleet.jobs[number], fleet.jobs[processes:]
+        asking = [device for device in fleet.devices if DIALECTS[device.platform].asks_per_command]
+        marked = random.Random(0).sample(asking, processes)
+        self.marked_device = marked[number]
+        self.any_devices = [device for device in fleet.devices if device not in marked]
+        self.asking_devices = [device for device in asking if device not in marked]
+        self.watched = []  # (sign-in, login) that are asked about until the run ends
+
+    @property
+    def ends_at(self):
+        return self._ends_at.value
+
+    @property
+    def running(self):
+        return time.time() < self.ends_at
+
+    def sleep(self, seconds):
+        """Returns false, early, if the run ends first."""
+        wake = time.time() + seconds
+        while (left := min(wake, self.ends_at) - time.time()) > 0:
+            time.sleep(min(left, 1))
+        return self.running
+
+    def server_for(self, device, rng):
+        """Mostly one at the device's home."""
+        away = rng.random() < AWAY_SHARE
+        return rng.choice(self.fleet.servers if away else self.fleet.servers_in(device.region))
+
+    def job_login(self, job, device, rng):
+        """A new sign-in and a login made with it, or None."""
+        server = rng.choice(self.fleet.servers_in(device.region))
+        _, sign_in = self.api.key_sign_in(server, job)
+        login = sign_in and self.log_in(server, sign_in, device)
+        return login and (sign_in, login)
+
+    def save(self, marks, rng, request_id=None, servers=None, **extra):
+        """Repeats one change, through any server, until it is saved. Returns that call, or None."""
+        request_id = request_id or new_request_id()
+        while time.time() < self.ends_at + 10:
+            server = rng.choice(servers or self.fleet.servers)
+            call = self.api.mark(server, self.admin, marks, request_id, **extra)
+            if call.answer == YES:
+                return call
+            time.sleep(0.3)
+        return None

@@ -1,0 +1,1 @@
+"""Directed scenarios: each sets up one hard case on a lab, and prints its figures."""

@@ -1,0 +1,85 @@
+"""Revocations, bars and locks in a connected cluster."""
+
+import time
+
+from checker.timeline import DENY_S
+from clients import totp
+from clients.devices import Use
+from record import NO, YES
+from scenarios.scene import expect
+
+
+def revocation_everywhere(scene):
+    times = []
+    for home in scene.fleet.regions:
+        for through in scene.fleet.regions:
+            login = scene.login(home)
+            scene.expect_permitted(login, scene.fleet.servers)
+            saved = scene.revoke(through, login).got
+            times.append(scene.seconds_to_deny(login, scene.fleet.servers, saved, DENY_S))
+    return f"{len(times)} revocations, every server denied within {max(times):.2f} s of saved"
+
+
+def revoked_login_bars_a_shared_line(scene):
+    server = scene.server("west")
+    revoked = scene.redeem(scene.token("west", "nxos"))
+    neighbour = scene.redeem(scene.token("west", "nxos"), line=revoked.line)
+    scene.revoke("west", revoked)
+    time.sleep(DENY_S)
+    for stopped in (revoked, neighbour):
+        newcomer = Use(scene.token("west", "nxos"), line=revoked.line)
+        calls = [scene.devices.redeem(server, newcomer), *scene.commands(neighbour)]
+        expect(all(call.is_verdict for call in calls), "the line to be barred", *calls)
+        stop = scene.devices.account(server, stopped, "stop")
+        expect(stop.answer == YES, "the stop record to be kept", stop)
+    scene.expect_permitted(scene.redeem(scene.token("west", "nxos"), line=revoked.line))
+    return "barred until both shells had stopped, then open"
+
+
+def late_unlock_lifts_no_newer_lock(scene):
+    job, server = scene.fleet.jobs[2], scene.server("east")
+    login = scene.redeem(scene.token("east", sign_in=scene.sign_in("east", job)))
+    lock, unlock = [(kind, "principal", job.name) for kind in ("lock", "unlock")]
+    first = scene.mark("west", lock)
+    scene.mark("west", unlock, lock=first.index)
+    second = scene.mark("central", lock)
+    late = scene.api.mark(scene.server("west"), scene.admin, [unlock], lock=first.index)
+    expect(late.reason == "conflict", "the late unlock to conflict", late)
+    time.sleep(DENY_S)
+    call, _ = scene.api.key_sign_in(server, job)
+    expect(call.answer == NO, "the newer lock to stand", call)
+    scene.mark("west", unlock, lock=second.index)
+    time.sleep(DENY_S)
+    scene.sign_in("east", job)
+    scene.expect_revoked(login)
+    return "the newer lock stood; its own unlock let the job in, and revived nothing"
+
+
+def wrong_codes_count_across_regions(scene):
+    engineer, step, server = scene.fresh_engineer(), totp.current_step(), scene.server("west")
+    call, sign_in = scene.api.code_sign_in(server, engineer, step)
+    login = scene.redeem(scene.token("west", sign_in=expect(sign_in, "a sign-in", call)))
+    for each in scene.fleet.servers[:5]:
+        scene.api.code_sign_in(each, engineer, step=0)
+    call, _ = scene.api.code_sign_in(scene.fleet.servers[5], engineer, step + 1)
+    expect(call.answer == NO, "five wrong codes to lock sign-ins", call)
+    scene.expect_permitted(login)
+    time.sleep(DENY_S)
+    scene.mark("east", ("unlock", "principal", engineer.name))
+    calls = [scene.api.code_sign_in(server, engineer, each)[0] for each in (step, step + 1)]
+    expect([call.answer for call in calls] == [NO, YES], "only the unspent step to pass", *calls)
+    return "5 wrong codes on 5 servers locked sign-ins and ended no login; the step stayed spent"
+
+
+def removed_principal_loses_its_login(scene):
+    job = scene.fleet.jobs[4]
+    login = scene.redeem(scene.token("central", sign_in=scene.sign_in("central", job)))
+    scene.expect_permitted(login, scene.fleet.servers)
+    call = scene.api.apply(
+        scene.server("east"), scene.admin, {"remove": {"principals": [job.name]}}
+    )
+    expect(call.answer == YES, "the removal to be saved", call)
+    time.sleep(DENY_S)
+    calls = scene.commands(login, scene.fleet.servers)
+    expect(all(call.is_verdict for call in calls), "every server to deny", *calls)
+    return f"{len(calls)} servers denied 2 s after the removal"

@@ -1,0 +1,130 @@
+"""A lab with its clients, and the steps that scenarios have in common."""
+
+import time
+
+from clients.devices import Use
+from cluster.users import MEMBER_AT_WORK, Users, at_once, poll
+from record import YES
+
+RECOVERY_S = 60
+
+
+class Broken(Exception):
+    """The cluster did not do what it promises."""
+
+
+def expect(held, what, *evidence):
+    if not held:
+        raise Broken("\n    ".join([f"expected {what}", *map(str, evidence)]))
+    return held
+
+
+def passed(calls):
+    return [call for call in calls if call.answer == YES]
+
+
+class Scene(Users):
+    def __init__(self, lab, calls_file):
+        super().__init__(lab.fleet, calls_file)
+        self.lab = lab
+        self._engineers = iter(lab.fleet.engineers)
+
+    def fresh_engineer(self):
+        return next(self._engineers)
+
+    def server(self, region):
+        return self.fleet.servers_in(region)[0]
+
+    def sign_in(self, region, job=None):
+        call, sign_in = self.api.key_sign_in(self.server(region), job or self.fleet.jobs[0])
+        return expect(sign_in, "a job to sign in", call)
+
+    def token(self, region, platform="ios", sign_in=None):
+        device = self.fleet.device(region, platform)
+        call, token = self.api.mint(self.server(region), sign_in or self.sign_in(region), device)
+        return expect(token, "a token", call)
+
+    def redeem(self, token, **how):
+        use = Use(token, **how)
+        call = self.devices.redeem(self.server(token.device.region), use)
+        expect(call.answer == YES, "a login", call)
+        return use
+
+    def login(self, region):
+        return self.redeem(self.token(region))
+
+    def commands(self, login, servers=None):
+        """One command through each server, by default those of the device's region."""
+        servers = servers or self.fleet.servers_in(login.device.region)
+        return at_once(lambda server: self.devices.command(server, login), servers)
+
+    def expect_permitted(self, login, servers=None):
+        calls = self.commands(login, servers)
+        expect(passed(calls) == calls, "the command to be permitted", *calls)
+
+    def expect_revoked(self, login, servers=None):
+        calls = self.commands(login, servers)
+        expect(all(call.says_revoked for call in calls), "a denial as revoked", *calls)
+
+    def mark(self, region, mark, **extra):
+        call = self.api.mark(self.server(region), self.admin, [mark], **extra)
+        expect(call.answer == YES, "the mark to be saved", call)
+        return call
+
+    def revoke(self, region, login):
+        return self.mark(region, ("revoke", "token", login.token.id))
+
+    def seconds_to_deny(self, login, servers, since, limit_s):
+        """Until the last server's first denial as revoked was asked for."""
+
+        def first_denial(server):
+            def denial():
+                call = self.devices.command(server, login)
+                return call.says_revoked and call
+
+            return expect(poll(denial, limit_s + 1, 0.02), f"{server.id} to deny in {limit_s} s")
+
+        seconds = max(call.sent for call in at_once(first_denial, servers)) - since
+        expect(seconds <= limit_s, f"denials within {limit_s} s, not {seconds:.2f} s")
+        return max(0, seconds)
+
+    def seconds_to_serve(self, region):
+        """Until every server of the region gives a login."""
+        began, device = time.time(), self.fleet.device(region)
+
+        def serves(server):
+            _, sign_in = self.api.key_sign_in(server, self.fleet.jobs[0])
+            return sign_in and self.log_in(server, sign_in, device)
+
+        servers = self.fleet.servers_in(region)
+        expect(poll(lambda: all(map(serves, servers)), RECOVERY_S), f"{region} to serve again")
+        return time.time() - began
+
+    def seconds_to_save(self, region):
+        """Until a change through this region is saved."""
+        began, mark = time.time(), ("revoke", "principal", self.fleet.jobs[-1].name)
+
+        def saves():
+            return self.api.mark(self.server(region), self.admin, [mark]).answer == YES
+
+        expect(poll(saves, RECOVERY_S), f"{region} to save changes again")
+        return time.time() - began
+
+    def expect_waiting(self, member):
+        """Returns what it says that it waits for."""
+        report = poll(lambda: self.member_report(member).get("waiting_for"), RECOVERY_S)
+        return expect(report, f"{member.id} to be reported as waiting")
+
+    def settle(self):
+        """Waits until the cluster is whole, so that the next scenario starts clean."""
+        stores = [m for shards in self.fleet.shards.values() for shard in shards for m in shard]
+
+        def whole():
+            for region in self.fleet.regions:
+                reports = self.api.processes(self.server(region), self.admin)
+                for member in [*stores, *self.fleet.directories.values()]:
+                    if reports.get(member.id, {}).get("state") not in MEMBER_AT_WORK:
+                        return False
+            return all(self.api.state(server) == "current" for server in self.fleet.servers)
+
+        expect(poll(whole, RECOVERY_S), "every process to be back at work")

@@ -1,0 +1,84 @@
+from tests.stories import NO_LEASE, REVOKED, Story
+
+
+class Deadlines(Story):
+    def test_a_connected_region_has_two_seconds(self):
+        self.revoke(10)
+        self.command(11.9)
+        self.command(12.1, **REVOKED)
+        self.holds("P6a")
+        self.command(12.2)
+        self.breaks("P6a")
+
+    def test_a_cut_region_has_ten_seconds_from_the_heal(self):
+        self.fault("cut", "west", 5, 40)
+        self.revoke(20)
+        self.command(49.9)
+        self.command(50.1, **REVOKED)
+        self.holds("P6b")
+        self.command(50.2)
+        self.breaks("P6b")
+
+    def test_neither_a_pause_nor_another_regions_cut_moves_the_deadline(self):
+        self.fault("pause", "west-server", 5, 20)
+        self.fault("cut", "central", 5, 40)
+        self.revoke(10)
+        self.command(20.1)
+        self.breaks("P6a")
+
+    def test_a_denial_for_want_of_a_lease_is_no_case(self):
+        self.revoke(10)
+        self.command(20, **NO_LEASE)
+        self.assertEqual(0, self.tally("P6a").cases)
+
+    def test_a_receipt_outlives_the_mark(self):
+        self.revoke(10)
+        self.redeem(20, "r")
+        self.holds("P2")
+
+    def test_a_mark_on_a_principal_kills_what_it_had_and_nothing_later(self):
+        self.change(10, [("revoke", "principal", "alice")])
+        self.command(13, **REVOKED)
+        self.call(13, "key_sign_in", sign_in="later")
+        self.holds("P6a")
+        self.call(14, "mint", sign_in="later", device="router", **REVOKED)
+        self.mint(14, "u")
+        self.breaks("S1", "P6a")
+
+    def test_a_locked_job_must_not_sign_in(self):
+        self.change(10, [("lock", "principal", "alice")])
+        self.call(13, "key_sign_in", sign_in="later")
+        self.breaks("M2")
+
+
+class Restarts(Story):
+    def test_a_mark_lost_by_the_directory_breaks_p5(self):
+        self.revoke(10)
+        self.fault("wipe", "east-directory", 15, 16)
+        self.command(30, **REVOKED)
+        self.holds("P5")
+        self.command(31)
+        self.breaks("P5", "P6a")
+
+    def test_an_index_given_twice_shows_a_forgotten_change(self):
+        self.revoke(10, "x", index=5)
+        self.revoke(11, "y", index=6)
+        self.holds("M1")
+        self.revoke(12, "z", index=6)
+        self.breaks("M1")
+
+    def test_a_mark_lifted_by_a_restart_breaks_p9(self):
+        self.revoke(10)
+        self.fault("replay_snapshots", "west-server", 15, 16)
+        self.command(30, **REVOKED)
+        self.holds("P9")
+        self.command(31)
+        self.breaks("P9", "P6a")
+
+    def test_a_mark_once_enforced_holds_even_before_its_deadline(self):
+        self.fault("cut", "west", 10.2, 60)
+        self.revoke(10)
+        self.command(11, **REVOKED)
+        self.fault("delete_snapshots", "west-server", 15, 16)
+        self.command(30)
+        self.breaks("P9")

@@ -1,0 +1,64 @@
+import contextlib
+import io
+import math
+
+from checker import report
+from record import GARBLED, NO
+from tests.stories import NO_LEASE, USED, Story
+
+
+class Service(Story):
+    def test_denying_everything_fails(self):
+        for call in self.record.calls:
+            call.answer = NO
+        del self.record.calls[1:]
+        self.breaks("S1")
+
+    def test_a_promise_with_no_case_fails_the_run(self):
+        self.breaks()
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            self.assertFalse(report.judge(self.record))
+        self.assertIn("UNTESTED", printed.getvalue())
+
+    def test_one_lost_member_excuses_an_election_and_no_more(self):
+        self.fault("kill", "west-store-0", 10, 40)
+        self.command(11, **NO_LEASE)
+        self.command(20)
+        self.holds("S1", "P11a")
+        self.command(21, **NO_LEASE)
+        self.breaks("S1")
+
+    def test_no_fault_excuses_a_forgotten_login(self):
+        self.fault("wipe", "west-store-0", 10, 11)
+        self.command(11, answer=NO, reason="There is no live login on this line.")
+        self.breaks("S1", "P11a")
+
+    def test_a_member_must_come_back(self):
+        self.fault("wipe", "west-store-0", 10, 11, recovered=math.inf)
+        self.breaks("P11b")
+
+
+class Devices(Story):
+    def test_a_forbidden_command_must_be_denied(self):
+        self.command(2, text="do reload")
+        self.breaks("D1")
+
+    def test_a_refused_login_opens_no_line(self):
+        self.redeem(2, "second", **USED)
+        self.command(3, "second")
+        self.breaks("D2")
+
+    def test_a_stop_record_closes_the_line_once_caches_expire(self):
+        self.call(2, "stop", device="router", token="t", request="r")
+        self.command(6)
+        self.breaks()
+        self.command(8)
+        self.breaks("D2")
+
+    def test_a_late_answer_counts_as_silence(self):
+        self.command(2, took=2.5)
+        self.breaks("D3")
+
+    def test_an_error_for_a_command_is_a_fault(self):
+        self.command(2, answer=GARBLED)
+        self.breaks("D3", "D4", "S1")
