@@ -61,8 +61,7 @@ public final class Authorizer {
       Device device, Line line, @Nullable String command, long cameAtMs) {
     return core.lease
         .require(cameAtMs + Core.HOLD_MS - core.loop.monotonicMs())
-        .thenCompose(
-            _ -> read(device, line, cameAtMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs()))
+        .thenCompose(_ -> read(device, line, cameAtMs + Core.HOLD_MS - core.loop.monotonicMs()))
         .thenApply(
             summary ->
                 summary.refusal().isPresent()

@@ -31,7 +31,7 @@ final class Core {
   /** A device gives up after 3 s at the soonest, and takes a late denial for silence. */
   static final long DEVICE_PATIENCE_MS = 1900;
 
-  /** How long a request waits for a lease. */
+  /** How long a request waits for a lease, and a command for that and its line together. */
   static final long HOLD_MS = 1500;
 
   private static final long OWN_WRITE_WAIT_MS = 400;
