@@ -43,6 +43,7 @@ public final class LoadProcess implements AutoCloseable {
   private static final long WIND_DOWN_LIMIT_US = 60 * SECOND;
 
   private static final long PREPARATION_LIMIT_US = 900 * SECOND;
+  private static final int API_THREADS = 2;
   private static final long WRITE_EVERY_US = 20 * MILLISECOND;
 
   private final Plan plan;
@@ -62,7 +63,7 @@ public final class LoadProcess implements AutoCloseable {
 
   public LoadProcess(Plan plan) throws IOException {
     this.plan = plan;
-    transport = new HttpsTransport(Path.of(plan.lab().ca()), 1);
+    transport = new HttpsTransport(Path.of(plan.lab().ca()), API_THREADS);
     accounts = new Accounts(plan);
     authenticators = new Authenticators(plan.lab().engineers());
     seeds = new SplittableRandom(plan.workload().seed() * 10_007 + plan.part().number());

@@ -123,7 +123,7 @@ public final class Api {
 
     private void ended(
         int server, long sentUs, long tookUs, @Nullable Response response, Throwable failure) {
-      connections.get(server).free();
+      connections.get(server).free(response != null);
       heard(
           server,
           sentUs,

@@ -5,9 +5,11 @@ import java.util.Queue;
 
 /**
  * One thread's connections to one server's API. A request waits for a free one: a new connection
- * for each would answer a slow server with a storm of TLS handshakes, and keep it slow.
+ * for each would answer a slow server with a storm of TLS handshakes, and keep it slow. So their
+ * number grows only as answers come, and halves when one is lost.
  */
 final class Connections {
+  private static final int LEAST = 2;
   private static final int MOST = 48;
 
   /** A request that is waiting its turn. */
@@ -17,6 +19,7 @@ final class Connections {
   }
 
   private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private int allowed = LEAST;
   private int busy;
 
   void use(Waiter waiter) {
@@ -24,13 +27,14 @@ final class Connections {
     sendWaiting();
   }
 
-  void free() {
+  void free(boolean answered) {
+    allowed = Math.clamp(answered ? allowed + 1 : allowed / 2, LEAST, MOST);
     busy--;
     sendWaiting();
   }
 
   private void sendWaiting() {
-    while (busy < MOST && !waiting.isEmpty()) {
+    while (busy < allowed && !waiting.isEmpty()) {
       if (waiting.remove().send()) {
         busy++;
       }
