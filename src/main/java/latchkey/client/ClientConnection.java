@@ -1,5 +1,6 @@
 package latchkey.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBufUtil;
@@ -15,63 +16,47 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.ScheduledFuture;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
 import org.jspecify.annotations.Nullable;
 
 /** One kept connection to a server, with at most one request in flight. */
 final class ClientConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
-  private record Pending(
-      CompletableFuture<Response> response, Runnable release, ScheduledFuture<?> deadline) {}
-
   private final URI server;
-  private final Channel channel;
-  private final SslHandler tls;
-  private @Nullable Pending pending;
-  private boolean sent;
+  private final Consumer<ClientConnection> onFree;
+  private @Nullable Channel channel;
+  private @Nullable CompletableFuture<Response> pending;
 
-  ClientConnection(URI server, Channel channel, SslHandler tls) {
+  ClientConnection(URI server, Consumer<ClientConnection> onFree) {
     this.server = server;
-    this.channel = channel;
-    this.tls = tls;
+    this.onFree = onFree;
   }
 
-  static ClientConnection of(Channel channel) {
-    return channel.pipeline().get(ClientConnection.class);
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
   }
 
-  /** Sends the request, and runs {@code release} if the connection can carry another. */
-  void exchange(Request request, CompletableFuture<Response> response, Runnable release) {
-    channel.eventLoop().execute(() -> begin(request, response, release));
+  boolean isOpen() {
+    return channel().isActive();
   }
 
-  private void begin(Request request, CompletableFuture<Response> response, Runnable release) {
-    long timeoutMs = request.timeout().toMillis();
-    Runnable giveUp = () -> fail("no answer in " + timeoutMs + " ms");
-    sent = false;
-    pending =
-        new Pending(
-            response,
-            release,
-            channel.eventLoop().schedule(giveUp, timeoutMs, TimeUnit.MILLISECONDS));
-    // Nothing is written before the handshake ends, so a failure until then is surely harmless.
-    tls.handshakeFuture()
-        .addListener(
-            handshake -> {
-              if (!handshake.isSuccess()) {
-                fail(describe(handshake.cause()));
-              } else if (!channel.isActive()) {
-                fail("the connection closed");
-              } else {
-                sent = true;
-                channel.writeAndFlush(encode(request), channel.voidPromise());
-              }
-            });
+  void carry(Request request, CompletableFuture<Response> response) {
+    pending = response;
+    channel().writeAndFlush(encode(request), channel().voidPromise());
+  }
+
+  /** Closes the connection. The request in flight may have arrived. */
+  void fail(String why) {
+    CompletableFuture<Response> failed = pending;
+    pending = null;
+    channel().close();
+    if (failed != null) {
+      failed.completeExceptionally(new NoAnswerException(server, true, why));
+    }
   }
 
   private FullHttpRequest encode(Request request) {
@@ -98,17 +83,18 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpResponse http) {
-    Pending answered = take();
-    if (answered == null || !http.decoderResult().isSuccess() || !HttpUtil.isKeepAlive(http)) {
-      channel.close();
+    CompletableFuture<Response> answered = pending;
+    if (answered == null || !http.decoderResult().isSuccess()) {
+      fail("the reply is not HTTP");
+      return;
+    }
+    pending = null;
+    if (HttpUtil.isKeepAlive(http)) {
+      onFree.accept(this);
     } else {
-      answered.release().run();
+      channel().close();
     }
-    if (answered != null) {
-      answered
-          .response()
-          .complete(new Response(http.status().code(), ByteBufUtil.getBytes(http.content())));
-    }
+    answered.complete(new Response(http.status().code(), ByteBufUtil.getBytes(http.content())));
   }
 
   @Override
@@ -121,21 +107,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
     fail(describe(cause));
   }
 
-  private void fail(String why) {
-    Pending failed = take();
-    channel.close();
-    if (failed != null) {
-      failed.response().completeExceptionally(new NoAnswerException(server, sent, why));
-    }
-  }
-
-  private @Nullable Pending take() {
-    Pending taken = pending;
-    pending = null;
-    if (taken != null) {
-      taken.deadline().cancel(false);
-    }
-    return taken;
+  private Channel channel() {
+    return requireNonNull(channel);
   }
 
   static String describe(Throwable failure) {

@@ -103,10 +103,20 @@ public final class HttpsListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new SslHandler(tls.newEngine(), handshakes),
+            new SslHandler(tls.newEngine(), step -> shakeHands(channel, step)),
             connection.firstByteWatch(),
             new HttpServerCodec(decoding),
             connection);
+  }
+
+  /** Work for a client that has given up would only make the next one give up too. */
+  private void shakeHands(Channel channel, Runnable step) {
+    handshakes.execute(
+        () -> {
+          if (channel.isActive()) {
+            step.run();
+          }
+        });
   }
 
   private void dropOverdue() {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import latchkey.client.HttpsTransport;
 import latchkey.client.NoAnswerException;
 import latchkey.client.Transport.Request;
@@ -121,6 +122,25 @@ class HttpsListenerTest {
       assertThat(status(first, "/echo", "good", 1)).isEqualTo(200);
       assertThat(noAnswer(() -> status(second, "/echo", "good", 1)).sent()).isFalse();
       assertThat(status(first, "/echo", "good", 1)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aBurstSharesTheConnectionsThatThereAre() throws Exception {
+    start(new Limits(3, 60_000, 60_000));
+    try (var transport = transportTrusting(AUTHORITY)) {
+      status(transport, "/echo", "good", 1);
+      List<byte[]> bodies =
+          IntStream.range(0, 500).mapToObj(i -> ("body " + i).getBytes(UTF_8)).toList();
+      var responses =
+          bodies.stream()
+              .map(
+                  body ->
+                      transport.send(
+                          url(), new Request("/echo", "good", body, Duration.ofSeconds(60))))
+              .toList();
+      assertThat(responses.stream().map(response -> response.join().body()))
+          .containsExactlyElementsOf(bodies);
     }
   }
 

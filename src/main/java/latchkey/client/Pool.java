@@ -1,0 +1,162 @@
+package latchkey.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.net.URI;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import latchkey.client.Transport.Request;
+import latchkey.client.Transport.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one server, all on one thread. A request takes whichever is free first.
+ *
+ * <p>Only a few are dialled at a time. A handshake for each request that found none free would turn
+ * a moment's delay into thousands of handshakes, and those into a long delay.
+ */
+final class Pool {
+  private static final int MAX_DIALS = 8;
+  private static final int DIAL_TIMEOUT_MS = 3_000;
+  private static final int HANDSHAKE_TIMEOUT_MS = 6_000;
+  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+  private static final class Exchange {
+    final Request request;
+    final CompletableFuture<Response> response = new CompletableFuture<>();
+    @Nullable ClientConnection carrier;
+
+    Exchange(Request request) {
+      this.request = request;
+    }
+  }
+
+  private final URI server;
+  private final SslContext tls;
+  private final EventLoop loop;
+  private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
+  private final SequencedSet<ClientConnection> free = new LinkedHashSet<>();
+  private int dialling;
+  private int open;
+
+  Pool(URI server, SslContext tls, EventLoop loop) {
+    this.server = server;
+    this.tls = tls;
+    this.loop = loop;
+  }
+
+  CompletableFuture<Response> send(Request request) {
+    var exchange = new Exchange(request);
+    loop.execute(
+        () -> {
+          var deadline =
+              loop.schedule(
+                  () -> giveUp(exchange), request.timeout().toMillis(), TimeUnit.MILLISECONDS);
+          exchange.response.whenComplete((_, _) -> deadline.cancel(false));
+          waiting.add(exchange);
+          dispatch();
+        });
+    return exchange.response;
+  }
+
+  private void giveUp(Exchange exchange) {
+    String why = "no answer in " + exchange.request.timeout().toMillis() + " ms";
+    if (exchange.carrier != null) {
+      exchange.carrier.fail(why);
+    } else {
+      failUnsent(exchange, why);
+    }
+  }
+
+  private void failUnsent(Exchange exchange, String why) {
+    waiting.remove(exchange);
+    exchange.response.completeExceptionally(new NoAnswerException(server, false, why));
+  }
+
+  private void dispatch() {
+    while (!waiting.isEmpty() && !free.isEmpty()) {
+      ClientConnection connection = free.removeLast();
+      if (connection.isOpen()) {
+        Exchange exchange = waiting.removeFirst();
+        exchange.carrier = connection;
+        connection.carry(exchange.request, exchange.response);
+      }
+    }
+    for (int wanted = Math.min(MAX_DIALS, waiting.size()) - dialling; wanted > 0; wanted--) {
+      dial();
+    }
+  }
+
+  private void release(ClientConnection connection) {
+    free.add(connection);
+    dispatch();
+  }
+
+  private void dial() {
+    dialling++;
+    int port = server.getPort() < 0 ? 443 : server.getPort();
+    var connection = new ClientConnection(server, this::release);
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
+            .handler(connection)
+            .connect(server.getHost(), port);
+    connected.addListener(
+        _ -> {
+          if (connected.isSuccess()) {
+            secure(connected.channel(), port, connection);
+          } else {
+            dialFailed(connected.cause());
+          }
+        });
+  }
+
+  private void secure(Channel channel, int port, ClientConnection connection) {
+    SslHandler handler = tls.newHandler(channel.alloc(), server.getHost(), port);
+    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+    channel
+        .pipeline()
+        .addFirst(handler, new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES));
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (!handshake.isSuccess()) {
+                dialFailed(handshake.cause());
+                return;
+              }
+              dialling--;
+              open++;
+              channel.closeFuture().addListener(_ -> closed(connection));
+              release(connection);
+            });
+  }
+
+  /** With connections open, the server may just be full, and those will carry the requests. */
+  private void dialFailed(Throwable cause) {
+    dialling--;
+    if (open == 0) {
+      List.copyOf(waiting)
+          .forEach(exchange -> failUnsent(exchange, ClientConnection.describe(cause)));
+    }
+  }
+
+  private void closed(ClientConnection connection) {
+    open--;
+    free.remove(connection);
+    dispatch();
+  }
+}
