@@ -80,8 +80,11 @@ final class Lines {
 
   /** A command on a barred line shows that a shell may still be there. */
   void noteCommand(Line line, long nowMs) {
-    if (isBarred(line)) {
-      bar(requireNonNull(lines.get(line)), nowMs);
+    OpenLine open = lines.get(line);
+    if (open != null
+        && isBarred(line)
+        && (open.bar != null || open.holdsALoginDeadForGood(mirror))) {
+      bar(open, nowMs);
     }
   }
 

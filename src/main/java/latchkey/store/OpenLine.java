@@ -28,6 +28,7 @@ final class OpenLine {
   private long checkedAt = -1;
   private @Nullable Refusal firstDeath;
   private int dead;
+  private boolean deadForGood;
 
   OpenLine(Line line) {
     this.line = line;
@@ -39,10 +40,14 @@ final class OpenLine {
       checkedAt = mirror.index();
       firstDeath = null;
       dead = 0;
+      deadForGood = false;
       for (Login login : logins) {
         Refusal refusal = mirror.view().marks().against(login.token());
         firstDeath = firstDeath == null ? refusal : firstDeath;
         dead += refusal == null ? 0 : 1;
+        // A sign-in from beyond this index shows that the lock is released before it.
+        boolean passing = refusal == Refusal.LOCKED && login.token().signIn().epoch() > checkedAt;
+        deadForGood |= refusal != null && !passing;
       }
     }
     if (dead == 0 || dead == logins.size()) {
@@ -53,6 +58,11 @@ final class OpenLine {
       case SHARED -> Refusal.BARRED;
       case UNASKED -> null;
     };
+  }
+
+  /** Whether a login here is dead, and no unlock that is still on its way will change that. */
+  boolean holdsALoginDeadForGood(Mirror mirror) {
+    return death(mirror) != null && deadForGood;
   }
 
   /** The login must be one that no mark hits. */
