@@ -1,0 +1,160 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.DONE;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BOB;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.World;
+
+/** How commands find their login, and what keeps a new login from reviving a revoked shell. */
+class LinesTest {
+  @InWorlds
+  void aRevokedLoginBarsASharedLineUntilEveryShellOnItHasStopped(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var revoked = west.logIn(alice, SWITCH);
+    var beside = west.logIn(alice, SWITCH);
+
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(revoked.run("show version")).isEqualTo(BARRED);
+    assertThat(beside.run("show version")).isEqualTo(BARRED);
+    assertThat(west.logIn(BOB, SWITCH).run("show version")).isEqualTo(PERMITTED);
+
+    assertThat(beside.stop()).isEqualTo(DONE);
+    assertThat(beside.stopAt(world.server(WEST, 1).server()).await()).isEqualTo(DONE);
+    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(BARRED);
+
+    assertThat(revoked.stop()).isEqualTo(DONE);
+    assertThat(west.logIn(alice, SWITCH).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aBarLastsOneLoginLifetimePastTheLinesLastCommand(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var revoked = west.logIn(alice, SWITCH);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+
+    world.runFor(ofSeconds(50));
+    assertThat(revoked.run("show version")).isEqualTo(REVOKED);
+    world.runFor(ofSeconds(58));
+    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(BARRED);
+
+    world.runFor(ofSeconds(3));
+    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(ACCEPTED);
+  }
+
+  @InWorlds
+  void catchingUpThroughALockThatIsOverBarsNoLine(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    long lock = east.lock(Subject.principal(ALICE));
+    Device pageful = Population.device("pageful", EAST, Platform.EOS, 300_000);
+    assertThat(east.apply(new Edit.PutDevice(pageful))).isEqualTo(SAVED);
+    assertThat(east.unlock(Subject.principal(ALICE), lock)).isEqualTo(SAVED);
+    var shell = world.region(WEST).logIn(east.signIn(ALICE), SWITCH);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aShellWithAPortOfItsOwnIsRevokedAlone(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var revoked = west.open(west.connect(alice, ROUTER, "tty-a"));
+    var beside = west.open(west.connect(alice, ROUTER, "tty-b"));
+
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(revoked.run("show version")).isEqualTo(REVOKED);
+    assertThat(beside.run("show version")).isEqualTo(PERMITTED);
+    var next = west.open(west.connect(alice, ROUTER, "tty-a"));
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aLateStopRecordDoesNotCloseThePortsNextShell(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var former = west.open(west.connect(alice, ROUTER, "tty-a"));
+    var next = west.open(west.connect(alice, ROUTER, "tty-a"));
+
+    assertThat(former.stop()).isEqualTo(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aLateCopyOfAnOlderTokenDoesNotReviveARevokedShellOnItsPort(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var delayed = west.connect(alice, ROUTER, "tty-a");
+    var revoked = west.open(west.connect(alice, ROUTER, "tty-a"));
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(delayed.redeem()).isEqualTo(ACCEPTED);
+
+    assertThat(revoked.run("show version")).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aStopClosesTheLineAtOnceHereAndWithinFiveSecondsElsewhere(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(WEST).logIn(ALICE, SWITCH);
+    assertThat(world.server(WEST, 1).run(shell, "show version")).isEqualTo(PERMITTED);
+
+    assertThat(shell.stop()).isEqualTo(DONE);
+
+    assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
+    world.runFor(ofSeconds(5));
+    assertThat(world.server(WEST, 1).run(shell, "show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void aLoginEndsWithItsLifetimeAndOutlivesItsSignIn(long seed) {
+    var world =
+        World.threeRegions(seed, Map.of("login_lifetime", "60s", "sign_in_lifetime", "30s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var shell = west.logIn(alice, ROUTER);
+
+    world.runFor(ofSeconds(59));
+    assertThat(west.tryMint(alice, ROUTER)).isEqualTo(SIGN_IN_EXPIRED);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+    world.runFor(ofMillis(1100));
+    assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
+  }
+}

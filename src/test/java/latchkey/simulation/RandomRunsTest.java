@@ -1,0 +1,31 @@
+package latchkey.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.simulation.random.RandomRun;
+import latchkey.simulation.random.Seeds;
+import org.junit.jupiter.api.Test;
+
+/** A quick sample of the random runs. {@code scripts/simulate.sh} runs any number of them. */
+class RandomRunsTest {
+  @Test
+  void everyInvariantIsTestedAndHolds() {
+    Seeds seeds = Seeds.run(1, 200, 4);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(Invariant.values())
+        .allSatisfy(invariant -> assertThat(seeds.tally().tested(invariant)).isPositive());
+  }
+
+  @InWorlds
+  void aSeedReplaysExactly(long seed) {
+    RandomRun first = new RandomRun(seed).run();
+    RandomRun other = new RandomRun(-seed).run();
+    RandomRun again = new RandomRun(seed).run();
+
+    assertThat(again.story()).isEqualTo(first.story());
+    assertThat(again.fingerprint())
+        .isEqualTo(first.fingerprint())
+        .isNotEqualTo(other.fingerprint());
+  }
+}

@@ -1,0 +1,57 @@
+package latchkey.simulation.check;
+
+import latchkey.simulation.world.Change;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.World;
+
+/** Holds a world to every {@link Invariant}: its servers as it runs, and its history at the end. */
+public final class Checker {
+  /** A change with this many marks takes more than one page of news, and counts as a flood. */
+  public static final int FLOOD_MARKS = 800;
+
+  /** No fault is shorter, except a cut, which is sampled as it happens. */
+  public static final long SAMPLE_PERIOD_MS = 40;
+
+  private final World world;
+  private final Truth truth;
+  private final ServerWatch servers;
+  private final ChangeCheck changes;
+
+  /** Starts watching. Each change must be made through {@link Canaries}. */
+  public Checker(World world) {
+    this.world = world;
+    truth = new Truth(world);
+    servers = new ServerWatch(world, truth);
+    changes = new ChangeCheck(world, truth, world.tally());
+    world.network().onChange(this::sample);
+    keepSampling();
+  }
+
+  /** Call it as soon as a server has said so. */
+  public void saved(Change change) {
+    changes.onSaved(change);
+  }
+
+  /** Each change must be saved or refused by now. */
+  public void checkHistory() {
+    History history = world.history();
+    var revocations = new Revocations(history);
+    var judge = new Judge(world, truth, revocations, world.tally());
+    changes.checkHistory();
+    history.changes.forEach(
+        change -> change.attempts.forEach(attempt -> judge.servedInPeace(attempt, change)));
+    new RedemptionCheck(judge, history, revocations, world.tally()).checkHistory();
+    new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
+    new CommandCheck(judge, history, revocations).checkHistory();
+  }
+
+  private void keepSampling() {
+    sample();
+    world.scheduler().after(SAMPLE_PERIOD_MS, this::keepSampling);
+  }
+
+  private void sample() {
+    truth.sample();
+    servers.sample();
+  }
+}

@@ -1,0 +1,106 @@
+package latchkey.simulation.check;
+
+import static latchkey.simulation.Invariant.LIFETIMES_HOLD;
+import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
+
+import java.util.List;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.server.Authorization;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.Shell;
+
+/** P6 and P7 as a shell meets them, and the reason for each denial. */
+record CommandCheck(Judge judge, History history, Revocations revocations) {
+  private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
+
+  /** Whether some token that was typed on this shell's line may be dead. */
+  static boolean mayHoldADeadLogin(
+      Shell shell, long byMs, History history, Revocations revocations) {
+    return onLineOf(shell, history).stream()
+        .anyMatch(other -> other.firstSentMs() <= byMs && revocations.mayKill(other.mint(), byMs));
+  }
+
+  void checkHistory() {
+    for (Shell shell : history.shells) {
+      String home = shell.mint().device().region();
+      shell.stops.forEach(stop -> judge.served(stop, home, shell));
+      List<Shell> line = onLineOf(shell, history);
+      for (var command : shell.commands) {
+        judge.served(command, home, shell);
+        if (command.outcome().isDecided()) {
+          judge.ceiling(command, shell);
+          if (!hasEnded(shell, line, command.endedMs())) {
+            check(command, shell, line);
+          }
+        }
+      }
+    }
+  }
+
+  private void check(Attempt<Authorization> command, Shell shell, List<Shell> line) {
+    long byMs = command.endedMs();
+    long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
+    if (revocations.surelyKill(shell.mint(), judge.truth().bindingIndex(command, byMs))) {
+      judge.denied(P6_THE_REVOKED_ARE_DENIED, command, shell);
+    }
+    if (line.size() == 1
+        && command.beganMs() > shell.firstDecided().endedMs() + lifetimeMs + SLACK_MS) {
+      judge.denied(LIFETIMES_HOLD, command, shell);
+    }
+    if (command.outcome().isYes() || byMs >= shell.firstSentMs() + lifetimeMs - SLACK_MS) {
+      return;
+    }
+    boolean cause =
+        switch (command.outcome()) {
+          case STALE -> true;
+          case REVOKED, BARRED -> mayHoldADeadLogin(shell, byMs, history, revocations);
+          case LOCKED, DEVICE_LOCKED ->
+              judge.mayBeLocked(
+                  command.outcome(),
+                  shell.asker().user(),
+                  shell.mint().device(),
+                  command.markIndex(),
+                  byMs);
+          case NO_LOGIN -> mayGetAnothersStop(shell, line);
+          default -> false;
+        };
+    judge.hasCause(command, cause, shell);
+  }
+
+  /** A command that waited in a paused server may be decided when its shell is gone. */
+  private static boolean hasEnded(Shell shell, List<Shell> line, long byMs) {
+    return shell.stops.stream().anyMatch(stop -> stop.beganMs() <= byMs)
+        || (hasOwnPort(shell)
+            && line.subList(line.indexOf(shell) + 1, line.size()).stream()
+                .anyMatch(
+                    next ->
+                        next.mint().attempt() != shell.mint().attempt()
+                            && next.firstSentMs() <= byMs));
+  }
+
+  /** If start records are lost, nothing tells the stop of a port's last shell from this one's. */
+  private static boolean mayGetAnothersStop(Shell shell, List<Shell> line) {
+    return hasOwnPort(shell)
+        && line.subList(0, line.indexOf(shell)).stream()
+            .filter(former -> !former.stops.isEmpty())
+            .anyMatch(
+                former ->
+                    former.stops.stream()
+                        .noneMatch(
+                            stop ->
+                                stop.outcome().isYes() && stop.endedMs() < shell.firstSentMs()));
+  }
+
+  private static boolean hasOwnPort(Shell shell) {
+    return shell.asker().line().kind() == LineKind.OWN_PORT;
+  }
+
+  private static List<Shell> onLineOf(Shell shell, History history) {
+    Line line = shell.asker().line();
+    return history.shells.stream().filter(other -> other.asker().line().equals(line)).toList();
+  }
+}

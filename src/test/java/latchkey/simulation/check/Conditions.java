@@ -1,0 +1,116 @@
+package latchkey.simulation.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Layout;
+import latchkey.simulation.machine.Network;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.World;
+
+/** What one region really went through, which the promises make their deadlines depend on. */
+final class Conditions {
+  /** P6: a region has this long after it regains a majority. */
+  static final long HEAL_MS = 10_000;
+
+  /** How far a group's time may be from the true one. */
+  static final long CLOCK_SLACK_MS = 1000;
+
+  /** Its witness can ask two directory members that answer, over paths of normal speed. */
+  final Timeline connected = new Timeline();
+
+  /** No round trip to either other region can complete. */
+  final Timeline cutOff = new Timeline();
+
+  /** All its store members and servers are ready. */
+  final Timeline calm = new Timeline();
+
+  /** Both calm and connected. */
+  final Timeline confirming = new Timeline();
+
+  /** No round that it sent within the ceiling can have found a majority. */
+  final Timeline pastCeiling = new Timeline();
+
+  /** Neither a path to a directory member nor such a member is slow. */
+  final Timeline fast = new Timeline();
+
+  private final World world;
+  private final Region region;
+  private final List<Node> nodes;
+  private final List<Member> witness;
+
+  /** When each directory member could last have been asked, and could last have been heard. */
+  private final long[] askableMs = new long[Layout.REGIONS];
+
+  private final long[] audibleMs = new long[Layout.REGIONS];
+  private final List<Long> shiftsMs = new ArrayList<>();
+  private int reached = (1 << Layout.REGIONS) - 1;
+
+  Conditions(World world, Region region) {
+    this.world = world;
+    this.region = region;
+    nodes = world.nodes(region).stream().filter(node -> !world.directory().contains(node)).toList();
+    witness = world.witness(region);
+  }
+
+  void sample() {
+    long nowMs = world.scheduler().nowMs();
+    Network network = world.network();
+    int here = region.number();
+    int reachedNow = 0;
+    boolean anyRoundTrip = false;
+    boolean anySlow = false;
+    for (int there = 0; there < Layout.REGIONS; there++) {
+      Member member = world.directory().get(there);
+      boolean out = network.isOpen(here, there);
+      boolean back = network.isOpen(there, here);
+      boolean slow = network.isSlow(here, there) || network.isSlow(there, here);
+      boolean runs = member.process().isRunning();
+      askableMs[there] = out && runs ? nowMs : askableMs[there];
+      audibleMs[there] = back && runs ? nowMs : audibleMs[there];
+      anyRoundTrip |= there != here && out && back;
+      anySlow |= slow || !member.machine().isWellConnected();
+      reachedNow |= out && back && !slow && member.isReady() ? 1 << there : 0;
+    }
+    if (reachedNow != reached && (shiftsMs.isEmpty() || shiftsMs.getLast() != nowMs)) {
+      shiftsMs.add(nowMs);
+    }
+    reached = reachedNow;
+    boolean isConnected = Integer.bitCount(reached) >= 2 && witnessCanAsk();
+    boolean isCalm = nodes.stream().allMatch(Node::isReady);
+    long ceilingMs = world.settings().stalenessCeiling().toMillis();
+    connected.set(nowMs, isConnected);
+    cutOff.set(nowMs, !anyRoundTrip);
+    calm.set(nowMs, isCalm);
+    confirming.set(nowMs, isCalm && isConnected);
+    pastCeiling.set(nowMs, nowMs - lastPossibleConfirmationMs() > ceilingMs + CLOCK_SLACK_MS);
+    fast.set(nowMs, !anySlow);
+  }
+
+  boolean isAtPeace() {
+    long nowMs = world.scheduler().nowMs();
+    return Integer.bitCount(reached) == Layout.REGIONS && calm.heldThroughout(nowMs, nowMs);
+  }
+
+  /** How often the set of directory members that it reaches changed. */
+  long shifts(long fromMs, long toMs) {
+    return shiftsMs.stream().filter(atMs -> fromMs <= atMs && atMs <= toMs).count();
+  }
+
+  private boolean witnessCanAsk() {
+    for (Member member : witness) {
+      if (!member.machine().isWellConnected() && member.leads()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long lastPossibleConfirmationMs() {
+    long one = Math.min(askableMs[0], audibleMs[0]);
+    long two = Math.min(askableMs[1], audibleMs[1]);
+    long three = Math.min(askableMs[2], audibleMs[2]);
+    return Math.clamp(three, Math.min(one, two), Math.max(one, two));
+  }
+}

@@ -1,0 +1,118 @@
+package latchkey.simulation.check;
+
+import static latchkey.simulation.Invariant.A_CALM_REGION_SERVES;
+import static latchkey.simulation.Invariant.EVERY_REFUSAL_HAS_A_CAUSE;
+import static latchkey.simulation.Invariant.P10_A_FLOOD_STALLS_NO_LOGIN;
+import static latchkey.simulation.Invariant.P7_A_CUT_REGION_SERVES;
+import static latchkey.simulation.Invariant.P7_NOTHING_IS_SERVED_PAST_THE_CEILING;
+import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
+import static latchkey.simulation.world.Outcome.STALE;
+
+import latchkey.model.Device;
+import latchkey.model.Subject;
+import latchkey.simulation.Invariant;
+import latchkey.simulation.Tally;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.World;
+
+/** The rules that every kind of request has in common. */
+record Judge(World world, Truth truth, Revocations revocations, Tally tally) {
+  /** A region is calm once it has had this long to elect leaders and renew leases. */
+  private static final long SETTLING_MS = 5000;
+
+  /** A lease in a cut, and a round. */
+  private static final long STEADY_MS = 8000;
+
+  /** Conditions are sampled, so a fault may show this much later than it struck. */
+  private static final long SAMPLING_MS = 2 * Checker.SAMPLE_PERIOD_MS;
+
+  private static final long ROUND_MS = 1000;
+
+  /** A device's request, a mint or a job's sign-in: all that a cut region must still serve. */
+  void served(Attempt<?> attempt, String homeRegion, Object subject) {
+    Conditions region = truth.around(attempt);
+    long fromMs = attempt.beganMs();
+    long toMs = Math.min(attempt.endedMs(), world.scheduler().nowMs()) + SAMPLING_MS;
+    if (!homeRegion.equals(attempt.server().region().label())) {
+      servedInPeace(attempt, subject);
+    } else if (region.calm.heldThroughout(fromMs - SETTLING_MS, toMs)
+        && region.fast.heldThroughout(fromMs - STEADY_MS, toMs)
+        && region.shifts(fromMs - STEADY_MS, toMs) <= 1) {
+      tally.check(
+          !region.connected.heldThroughout(fromMs, toMs)
+              ? P7_A_CUT_REGION_SERVES
+              : isInAFlood(attempt) ? P10_A_FLOOD_STALLS_NO_LOGIN : A_CALM_REGION_SERVES,
+          attempt.outcome().isDecided(),
+          () -> attempt + " for " + subject);
+    }
+  }
+
+  /** A request that needs other regions must be decided while nothing is wrong anywhere. */
+  void servedInPeace(Attempt<?> attempt, Object subject) {
+    long fromMs = attempt.beganMs() - Conditions.HEAL_MS;
+    long toMs = Math.min(attempt.endedMs(), world.scheduler().nowMs()) + SAMPLING_MS;
+    if (truth.peace.heldThroughout(fromMs, toMs)) {
+      tally.check(
+          A_CALM_REGION_SERVES, attempt.outcome().isDecided(), () -> attempt + " for " + subject);
+    }
+  }
+
+  boolean isPastCeiling(Attempt<?> attempt, long decidedByMs) {
+    return truth.around(attempt).pastCeiling.heldThroughout(attempt.beganMs(), decidedByMs);
+  }
+
+  /** Past the ceiling there is no yes, and within it no refusal for staleness. */
+  void ceiling(Attempt<?> attempt, Object subject) {
+    if (attempt.outcome().isDecided() && isPastCeiling(attempt, attempt.endedMs())) {
+      denied(P7_NOTHING_IS_SERVED_PAST_THE_CEILING, attempt, subject);
+    }
+    if (attempt.outcome() == STALE) {
+      tally.check(
+          P7_A_CUT_REGION_SERVES,
+          mayBeStale(attempt, attempt.endedMs()),
+          () -> attempt + " within the ceiling, for " + subject);
+    }
+  }
+
+  boolean mayBeStale(Attempt<?> attempt, long decidedByMs) {
+    long confirmedMs =
+        truth.around(attempt).confirming.lastHeldFor(Conditions.HEAL_MS, attempt.beganMs());
+    long ceilingMs = world.settings().stalenessCeiling().toMillis();
+    return decidedByMs - Math.max(0, confirmedMs)
+        >= ceilingMs - ROUND_MS - Conditions.CLOCK_SLACK_MS;
+  }
+
+  void denied(Invariant invariant, Attempt<?> attempt, Object subject) {
+    tally.check(invariant, !attempt.outcome().isYes(), () -> attempt + " for " + subject);
+  }
+
+  void hasCause(Attempt<?> attempt, boolean cause, Object subject) {
+    tally.check(EVERY_REFUSAL_HAS_A_CAUSE, cause, () -> attempt + " for " + subject);
+  }
+
+  /** Whether a lock on the principal, its key or the device may explain this refusal. */
+  boolean mayBeLocked(Outcome refusal, String principal, Device device, long index, long byMs) {
+    return refusal == DEVICE_LOCKED
+        ? revocations.mayLock(Subject.device(device.name()), index, byMs)
+        : revocations.mayLock(Subject.principal(principal), index, byMs)
+            || revocations.mayLock(Population.keyOf(principal).subject(), index, byMs);
+  }
+
+  /** The true time at which a correct clock shows this. */
+  long trueMs(long wallMs) {
+    return wallMs - world.scheduler().wallMs() + world.scheduler().nowMs();
+  }
+
+  /** The server lacked a flood that was saved, or had only just got it. */
+  private boolean isInAFlood(Attempt<?> attempt) {
+    return world.history().changes.stream()
+        .filter(change -> change.marks.size() >= Checker.FLOOD_MARKS && change.saved() != null)
+        .anyMatch(
+            flood ->
+                flood.firstSentMs() <= attempt.beganMs()
+                    && (attempt.markIndex() < flood.index()
+                        || attempt.beganMs() < flood.saved().endedMs() + ROUND_MS));
+  }
+}

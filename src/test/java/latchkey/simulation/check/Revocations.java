@@ -1,0 +1,119 @@
+package latchkey.simulation.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import latchkey.model.Mark;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Change;
+import latchkey.simulation.world.History;
+
+/**
+ * What the saved marks kill, worked out from the history and without the product's own rules.
+ *
+ * <p>A client cannot see a token's place among the marks, so each question has a sure form, which
+ * obliges a denial, and a possible form, which excuses one.
+ */
+final class Revocations {
+  private record SavedMark(Mark mark, long index, long sentMs) {
+    boolean is(Mark.Kind kind, Subject subject) {
+      return mark.kind() == kind && mark.subject().equals(subject);
+    }
+  }
+
+  private final List<SavedMark> marks = new ArrayList<>();
+
+  /** Each change must be saved or refused by now. */
+  Revocations(History history) {
+    for (Change change : history.changes) {
+      for (Mark mark : change.marks) {
+        if (!mark.subject().principal().equals(Canaries.NOBODY) && change.saved() != null) {
+          marks.add(new SavedMark(mark, change.index(), change.firstSentMs()));
+        }
+      }
+    }
+  }
+
+  /** By a mark up to this index. */
+  boolean surelyKill(SignIn signIn, long index) {
+    return any(saved -> saved.index <= index && hits(saved, signIn));
+  }
+
+  boolean surelyKill(History.Mint mint, long index) {
+    return any(
+        saved ->
+            saved.index <= index && hits(saved, mint, mint.attempt().endedMs() < saved.sentMs));
+  }
+
+  /** By a mark that had been sent by then. */
+  boolean mayKill(SignIn signIn, long byMs) {
+    return any(saved -> saved.sentMs <= byMs && hits(saved, signIn));
+  }
+
+  boolean mayKill(History.Mint mint, long byMs) {
+    return any(
+        saved ->
+            saved.sentMs <= byMs && hits(saved, mint, mint.attempt().markIndex() < saved.index));
+  }
+
+  /** By a lock up to this index, for which no unlock had been sent by then. */
+  boolean surelyLock(Subject subject, long index, long byMs) {
+    return any(
+        lock ->
+            lock.is(Mark.Kind.LOCK, subject)
+                && lock.index <= index
+                && !any(unlock -> releases(unlock, lock) && unlock.sentMs <= byMs));
+  }
+
+  /** By a lock that had been sent by then, and was not released up to this index. */
+  boolean mayLock(Subject subject, long index, long byMs) {
+    return any(
+        lock ->
+            lock.is(Mark.Kind.LOCK, subject)
+                && lock.sentMs <= byMs
+                && !any(unlock -> releases(unlock, lock) && unlock.index <= index));
+  }
+
+  /** Whether each mark that was sent after this time has an index beyond the epoch. */
+  boolean comeAfter(long epoch, long issuedByMs) {
+    return !any(saved -> saved.sentMs > issuedByMs && saved.index <= epoch);
+  }
+
+  /** A newer lock replaces an older one, so its unlock ends both. */
+  private static boolean releases(SavedMark unlock, SavedMark lock) {
+    return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject()) && unlock.mark.lock() >= lock.index;
+  }
+
+  private static boolean hits(SavedMark saved, SignIn signIn) {
+    Subject subject = saved.mark.subject();
+    if (saved.mark.kind() == Mark.Kind.UNLOCK || !subject.principal().equals(signIn.principal())) {
+      return false;
+    }
+    boolean older = signIn.epoch() < saved.index;
+    return switch (subject.kind()) {
+      case PRINCIPAL -> older;
+      case KEY ->
+          subject.serial() == signIn.keySerial()
+              && (older || saved.mark.kind() == Mark.Kind.REVOKE);
+      case SIGN_IN -> subject.serial() == signIn.serial();
+      case DEVICE, TOKEN -> false;
+    };
+  }
+
+  private static boolean hits(SavedMark saved, History.Mint mint, boolean mintedBefore) {
+    Subject subject = saved.mark.subject();
+    return switch (subject.kind()) {
+      case DEVICE ->
+          mintedBefore
+              && saved.mark.kind() != Mark.Kind.UNLOCK
+              && subject.device().equals(mint.device().name());
+      case TOKEN -> subject.id().equals(mint.attempt().value().id());
+      case PRINCIPAL, KEY, SIGN_IN -> hits(saved, mint.signIn());
+    };
+  }
+
+  private boolean any(Predicate<SavedMark> property) {
+    return marks.stream().anyMatch(property);
+  }
+}

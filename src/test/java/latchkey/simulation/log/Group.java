@@ -1,0 +1,98 @@
+package latchkey.simulation.log;
+
+import static latchkey.simulation.Invariant.P11_NO_COMMITTED_ENTRY_IS_LOST;
+import static latchkey.simulation.Invariant.REPLICAS_AGREE;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import latchkey.consensus.Position;
+import latchkey.consensus.raft.Timing;
+import latchkey.simulation.Tally;
+import latchkey.simulation.machine.Network;
+
+/** Three members' logs: how they find each other, and the check that they agree. */
+public final class Group {
+  final Network network;
+  final List<String> members;
+  final Timing timing;
+
+  /** Members freeze their state at each multiple of this index. */
+  final int freezePeriod;
+
+  /** A leader that hears nobody may go on believing in itself: the log promises no limit. */
+  final long lingerMs;
+
+  private final Tally tally;
+  private final Map<String, RaftModel> runs = new HashMap<>();
+
+  /** The term of the committed entries, by the index at which each term begins. */
+  private final NavigableMap<Long, Long> committedTerms = new TreeMap<>(Map.of(0L, 0L));
+
+  private final Map<Position, Long> states = new HashMap<>();
+  private long committedIndex;
+
+  public Group(Network network, List<String> members, Timing timing, Tally tally) {
+    this.network = network;
+    this.members = members;
+    this.timing = timing;
+    this.tally = tally;
+    freezePeriod = (int) network.scheduler().between(30, 300);
+    lingerMs = network.scheduler().between(timing.electionMs(), 5000);
+  }
+
+  /** An operator has accepted the loss of whatever this disk lacks. */
+  public void giveUpEntriesBeyond(MemberDisk disk) {
+    committedIndex = Math.min(committedIndex, disk.lastIndex());
+    committedTerms.tailMap(committedIndex, false).clear();
+  }
+
+  void join(String member, RaftModel run) {
+    runs.put(member, run);
+  }
+
+  /** The member's latest run, which may be dead. */
+  RaftModel run(String member) {
+    return runs.get(member);
+  }
+
+  void elected(String member, MemberDisk disk) {
+    var committed = new Position(committedTerms.lastEntry().getValue(), committedIndex);
+    if (committedIndex > 0 && disk.standing().term() > committed.term()) {
+      tally.check(
+          P11_NO_COMMITTED_ENTRY_IS_LOST,
+          disk.holds(committed),
+          () -> member + " was elected with " + disk.last() + ", without " + committed);
+    }
+  }
+
+  void applied(String member, Position position) {
+    long term = committedTerms.floorEntry(position.index()).getValue();
+    if (position.index() > committedIndex) {
+      committedIndex = position.index();
+      if (position.term() != term) {
+        committedTerms.put(committedIndex, position.term());
+      }
+    } else if (position.term() != term) {
+      tally.check(
+          P11_NO_COMMITTED_ENTRY_IS_LOST,
+          false,
+          () -> member + " applied " + position + " where another had term " + term);
+    }
+  }
+
+  /** Compares which bytes the states hold, not their order: a hash table's is its own affair. */
+  void froze(String member, Position position, byte[] state) {
+    long sum = 0;
+    for (byte value : state) {
+      long mixed = (value + 129) * 0x9e3779b97f4a7c15L;
+      sum += mixed * (mixed >>> 29);
+    }
+    Long other = states.putIfAbsent(position, sum);
+    if (other != null) {
+      tally.check(REPLICAS_AGREE, other == sum, () -> member + " differs at " + position);
+    }
+  }
+}

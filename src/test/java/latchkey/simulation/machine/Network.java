@@ -1,0 +1,139 @@
+package latchkey.simulation.machine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import latchkey.link.Identity;
+import latchkey.model.Layout;
+
+/**
+ * The machines, and the paths between them. Regions are numbered as in the layout.
+ *
+ * <p>A message that meets a cut is lost, or else waits and arrives after the heal, as one in a
+ * socket's buffer does.
+ */
+public final class Network {
+  private static final int MAX_MACHINES = 64;
+  private static final long MAX_BUFFERED_MS = 20_000;
+  private static final int WAN_BYTES_PER_MS = 10_000;
+  private static final int LAN_BYTES_PER_MS = 100_000;
+
+  /** One direction between two regions. */
+  private static final class Path {
+    int cuts;
+    long extraMs;
+    final List<Runnable> buffered = new ArrayList<>();
+  }
+
+  private final Scheduler scheduler;
+  private final long wanOneWayMs;
+  private final Map<String, Machine> machines = new HashMap<>();
+  private final Path[][] paths = new Path[Layout.REGIONS][Layout.REGIONS];
+  private final long[][] lastOrderedArrivalMs = new long[MAX_MACHINES][MAX_MACHINES];
+  private Runnable onChange = () -> {};
+
+  public Network(Scheduler scheduler, long wanRoundTripMs) {
+    this.scheduler = scheduler;
+    wanOneWayMs = wanRoundTripMs / 2;
+    for (Path[] from : paths) {
+      for (int to = 0; to < from.length; to++) {
+        from[to] = new Path();
+      }
+    }
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public Machine add(Identity identity, int region) {
+    var machine = new Machine(scheduler, identity, machines.size(), region);
+    machines.put(identity.id(), machine);
+    return machine;
+  }
+
+  public void onChange(Runnable observer) {
+    onChange = observer;
+  }
+
+  /** Cuts one direction. Cuts add up: each needs its own {@link #mend}. */
+  public void cut(int from, int to) {
+    paths[from][to].cuts++;
+    onChange.run();
+  }
+
+  public void mend(int from, int to) {
+    Path path = paths[from][to];
+    if (path.cuts > 0 && --path.cuts == 0) {
+      path.buffered.forEach(Runnable::run);
+      path.buffered.clear();
+    }
+    onChange.run();
+  }
+
+  public void setExtraDelay(int from, int to, long extraMs) {
+    paths[from][to].extraMs = extraMs;
+    onChange.run();
+  }
+
+  public boolean isOpen(int from, int to) {
+    return paths[from][to].cuts == 0;
+  }
+
+  public boolean isSlow(int from, int to) {
+    return paths[from][to].extraMs > 0;
+  }
+
+  /** Runs the message on the receiver's loop, after the sender's earlier ordered messages. */
+  public void sendInOrder(Machine from, SimulatedProcess to, int bytes, Runnable message) {
+    Machine target = to.machine();
+    long[] lastMs = lastOrderedArrivalMs[from.number];
+    lastMs[target.number] =
+        Math.max(lastMs[target.number], scheduler.nowMs() + delayMs(from, target, bytes));
+    carry(from, target, lastMs[target.number] - scheduler.nowMs(), () -> to.receive(message));
+  }
+
+  Machine machine(String id) {
+    return machines.get(id);
+  }
+
+  /** Messages may pass each other, since a link may have dialled afresh between them. */
+  void send(Machine from, Machine to, int bytes, Runnable arrival) {
+    carry(from, to, delayMs(from, to, bytes), arrival);
+  }
+
+  private void carry(Machine from, Machine to, long delayMs, Runnable arrival) {
+    scheduler.note(from.number * (long) MAX_MACHINES + to.number);
+    if (from.number != to.number && (from.isUnplugged() || to.isUnplugged())) {
+      return;
+    }
+    Path path = paths[from.region][to.region];
+    if (path.cuts == 0) {
+      scheduler.after(delayMs, arrival);
+    } else if (scheduler.oneIn(4)) {
+      buffer(path, delayMs, arrival);
+    }
+  }
+
+  private void buffer(Path path, long delayMs, Runnable arrival) {
+    long givenUpAtMs = scheduler.nowMs() + MAX_BUFFERED_MS;
+    if (path.buffered.size() < 1000) {
+      path.buffered.add(
+          () -> {
+            if (scheduler.nowMs() < givenUpAtMs) {
+              scheduler.after(delayMs + scheduler.random().nextInt(500), arrival);
+            }
+          });
+    }
+  }
+
+  private long delayMs(Machine from, Machine to, int bytes) {
+    long lagMs = from.lagMs() + to.lagMs();
+    if (from.region == to.region) {
+      return lagMs + scheduler.random().nextInt(2) + bytes / LAN_BYTES_PER_MS;
+    }
+    long pathMs = wanOneWayMs + paths[from.region][to.region].extraMs;
+    return lagMs + pathMs + scheduler.random().nextInt(5) + bytes / WAN_BYTES_PER_MS;
+  }
+}

@@ -1,0 +1,141 @@
+package latchkey.simulation.machine;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import latchkey.link.Service;
+import latchkey.runtime.Loop;
+
+/** One run of a process, as its loop. It can be paused or killed between any two steps. */
+public final class SimulatedProcess implements Loop {
+  private final Machine machine;
+  private final Scheduler scheduler;
+
+  /** A monotonic clock starts anywhere, below zero too. */
+  private final long monotonicOriginMs;
+
+  private final List<Step> missed = new ArrayList<>();
+  private Service service;
+  private Runnable afterEachStep = () -> {};
+  private Runnable interruption;
+  private int stepsToInterruption;
+  private boolean paused;
+  private boolean dead;
+
+  SimulatedProcess(Machine machine) {
+    this.machine = machine;
+    scheduler = machine.scheduler;
+    monotonicOriginMs = scheduler.random().nextInt();
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  @Override
+  public long monotonicMs() {
+    return monotonicOriginMs + scheduler.nowMs();
+  }
+
+  @Override
+  public long wallMs() {
+    return machine.wallMs();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Timer schedule(long delayMs, Runnable task) {
+    var step = new Step(task, false);
+    scheduler.after(delayMs, step);
+    return step;
+  }
+
+  public void serve(Service service) {
+    this.service = service;
+  }
+
+  public void afterEachStep(Runnable observer) {
+    afterEachStep = observer;
+  }
+
+  /** Lets the process take this many more steps first, so that a fault can split any work. */
+  public void interruptAfter(int steps, Runnable fault) {
+    stepsToInterruption = steps;
+    interruption = fault;
+  }
+
+  public void kill() {
+    dead = true;
+    missed.clear();
+  }
+
+  public void pause() {
+    paused = true;
+  }
+
+  /** A real loop that wakes may see its overdue timers first, or its buffered messages. */
+  public void resume() {
+    paused = false;
+    var overdue = new ArrayList<>(missed);
+    missed.clear();
+    if (!scheduler.oneIn(3)) {
+      boolean timersFirst = scheduler.oneIn(2);
+      overdue.sort(Comparator.comparing(step -> step.isMessage == timersFirst));
+    }
+    overdue.forEach(Step::run);
+  }
+
+  public boolean isDead() {
+    return dead;
+  }
+
+  public boolean isRunning() {
+    return !dead && !paused;
+  }
+
+  /** Null if it does not listen. */
+  public Service service() {
+    return dead ? null : service;
+  }
+
+  void receive(Runnable message) {
+    new Step(message, true).run();
+  }
+
+  private final class Step implements Runnable, Timer {
+    final boolean isMessage;
+    Runnable task;
+
+    Step(Runnable task, boolean isMessage) {
+      this.task = task;
+      this.isMessage = isMessage;
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    @Override
+    public void run() {
+      if (task == null || dead) {
+        return;
+      }
+      if (paused) {
+        missed.add(this);
+        return;
+      }
+      task.run();
+      afterEachStep.run();
+      if (interruption != null && --stepsToInterruption <= 0) {
+        Runnable fault = interruption;
+        interruption = null;
+        fault.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package latchkey.simulation.random;
+
+import static latchkey.simulation.Invariant.EVERYTHING_SERVES_ONCE_FAULTS_END;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Region.WEST;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import latchkey.model.Platform;
+import latchkey.model.Settings;
+import latchkey.server.SignIns.SignedIn;
+import latchkey.simulation.Tally;
+import latchkey.simulation.check.Canaries;
+import latchkey.simulation.check.Checker;
+import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Change;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** One seed: its settings, its traffic and faults, the recovery, and every check. */
+public final class RandomRun {
+  private static final long FAULTS_MS = 60_000;
+  private static final long RECOVERY_MS = 20_000;
+
+  /** These are short enough for tokens, logins and marks all to expire within a run. */
+  private static final Map<String, String> SHORT_LIVES =
+      Map.of(
+          "staleness_ceiling", "8s",
+          "token_lifetime", "4s",
+          "sign_in_lifetime", "12s",
+          "login_lifetime", "12s",
+          "code_lock_time", "10s");
+
+  private final Tally tally = new Tally();
+  private final List<String> story = new ArrayList<>();
+  private final Scheduler chance;
+
+  public RandomRun(long seed) {
+    chance = new Scheduler(seed);
+  }
+
+  /** Throws an {@link AssertionError} at the first invariant that fails. */
+  public RandomRun run() {
+    var settings = new TreeMap<String, String>();
+    settings.put("snapshot_interval", chance.between(1, 30) + "s");
+    boolean shortLives = chance.oneIn(10);
+    if (shortLives) {
+      settings.putAll(SHORT_LIVES);
+    } else if (chance.oneIn(2)) {
+      settings.put("staleness_ceiling", chance.between(5, 30) + "s");
+    }
+    var world = new World(chance, Settings.parse(settings), tally);
+    story.add(settings + " " + world.layout());
+    world.boot();
+
+    var checker = new Checker(world);
+    var stage = new Stage(world, shortLives ? 5 * FAULTS_MS / 2 : FAULTS_MS, story);
+    var users = new Users(stage);
+    var operators = new Operators(stage, users, checker);
+    users.start();
+    operators.start();
+    startFaults(stage, operators);
+    chance.runUntil(stage::isOver, Long.MAX_VALUE / 2);
+
+    stage.tell("the faults end");
+    recover(world);
+    checker.checkHistory();
+    return this;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  /** The settings, the faults and the changes, in order. */
+  public List<String> story() {
+    return story;
+  }
+
+  public long fingerprint() {
+    return chance.fingerprint();
+  }
+
+  /** Each run draws on a few kinds of fault, so that each kind also gets runs to itself. */
+  private void startFaults(Stage stage, Operators operators) {
+    var kinds = new ArrayList<>(new NetworkFaults(stage, chance, stage.world.network()).all());
+    kinds.addAll(kinds.subList(0, 2));
+    kinds.addAll(new NodeFaults(stage, operators).all());
+    List<Runnable> drawn =
+        Stream.generate(() -> chance.oneOf(kinds)).limit(chance.between(2, 16)).toList();
+    stage.repeat(chance.between(700, 10_000), () -> chance.oneOf(drawn).run());
+  }
+
+  /** Once faults end, every outcome becomes known, and every server serves every region. */
+  private void recover(World world) {
+    chance.runFor(1);
+    List<Node> nodes = world.nodes();
+    boolean ready =
+        chance.runUntil(
+            () ->
+                chance.nowMs() % 500 == 0
+                    && nodes.stream().allMatch(Node::isReady)
+                    && world.directory().stream().anyMatch(Member::leads),
+            RECOVERY_MS);
+    expect(ready, () -> "not ready: " + nodes.stream().filter(node -> !node.isReady()).toList());
+    chance.runFor(RECOVERY_MS / 4);
+    for (Change change : world.history().changes) {
+      if (change.saved() == null && !change.isRefused()) {
+        expect(world.region(WEST).send(change).isDecided(), change::toString);
+      }
+    }
+    for (Region region : Region.ALL) {
+      expectService(world, region);
+    }
+  }
+
+  private void expectService(World world, Region region) {
+    History history = world.history();
+    Server first = world.region(region).server();
+    expectYes(history.signIn(first, world.code(Population.onCall(region), 0)));
+    expectYes(Canaries.marks(history, List.of()).sendTo(first));
+    for (Server server : world.servers(region)) {
+      SignedIn monitor = expectYes(history.signIn(server, MONITOR));
+      for (Region home : List.of(region, chance.oneOf(region.others()))) {
+        History.Mint mint = history.mint(server, monitor, Population.device(home, Platform.EOS));
+        expectYes(mint.attempt());
+        Shell shell = history.shell(server, mint, "tty", server.toString());
+        expectYes(shell.redeemAt(server));
+        expectYes(shell.runAt(server, "show version"));
+      }
+    }
+  }
+
+  private <T> T expectYes(Attempt<T> attempt) {
+    expect(attempt.await().isYes(), attempt::toString);
+    return attempt.value();
+  }
+
+  private void expect(boolean holds, Supplier<String> evidence) {
+    tally.check(EVERYTHING_SERVES_ONCE_FAULTS_END, holds, evidence);
+  }
+}

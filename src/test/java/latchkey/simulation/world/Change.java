@@ -1,0 +1,75 @@
+package latchkey.simulation.world;
+
+import static latchkey.simulation.world.Population.ADMIN_CREDENTIAL;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.directory.Saved;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.server.Broker;
+
+/** Some marks or some edits, under one request id, and each attempt to save them. */
+public final class Change {
+  public final List<Mark> marks;
+  public final List<Edit> edits;
+  public final List<Attempt<Saved>> attempts = new ArrayList<>();
+
+  private final String requestId;
+
+  Change(long number, List<Mark> marks, List<Edit> edits) {
+    requestId = "change-" + number;
+    this.marks = marks;
+    this.edits = edits;
+  }
+
+  public Attempt<Saved> sendTo(Server server) {
+    attempts.add(server.ask(this::send, _ -> Outcome.SAVED));
+    return attempts.getLast();
+  }
+
+  /** The first attempt that was told so, or null. */
+  public Attempt<Saved> saved() {
+    Attempt<Saved> first = null;
+    for (Attempt<Saved> attempt : attempts) {
+      if (attempt.outcome().isYes() && (first == null || attempt.endedMs() < first.endedMs())) {
+        first = attempt;
+      }
+    }
+    return first;
+  }
+
+  /** Of a change that is saved. */
+  public long index() {
+    return saved().value().index();
+  }
+
+  /** Whether the caller was told that it has not applied and never will. */
+  public boolean isRefused() {
+    return attempts.stream().anyMatch(attempt -> attempt.outcome() == Outcome.CONFLICT)
+        || attempts.stream().allMatch(attempt -> attempt.outcome() == Outcome.NO_MAJORITY);
+  }
+
+  public long firstSentMs() {
+    return attempts.stream().mapToLong(Attempt::beganMs).min().orElseThrow();
+  }
+
+  private CompletableFuture<Saved> send(Broker broker) {
+    if (marks.isEmpty()) {
+      Digest content = Digest.of(requestId);
+      return broker.changes().apply(ADMIN_CREDENTIAL, requestId, content, edits, "desk");
+    }
+    List<String> reasons = Collections.nCopies(marks.size(), "");
+    return broker.changes().mark(ADMIN_CREDENTIAL, requestId, marks, reasons, "desk");
+  }
+
+  @Override
+  public String toString() {
+    var first = marks.stream().limit(3).map(mark -> mark.kind() + " " + mark.subject().id());
+    return "%s %s%s: %s"
+        .formatted(requestId, first.toList(), saved() == null ? "" : " at " + index(), attempts);
+  }
+}

@@ -1,0 +1,90 @@
+package latchkey.simulation.world;
+
+import static latchkey.simulation.world.Outcome.MINTED;
+import static latchkey.simulation.world.Outcome.SIGNED_IN;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.model.SignIn;
+import latchkey.server.Asker;
+import latchkey.server.Mints.MintedToken;
+import latchkey.server.SignIns.SignedIn;
+
+/** Makes clients' requests without waiting for them, and remembers each for the checks. */
+public final class History {
+  /** A job's sign-in. */
+  public record KeySignIn(String job, Attempt<SignedIn> attempt) {}
+
+  /** What an engineer sends: the code of this step, which is a wrong one if the step is far off. */
+  public record Code(String engineer, long step, long requestId) {}
+
+  /** An engineer's sign-in. */
+  public record CodeSignIn(Code code, Attempt<SignedIn> attempt) {}
+
+  /** A request for a token. */
+  public record Mint(SignIn signIn, Device device, Attempt<MintedToken> attempt) {}
+
+  public final List<KeySignIn> keySignIns = new ArrayList<>();
+  public final List<CodeSignIn> codeSignIns = new ArrayList<>();
+  public final List<Mint> mints = new ArrayList<>();
+  public final List<Shell> shells = new ArrayList<>();
+  public final List<Change> changes = new ArrayList<>();
+
+  private long lastNumber;
+
+  /** Unlike every earlier one. */
+  public long nextNumber() {
+    return ++lastNumber;
+  }
+
+  public Attempt<SignedIn> signIn(Server server, String job) {
+    String key = Population.keyOf(job).text();
+    var attempt = server.ask(broker -> broker.signIns().withKey(key, "job"), _ -> SIGNED_IN);
+    keySignIns.add(new KeySignIn(job, attempt));
+    return attempt;
+  }
+
+  public Attempt<SignedIn> signIn(Server server, Code code) {
+    return signIn(server, code, Population.PASSWORD, "desk-" + nextNumber());
+  }
+
+  public Attempt<SignedIn> signIn(Server server, Code code, String password, String source) {
+    String digits = Population.codeOf(code.engineer(), code.step());
+    String id = "request-" + code.requestId();
+    var attempt =
+        server.ask(
+            broker -> broker.signIns().withCode(code.engineer(), password, digits, id, source),
+            _ -> SIGNED_IN);
+    codeSignIns.add(new CodeSignIn(code, attempt));
+    return attempt;
+  }
+
+  public Mint mint(Server server, SignedIn signedIn, Device device) {
+    var attempt =
+        server.ask(
+            broker -> broker.mints().mint(signedIn.credential(), device.name(), "desk"),
+            _ -> MINTED);
+    mints.add(new Mint(signedIn.signIn(), device, attempt));
+    return mints.getLast();
+  }
+
+  /** A new request to redeem the token, which goes to this server unless told otherwise. */
+  public Shell shell(Server server, Mint mint, String port, String remoteAddress) {
+    var asker = new Asker(mint.device(), mint.signIn().principal(), port, remoteAddress, false);
+    shells.add(new Shell(server, mint, asker, nextNumber()));
+    return shells.getLast();
+  }
+
+  public Change marks(List<Mark> marks) {
+    changes.add(new Change(nextNumber(), marks, List.of()));
+    return changes.getLast();
+  }
+
+  public Change edits(List<Edit> edits) {
+    changes.add(new Change(nextNumber(), List.of(), edits));
+    return changes.getLast();
+  }
+}

@@ -1,0 +1,155 @@
+package latchkey.simulation.world;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.MemberStatus;
+import latchkey.consensus.Promise;
+import latchkey.consensus.PromiseRecord;
+import latchkey.consensus.Surroundings;
+import latchkey.consensus.floor.FloorOverride;
+import latchkey.consensus.floor.Standing;
+import latchkey.directory.DirectoryClient;
+import latchkey.directory.DirectoryMember;
+import latchkey.link.Identity;
+import latchkey.link.Link;
+import latchkey.model.Layout;
+import latchkey.simulation.log.Group;
+import latchkey.simulation.log.MemberDisk;
+import latchkey.simulation.log.RaftModel;
+import latchkey.store.PromiseInWitness;
+import latchkey.store.StoreMember;
+
+/** A real directory or store member, on the model of a log. */
+public final class Member extends Node {
+  private final Group group;
+
+  /** Null in the directory. */
+  private final Layout.Shard shard;
+
+  private final List<String> overrides = new ArrayList<>();
+  private MemberDisk disk = new MemberDisk(Standing.FORMATTED);
+  private MemberDisk backup = disk.copy();
+  private InMemory memory = new InMemory();
+  private FloorOverride override;
+  private RaftModel log;
+  private DirectoryClient probe;
+  private long earlierMarkIndex;
+  private boolean forgetful;
+
+  Member(World world, String id, Region region, Group group, Layout.Shard shard) {
+    super(world, id, shard == null ? Identity.Kind.DIRECTORY : Identity.Kind.STORE, region);
+    this.group = group;
+    this.shard = shard;
+  }
+
+  @Override
+  void run(Surroundings around) {
+    PromiseRecord record = shard == null ? new PromiseInWitness(around) : memory;
+    log = new RaftModel(group, process(), disk, record, override);
+    override = null;
+    var service =
+        shard == null
+            ? DirectoryMember.start(around, log, Population.ADMIN)
+            : StoreMember.start(around, shard, log);
+    process().serve(service);
+    Link direct = (_, _, request, _) -> service.handle(around.self(), request);
+    probe =
+        new DirectoryClient(
+            new Surroundings(
+                around.self(),
+                around.layout(),
+                around.settings(),
+                around.loop(),
+                direct,
+                around.random()));
+  }
+
+  @Override
+  public void kill() {
+    earlierMarkIndex = highestMarkIndex();
+    forgetful = isForgetful();
+    super.kill();
+  }
+
+  /** Kills it, and loses its unsynced writes and all that its machine held in memory. */
+  public void cutPower() {
+    kill();
+    disk = disk.copy();
+    memory = new InMemory();
+  }
+
+  public void backUp() {
+    backup = disk.copy();
+  }
+
+  /** Kills it, and puts back the last backup. */
+  public void rollBack() {
+    replaceDisk(backup.copy());
+  }
+
+  /** Kills it, and empties its disk. */
+  public void wipe() {
+    replaceDisk(new MemberDisk(Standing.EMPTY));
+  }
+
+  public void startWithOverride() {
+    group.giveUpEntriesBeyond(disk);
+    override = new FloorOverride("two disks are gone", overrides::add);
+    start();
+  }
+
+  /** What its overrides wrote to the audit log. */
+  public List<String> overrides() {
+    return overrides;
+  }
+
+  /** Whether it has lost its disk, and not caught up since. */
+  public boolean isForgetful() {
+    return forgetful && (process().isDead() || log.waitingFor() != null);
+  }
+
+  @Override
+  public boolean isReady() {
+    return machine().isHealthy() && log.waitingFor() == null;
+  }
+
+  public boolean leads() {
+    return !process().isDead() && status().leader();
+  }
+
+  /** As its latest run would give it, whatever the network and the process are doing. */
+  public MemberStatus status() {
+    return probe.describe(machine().id()).resultNow();
+  }
+
+  /** Over all its runs. */
+  public long highestMarkIndex() {
+    return Math.max(earlierMarkIndex, status().markIndex());
+  }
+
+  private void replaceDisk(MemberDisk other) {
+    kill();
+    disk = other;
+    forgetful = true;
+  }
+
+  /** A store member's promise record, which outlives a process but not a reboot. */
+  private static final class InMemory implements PromiseRecord {
+    private Promise promise;
+
+    @Override
+    public CompletableFuture<Optional<Promise>> begin() {
+      return completedFuture(Optional.ofNullable(promise));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(Promise promise) {
+      this.promise = promise;
+      return completedFuture(null);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package latchkey.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import latchkey.model.Account;
+import latchkey.model.Device;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Enrolment;
+import latchkey.model.Grant;
+import latchkey.model.JobKey;
+import latchkey.model.Keyring;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Principal;
+import latchkey.model.Role;
+import latchkey.model.SignIn;
+import latchkey.model.Totp;
+import latchkey.wire.Bytes;
+import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
+import org.bouncycastle.crypto.params.Argon2Parameters;
+
+/** The people, jobs, devices and policy that every world starts with. */
+public final class Population {
+  public static final Keyring KEYRING = Keyring.generate(new SplittableRandom(0));
+
+  public static final String ALICE = "alice";
+  public static final String BOB = "bob";
+  public static final String BACKUP = "backup";
+  public static final String DEPLOY = "deploy";
+  public static final List<String> ENGINEERS = List.of(ALICE, BOB, "carol", "dave");
+  public static final List<String> JOBS = List.of(BACKUP, DEPLOY, "inventory", "rollout");
+
+  /** A job that random runs never mark, so that it can show that everything serves. */
+  public static final String MONITOR = "monitor";
+
+  public static final String PASSWORD = "correct horse";
+
+  /** Each of its shells has a port of its own. */
+  public static final Device ROUTER = device(Region.WEST, Platform.IOS);
+
+  /** Its shells share a line. */
+  public static final Device SWITCH = device(Region.WEST, Platform.NXOS);
+
+  public static final List<Platform> PLATFORMS =
+      List.of(Platform.IOS, Platform.NXOS, Platform.IOSXR, Platform.EOS);
+
+  public static final Grant GRANT = new Grant("everyone", List.of("*"), List.of("*"), "operator");
+
+  static final Account ADMIN = job("admin", true);
+
+  /** Signed here and good for ever, so that no fault or lifetime keeps a test from its marks. */
+  static final String ADMIN_CREDENTIAL =
+      new SignIn("admin", 1, 0, Long.MAX_VALUE, Long.MAX_VALUE).credential(KEYRING);
+
+  private static final String PASSWORD_HASH = cheapestHash();
+
+  private Population() {}
+
+  public static Device device(Region region, Platform platform) {
+    return device(region.label() + "-" + platform.label(), region, platform, 16);
+  }
+
+  /** A secret of this size lets a test make a change as large as it needs. */
+  public static Device device(String name, Region region, Platform platform, int secretBytes) {
+    return new Device(
+        name,
+        Prefix.ofIpv4(name.hashCode()),
+        platform,
+        region.label(),
+        List.of(),
+        List.of(new Bytes(new byte[secretBytes])),
+        false,
+        0);
+  }
+
+  /** An engineer whom random runs leave alone, like {@link #MONITOR}. */
+  public static String onCall(Region region) {
+    return region.label() + "-on-call";
+  }
+
+  public static JobKey keyOf(String job) {
+    return JobKey.generate(job, new SplittableRandom(job.hashCode()));
+  }
+
+  public static String codeOf(String engineer, long step) {
+    return Totp.code(codeSecret(engineer), step);
+  }
+
+  static List<Edit> edits() {
+    var edits = new ArrayList<Edit>();
+    var rules = List.of(new Role.Rule(false, "reload"), new Role.Rule(true, ".*"));
+    edits.add(new Edit.PutRole(new Role(GRANT.role(), 15, rules)));
+    edits.add(new Edit.PutGrant(GRANT));
+    ENGINEERS.forEach(name -> edits.addAll(engineer(name).edits()));
+    JOBS.forEach(name -> edits.addAll(job(name, false).edits()));
+    edits.addAll(job(MONITOR, false).edits());
+    for (Region region : Region.ALL) {
+      edits.addAll(engineer(onCall(region)).edits());
+      PLATFORMS.forEach(platform -> edits.add(new Edit.PutDevice(device(region, platform))));
+    }
+    return edits;
+  }
+
+  private static Account job(String name, boolean admin) {
+    var principal = new Principal(name, Principal.Kind.JOB, List.of(), admin);
+    return new Account(principal, Optional.empty(), List.of(keyOf(name).stored()));
+  }
+
+  private static Account engineer(String name) {
+    var principal = new Principal(name, Principal.Kind.ENGINEER, List.of(), false);
+    Bytes secret = KEYRING.seal(Keyring.Purpose.CODE_SECRET, codeSecret(name));
+    return new Account(principal, Optional.of(new Enrolment(PASSWORD_HASH, secret)), List.of());
+  }
+
+  private static byte[] codeSecret(String engineer) {
+    return Digest.sha256(engineer.getBytes(UTF_8));
+  }
+
+  private static String cheapestHash() {
+    var salt = new byte[16];
+    var hash = new byte[32];
+    var generator = new Argon2BytesGenerator();
+    generator.init(
+        new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
+            .withMemoryAsKB(8)
+            .withIterations(1)
+            .withParallelism(1)
+            .withSalt(salt)
+            .build());
+    generator.generateBytes(PASSWORD.getBytes(UTF_8), hash);
+    var base64 = Base64.getEncoder().withoutPadding();
+    return "$argon2id$v=19$m=8,t=1,p=1$%s$%s"
+        .formatted(base64.encodeToString(salt), base64.encodeToString(hash));
+  }
+}

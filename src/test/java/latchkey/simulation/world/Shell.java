@@ -1,0 +1,113 @@
+package latchkey.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import latchkey.consensus.Done;
+import latchkey.server.Asker;
+import latchkey.server.Authorization;
+import latchkey.store.Redemption;
+
+/** One request of a device to redeem a token, its copies, and the shell that it may open. */
+public final class Shell {
+  public final List<Attempt<Redemption>> copies = new ArrayList<>();
+  public final List<Attempt<Authorization>> commands = new ArrayList<>();
+  public final List<Attempt<Done>> stops = new ArrayList<>();
+
+  private final Server usual;
+  private final History.Mint mint;
+  private final Asker asker;
+  private final String task;
+  private long startedMs;
+  private long elapsedMs = -1;
+
+  Shell(Server usual, History.Mint mint, Asker asker, long number) {
+    this.usual = usual;
+    this.mint = mint;
+    this.asker = asker;
+    task = Long.toString(number);
+  }
+
+  public History.Mint mint() {
+    return mint;
+  }
+
+  public Asker asker() {
+    return asker;
+  }
+
+  /** The copy whose decision was heard first, or null. */
+  public Attempt<Redemption> firstDecided() {
+    return copies.stream()
+        .filter(copy -> copy.outcome().isDecided())
+        .min(Comparator.comparingLong(Attempt::endedMs))
+        .orElse(null);
+  }
+
+  /** Nothing was decided before this. */
+  public long firstSentMs() {
+    return copies.stream().mapToLong(Attempt::beganMs).min().orElse(Long.MAX_VALUE);
+  }
+
+  public Attempt<Redemption> redeemAt(Server server) {
+    String token = mint.attempt().value().token().text();
+    copies.add(
+        server.ask(
+            broker -> broker.logins().redeem(asker, token, task.getBytes(UTF_8)),
+            redemption -> redemption.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED)));
+    return copies.getLast();
+  }
+
+  /** Sends the start record. */
+  public void startAt(Server server) {
+    startedMs = server.world.scheduler().nowMs();
+    server.ask(
+        broker -> {
+          broker.logins().shellStarted(asker, task);
+          return completedFuture(Done.DONE);
+        },
+        _ -> Outcome.DONE);
+  }
+
+  public Attempt<Authorization> runAt(Server server, String command) {
+    commands.add(
+        server.ask(
+            broker -> broker.authorizer().command(asker, command),
+            answer ->
+                answer instanceof Authorization.Deny deny
+                    ? Outcome.of(deny.reason())
+                    : Outcome.PERMITTED));
+    return commands.getLast();
+  }
+
+  /** Sends the stop record, or another copy of it. */
+  public Attempt<Done> stopAt(Server server) {
+    elapsedMs = elapsedMs < 0 ? server.world.scheduler().nowMs() - startedMs : elapsedMs;
+    stops.add(
+        server.ask(
+            broker -> broker.logins().shellStopped(asker, task, List.of(task), elapsedMs),
+            _ -> Outcome.DONE));
+    return stops.getLast();
+  }
+
+  public Outcome redeem() {
+    return redeemAt(usual).await();
+  }
+
+  public Outcome run(String command) {
+    return runAt(usual, command).await();
+  }
+
+  public Outcome stop() {
+    return stopAt(usual).await();
+  }
+
+  @Override
+  public String toString() {
+    return "shell %s on %s, of %s at epoch %d"
+        .formatted(task, asker.line(), mint.attempt().value().id(), mint.signIn().epoch());
+  }
+}

@@ -1,0 +1,207 @@
+package latchkey.simulation.world;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import latchkey.consensus.raft.Timing;
+import latchkey.model.Device;
+import latchkey.model.Layout;
+import latchkey.model.Settings;
+import latchkey.model.Standing;
+import latchkey.model.Totp;
+import latchkey.simulation.Tally;
+import latchkey.simulation.log.Group;
+import latchkey.simulation.machine.Network;
+import latchkey.simulation.machine.Scheduler;
+
+/** A whole cluster of the real logic, on simulated machines. The same seed gives the same run. */
+public final class World {
+  private static final int SERVERS_PER_REGION = 2;
+  private static final long PATIENCE_MS = 60_000;
+
+  static {
+    // Thousands of starts and damaged snapshots are the point here, and no news.
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.floor", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.server.snapshot", "error");
+  }
+
+  private final Scheduler scheduler;
+  private final Settings settings;
+  private final Network network;
+  private final Layout layout;
+  private final Tally tally;
+  private final History history = new History();
+  private final List<Member> directory = new ArrayList<>();
+  private final List<List<Member>> shards = new ArrayList<>();
+  private final List<Server> servers = new ArrayList<>();
+
+  /** Nothing runs until {@link #boot}. */
+  public World(Scheduler scheduler, Settings settings, Tally tally) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.tally = tally;
+    network = new Network(scheduler, scheduler.between(40, 150));
+    layout =
+        new Layout(
+            Region.ALL.stream()
+                .map(region -> new Layout.Region(region.label(), scheduler.oneIn(3) ? 2 : 1))
+                .toList());
+    var group = new Group(network, layout.directoryMembers(), Timing.WAN, tally);
+    for (Region region : Region.ALL) {
+      directory.add(new Member(this, Layout.directoryMember(region.label()), region, group, null));
+      for (int number = 0; number < SERVERS_PER_REGION; number++) {
+        servers.add(new Server(this, region.label() + "-server-" + number, region));
+      }
+    }
+    layout.shards().forEach(this::addShard);
+  }
+
+  /** Serving, with the default settings and the {@link Population}. */
+  public static World threeRegions(long seed) {
+    return threeRegions(seed, Map.of());
+  }
+
+  public static World threeRegions(long seed, Map<String, String> settings) {
+    var world = new World(new Scheduler(seed), Settings.parse(settings), new Tally());
+    world.boot();
+    // Long enough for the leases of the start, which looked like a cut, to have run out.
+    world.runFor(Duration.ofSeconds(10));
+    return world;
+  }
+
+  public void boot() {
+    nodes().forEach(Node::start);
+    awaitServing();
+    Change population = history.edits(Population.edits());
+    population.sendTo(servers.getFirst()).awaitYes();
+    history.changes.clear();
+    runUntil(() -> servers.stream().allMatch(all -> all.view().index() >= population.index()));
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** Through the region's first server. */
+  public Client region(Region region) {
+    return server(region, 0);
+  }
+
+  public Client server(Region region, int number) {
+    return new Client(this, servers(region).get(number));
+  }
+
+  public List<Server> servers() {
+    return servers;
+  }
+
+  public List<Server> servers(Region region) {
+    int first = region.number() * SERVERS_PER_REGION;
+    return servers.subList(first, first + SERVERS_PER_REGION);
+  }
+
+  /** In the order of the regions. */
+  public List<Member> directory() {
+    return directory;
+  }
+
+  public List<Member> witness(Region region) {
+    return shards.get(layout.shards().indexOf(layout.witnessOf(region.label())));
+  }
+
+  public List<Member> homeOf(Device device) {
+    return shards.get(layout.shards().indexOf(layout.homeOf(device)));
+  }
+
+  public List<List<Member>> groups() {
+    return Stream.concat(Stream.of(directory), shards.stream()).toList();
+  }
+
+  public List<Node> nodes() {
+    return Stream.<Node>concat(groups().stream().flatMap(List::stream), servers.stream()).toList();
+  }
+
+  public List<Node> nodes(Region region) {
+    return nodes().stream().filter(node -> node.region() == region).toList();
+  }
+
+  /** Waits for one, if there is none. */
+  public Member leaderOf(List<Member> group) {
+    runUntil(() -> group.stream().filter(Member::leads).count() == 1);
+    return group.stream().filter(Member::leads).findFirst().orElseThrow();
+  }
+
+  /** A new request with the code of the present step, or of one this far from it. */
+  public History.Code code(String engineer, int steps) {
+    long step = Totp.stepAt(scheduler.wallMs()) + steps;
+    return new History.Code(engineer, step, history.nextNumber());
+  }
+
+  public void cutOff(Region region) {
+    for (Region other : region.others()) {
+      network.cut(region.number(), other.number());
+      network.cut(other.number(), region.number());
+    }
+  }
+
+  /** Ends every cut. */
+  public void heal() {
+    for (Region from : Region.ALL) {
+      for (Region to : from.others()) {
+        while (!network.isOpen(from.number(), to.number())) {
+          network.mend(from.number(), to.number());
+        }
+      }
+    }
+  }
+
+  public void runFor(Duration duration) {
+    scheduler.runFor(duration.toMillis());
+  }
+
+  /** Stops at the very step that makes it true, which must come within a minute. */
+  public void runUntil(BooleanSupplier condition) {
+    if (!scheduler.runUntil(condition, PATIENCE_MS)) {
+      throw new AssertionError("waited a minute in vain, until " + scheduler.nowMs() + " ms");
+    }
+  }
+
+  /** Until every server is current and has the first admin. */
+  public void awaitServing() {
+    runUntil(
+        () ->
+            servers.stream()
+                .map(Server::status)
+                .allMatch(is -> is.standing() == Standing.CURRENT && is.markIndex() > 0));
+  }
+
+  private void addShard(Layout.Shard shard) {
+    List<String> ids = layout.members(shard);
+    var group = new Group(network, ids, Timing.REGION, tally);
+    Region region = Region.ALL.get(shard.region());
+    shards.add(ids.stream().map(id -> new Member(this, id, region, group, shard)).toList());
+  }
+}
