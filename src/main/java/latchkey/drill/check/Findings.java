@@ -1,6 +1,7 @@
 package latchkey.drill.check;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 
 /** What the checker found. */
 public final class Findings {
+  private static final String UNEXPLAINED = "unexplained";
   private static final int EXAMPLES = 3;
   private static final int SYMPTOMS_PER_CHECK = 12;
 
@@ -69,9 +71,12 @@ public final class Findings {
     return healToReopenMaxUs;
   }
 
-  /** The first few symptoms of each violated check, and of unexplained silence. */
+  /** The first few symptoms of each violated check, and then of unexplained silence. */
   public List<Symptom> symptoms() {
-    return symptoms.values().stream().flatMap(ofCheck -> ofCheck.values().stream()).toList();
+    return symptoms.values().stream()
+        .flatMap(ofCheck -> ofCheck.values().stream())
+        .sorted(Comparator.comparing(symptom -> symptom.check().equals(UNEXPLAINED)))
+        .toList();
   }
 
   /** Counts one case, and a violation unless it {@code held}. */
@@ -97,7 +102,7 @@ public final class Findings {
 
   void countUnexplained(Operation operation, Example example) {
     unexplained.add(operation);
-    keep("unexplained", example);
+    keep(UNEXPLAINED, example);
   }
 
   private void keep(String check, Example example) {
