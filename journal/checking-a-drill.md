@@ -36,6 +36,29 @@ deadline (P9), and one enforced mark of an unknown change binds the rest of its 
   The first denial alone blames a server for the gaps between probes. The figure is the denial if it follows within
   300 ms, and otherwise the permit.
 
+## Can it fail?
+
+Eight bugs were planted in the broker at 9740a7d, one at a time, and each ran `cut-and-storm.json` once on real processes
+with a random seed and a 22 s ceiling. Each was caught under the promise that it breaks.
+
+| Bug | Violations |
+|---|---|
+| A receipt answers any request | P1: 265 |
+| A resend is refused as a second use | P2: 296 |
+| A code's step may equal the last one | P3: 53 |
+| A mark does not flush the line cache | P6: 87 |
+| A shared line is never barred | P6: 5,758 |
+| No ceiling | P7: 6,695 |
+| A cut region calls itself stale | P7: 1,964 |
+| Every authorization is denied | wrong_denial: 24,297 |
+
+The control run beside them gave no wrong answer but failed P7 and P10 on mints that timed out. The machine's load
+average was near 100, and the load generator ran its own timers 1 s late at p99. From a history the checker cannot tell a
+starved client from a stalled server, and it was not taught to excuse one: it reports the lateness beside the result.
+
+The first real drill gave 3,864 violations, all from one disagreement about an IOS attribute, and three examples a check
+showed nothing else. Violations are now grouped by symptom.
+
 ## Cost
 
 Sessions are streamed. Only each login's few times are kept, by line; past two million sessions the devices are checked
