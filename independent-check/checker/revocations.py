@@ -25,7 +25,7 @@ def deadlines(history):
         deadline = timeline.deadline(history.region(call), change.saved)
         in_time = connected if deadline == change.saved + DENY_S else healed
         if call.answer == YES:
-            start = change.saved if in_time is connected else deadline - DENY_AFTER_HEAL_S
+            start = max(change.saved, deadline - DENY_AFTER_HEAL_S)
             latest_permit[in_time] = max(latest_permit[in_time], asked - start)
         if asked > deadline:
             tallies = [in_time]

@@ -1,37 +1,51 @@
 """When a region reports itself cut, saves 20,000 marks elsewhere for it to meet at the heal."""
 
+import random
 import re
 import secrets
 
-MARKS, BATCH, LIVE_LOGINS = 20_000, 2_500, 200
+from cluster.users import at_once
+
+MARKS, BATCHES, LIVE_LOGINS = 20_000, 4, 200
 REST_S = 60
 
 
 def flood_each_cut(stage, rng):
-    while stage.sleep(0.3):
+    """The logins are opened beforehand, so that the flood is saved well inside a short cut."""
+    victims = {region: [] for region in stage.fleet.regions}
+    while stage.sleep(0.2):
         server = rng.choice(stage.fleet.servers)
-        if stage.api.state(server) == "cut" and _flood(stage, rng, server.region):
+        waiting = victims[server.region]
+        if len(waiting) < LIVE_LOGINS:
+            waiting += _open_logins(stage, rng, server.region)
+        if waiting and stage.api.state(server) == "cut":
+            _flood(stage, rng, server.region, [login.token.id for _, login in waiting])
+            stage.watched += waiting
+            waiting.clear()
             stage.sleep(REST_S)
 
 
-def _flood(stage, rng, region):
+def _open_logins(stage, rng, region):
     devices = [device for device in stage.asking_devices if device.region == region]
-    victims = []
-    while len(victims) < LIVE_LOGINS:
-        if not (victim := stage.job_login(rng.choice(stage.jobs), rng.choice(devices), rng)):
-            return False
-        victims.append(victim)
-    ids = [login.token.id for _, login in victims]
-    ids += [_lookalike(rng.choice(ids[:LIVE_LOGINS])) for _ in range(MARKS - len(ids))]
-    rng.shuffle(ids)
+
+    def log_in(own):
+        return stage.job_login(own.choice(stage.jobs), own.choice(devices), own)
+
+    return filter(None, at_once(log_in, _forks(rng, 25)))
+
+
+def _flood(stage, rng, region, live_ids):
+    ids = live_ids + [_lookalike(rng.choice(live_ids)) for _ in range(MARKS - len(live_ids))]
+    marks = [("revoke", "token", each) for each in ids]
     connected = [server for server in stage.fleet.servers if server.region != region]
-    for at in range(0, MARKS, BATCH):
-        marks = [("revoke", "token", each) for each in ids[at : at + BATCH]]
-        stage.save(marks, rng, servers=connected)
-    stage.watched += victims
-    return True
+    batches = [(marks[at::BATCHES], own) for at, own in enumerate(_forks(rng, BATCHES))]
+    at_once(lambda batch: stage.save(*batch, servers=connected), batches)
 
 
 def _lookalike(token_id):
     """The id of a token that nobody holds, for the same user and device."""
     return re.sub("[0-9a-f]{16}", secrets.token_hex(8), token_id, count=1)
+
+
+def _forks(rng, count):
+    return [random.Random(rng.getrandbits(64)) for _ in range(count)]
