@@ -1,48 +1,47 @@
 package latchkey.tacacs;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.SocketChannel;
-import java.net.InetAddress;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Accepts TCP connections with Netty, one channel each. */
-public final class TacacsListener {
+/** A TCP port, and the threads that serve it. Each has a listening socket of its own. */
+public final class TacacsListener implements AutoCloseable {
   /** The kernel lowers this to net.core.somaxconn. */
   private static final int BACKLOG = 65_535;
 
-  /** A device that lets this many bytes of replies pile up behind a full socket is dropped. */
-  private static final int MAX_UNSENT_BYTES = 256 * 1024;
+  private final List<Worker> workers = new ArrayList<>();
+  private InetSocketAddress address;
 
-  private TacacsListener() {}
+  private TacacsListener(InetSocketAddress address) {
+    this.address = address;
+  }
 
-  /** Starts to listen. The bootstrap brings the threads and the kind of channel. */
-  public static ChannelFuture bind(
-      ServerBootstrap bootstrap, InetSocketAddress address, Clients clients, int maxConnections) {
+  /** Starts to listen. */
+  public static TacacsListener open(
+      InetSocketAddress address, Clients clients, int maxConnections, int threads)
+      throws IOException {
     var admission = new Admission(clients, maxConnections);
-    return bootstrap
-        .option(ChannelOption.SO_BACKLOG, BACKLOG)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-        .childOption(
-            ChannelOption.WRITE_BUFFER_WATER_MARK,
-            new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES))
-        .childHandler(
-            new ChannelInitializer<SocketChannel>() {
-              @Override
-              protected void initChannel(SocketChannel channel) {
-                InetAddress sender = channel.remoteAddress().getAddress();
-                if (admission.admit(sender)) {
-                  channel.closeFuture().addListener(_ -> admission.release(sender));
-                  channel.pipeline().addLast(new TacacsChannel(channel, sender, clients));
-                } else {
-                  channel.close();
-                }
-              }
-            })
-        .bind(address);
+    var listener = new TacacsListener(address);
+    for (int i = 0; i < threads; i++) {
+      var socket = ServerSocketChannel.open();
+      socket.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+      socket.bind(listener.address, BACKLOG).configureBlocking(false);
+      listener.address = (InetSocketAddress) socket.getLocalAddress();
+      listener.workers.add(new Worker("tacacs-" + i, socket, clients, admission));
+    }
+    return listener;
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  /** Closes the port and every connection. */
+  @Override
+  public void close() {
+    workers.forEach(Worker::stop);
   }
 }

@@ -8,11 +8,6 @@ import static latchkey.tacacs.Wire.opening;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,22 +23,16 @@ class TacacsListenerTest {
   private static final int MAX_CONNECTIONS = 4;
 
   private final FakeDevice device = new FakeDevice();
-  private final EventLoopGroup threads =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final InetSocketAddress server =
-      (InetSocketAddress)
-          TacacsListener.bind(
-                  new ServerBootstrap().group(threads).channel(NioServerSocketChannel.class),
-                  new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                  device,
-                  MAX_CONNECTIONS)
-              .syncUninterruptibly()
-              .channel()
-              .localAddress();
+  private final TacacsListener listener =
+      TacacsListener.open(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), device, MAX_CONNECTIONS, 1);
+  private final InetSocketAddress server = listener.address();
+
+  TacacsListenerTest() throws IOException {}
 
   @AfterEach
   void stop() {
-    threads.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    listener.close();
   }
 
   @Test

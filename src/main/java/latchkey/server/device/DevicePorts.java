@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
@@ -12,7 +11,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramChannel;
-import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -33,6 +31,7 @@ public final class DevicePorts implements AutoCloseable {
    * @param radius takes logins and accounting
    * @param radiusAccounting a second port, for devices that cannot send both to one
    * @param balancers the senders that may name a device other than themselves
+   * @param threads for TACACS+; each RADIUS port has one more
    */
   public record Options(
       InetSocketAddress tacacs,
@@ -43,19 +42,27 @@ public final class DevicePorts implements AutoCloseable {
 
   private static final int MAX_CONNECTIONS = 65_536;
 
-  private final EventLoopGroup threads;
+  private final TacacsListener tacacs;
+  private final EventLoopGroup radiusThreads;
 
-  private DevicePorts(int threadCount) {
-    threads =
+  private DevicePorts(Options options, Broker broker) throws IOException {
+    var clients = new Inventory.OverTacacs(broker, options.balancers());
+    try {
+      tacacs = TacacsListener.open(options.tacacs(), clients, maxConnections(), options.threads());
+    } catch (IOException e) {
+      throw cannotListen("TACACS+", options.tacacs(), e);
+    }
+    radiusThreads =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("devices", true), Transport.ioHandlers());
+            options.radiusAccounting() == null ? 1 : 2,
+            new DefaultThreadFactory("radius", true),
+            Transport.ioHandlers());
   }
 
   /** Listens from now on, so call it after {@link Broker#whenOpen}. It blocks while it binds. */
   public static DevicePorts open(Options options, Broker broker) throws IOException {
-    var ports = new DevicePorts(options.threads());
+    var ports = new DevicePorts(options, broker);
     try {
-      ports.bindTacacs(options.tacacs(), new Inventory.OverTacacs(broker, options.balancers()));
       var clients = new Inventory.OverRadius(broker, options.balancers());
       ports.bindRadius(
           options.radius(), new Responder(clients, Responder.Port.AUTHENTICATION_AND_ACCOUNTING));
@@ -73,29 +80,24 @@ public final class DevicePorts implements AutoCloseable {
   /** Closes the ports and every connection. */
   @Override
   public void close() {
-    threads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-  }
-
-  private void bindTacacs(InetSocketAddress address, Inventory.OverTacacs clients)
-      throws IOException {
-    ChannelFactory<ServerSocketChannel> sockets = Transport::newServerSocket;
-    var bootstrap = new ServerBootstrap().group(threads).channelFactory(sockets);
-    await("TACACS+", address, TacacsListener.bind(bootstrap, address, clients, maxConnections()));
+    tacacs.close();
+    radiusThreads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 
   private void bindRadius(InetSocketAddress address, Responder responder) throws IOException {
     ChannelFactory<DatagramChannel> sockets =
         Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
-    var bootstrap = new Bootstrap().group(threads).channelFactory(sockets);
-    await("RADIUS", address, RadiusListener.bind(bootstrap, address, responder));
+    var bootstrap = new Bootstrap().group(radiusThreads).channelFactory(sockets);
+    ChannelFuture bound = RadiusListener.bind(bootstrap, address, responder).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw cannotListen("RADIUS", address, bound.cause());
+    }
   }
 
-  private static void await(String protocol, InetSocketAddress address, ChannelFuture bound)
-      throws IOException {
-    if (!bound.awaitUninterruptibly().isSuccess()) {
-      throw new IOException(
-          "cannot listen for " + protocol + " on " + address + ": " + bound.cause(), bound.cause());
-    }
+  private static IOException cannotListen(
+      String protocol, InetSocketAddress address, Throwable cause) {
+    return new IOException(
+        "cannot listen for " + protocol + " on " + address + ": " + cause, cause);
   }
 
   /** Devices may not use up the files that the links, the API and the audit log need. */
