@@ -29,6 +29,7 @@ class ArchitectureTest {
           "wire",
           "model",
           "feed",
+          "linux",
           "tacacs",
           "radius",
           "link",
@@ -65,6 +66,7 @@ class ArchitectureTest {
           String.join(
               "|",
               "io\\.netty\\..*",
+              "latchkey\\.linux\\..*",
               "java\\.net\\.\\w*Socket",
               "java\\.nio\\.(file|channels)\\..*",
               "java\\.io\\.\\w*File\\w*",
@@ -121,7 +123,7 @@ class ArchitectureTest {
           .should()
           .dependOnClassesThat(
               resideInAnyPackage("latchkey..")
-                  .and(not(resideInAnyPackage(protocol, "latchkey.runtime"))))
+                  .and(not(resideInAnyPackage(protocol, "latchkey.runtime", "latchkey.linux"))))
           .check(PRODUCT);
     }
   }

@@ -1,8 +1,9 @@
 package latchkey.tacacs;
 
 import java.net.InetAddress;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides which connections to keep. Only known senders get one (RFC 8907 §10.5.2), and no device
@@ -11,8 +12,8 @@ import java.util.Map;
 final class Admission {
   private final Clients clients;
   private final int maxConnections;
-  private final Map<InetAddress, Integer> bySender = new HashMap<>();
-  private int total;
+  private final Map<InetAddress, Integer> bySender = new ConcurrentHashMap<>(4096);
+  private final AtomicInteger total = new AtomicInteger();
 
   Admission(Clients clients, int maxConnections) {
     this.clients = clients;
@@ -26,24 +27,18 @@ final class Admission {
       clients.complain(sender, "no device has this address");
       return false;
     }
-    if (!count(sender, balancer ? maxConnections : Math.ceilDiv(maxConnections, 4))) {
+    int all = total.incrementAndGet();
+    int ofSender = bySender.merge(sender, 1, Integer::sum);
+    if (all > maxConnections || (!balancer && ofSender > Math.ceilDiv(maxConnections, 4))) {
+      release(sender);
       clients.complain(sender, "too many connections");
       return false;
     }
     return true;
   }
 
-  synchronized void release(InetAddress sender) {
-    total--;
+  void release(InetAddress sender) {
+    total.decrementAndGet();
     bySender.computeIfPresent(sender, (_, open) -> open == 1 ? null : open - 1);
-  }
-
-  private synchronized boolean count(InetAddress sender, int maxOfSender) {
-    if (total == maxConnections || bySender.getOrDefault(sender, 0) >= maxOfSender) {
-      return false;
-    }
-    total++;
-    bySender.merge(sender, 1, Integer::sum);
-    return true;
   }
 }

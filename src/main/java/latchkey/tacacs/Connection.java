@@ -64,6 +64,11 @@ public final class Connection {
     closeIfFinished();
   }
 
+  /** False if the device has said all that it may say, and only waits for its reply. */
+  public boolean awaitsInput() {
+    return phase != Phase.FINISHING || exchanges.hasPrompts();
+  }
+
   /** Nothing more will come. Replies that are owed still go out. */
   public void endOfInput() {
     phase = Phase.DEAF;

@@ -1,70 +1,63 @@
 package latchkey.tacacs;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
-import org.jspecify.annotations.Nullable;
+import latchkey.linux.ByteQueue;
+import latchkey.linux.Linux;
+import latchkey.linux.Poller;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Joins one socket to a {@link Connection}. It joins the selector only if it has to wait. */
-final class DeviceSocket implements Transport {
+/**
+ * Joins one socket to a {@link Connection}.
+ *
+ * <p>What the connection asks for in one step is done when the step ends. So replies share a system
+ * call, and the last one shares a packet with the close.
+ */
+final class DeviceSocket implements Transport, Poller.Watcher {
+  private static final Logger LOG = LoggerFactory.getLogger(DeviceSocket.class);
+
+  /** A device that lets this many bytes of replies pile up behind a full socket is dropped. */
   private static final int MAX_UNSENT_BYTES = 256 * 1024;
 
   private final Worker worker;
-  private final SocketChannel channel;
+  private final int fd;
   private final InetAddress sender;
   private final Connection connection;
   private final ByteQueue unread = new ByteQueue();
   private final ByteQueue unsent = new ByteQueue();
-  private @Nullable SelectionKey key;
-  private boolean ended;
+  private boolean inputEnded;
   private boolean closing;
 
-  DeviceSocket(Worker worker, SocketChannel channel, InetAddress sender) {
+  /** From here on the descriptor's number may be another socket's. */
+  private boolean closed;
+
+  DeviceSocket(Worker worker, int fd, InetAddress sender) {
     this.worker = worker;
-    this.channel = channel;
+    this.fd = fd;
     this.sender = sender;
     this.connection = new Connection(sender, worker.clients, this);
   }
 
-  void read() {
-    try {
-      ByteBuffer in = worker.input.clear();
-      if (channel.read(in) < 0) {
-        ended = true;
-        connection.endOfInput();
-      } else if (unread.isEmpty()) {
-        connection.receive(in.flip());
-        unread.add(in);
-      } else {
-        unread.add(in.flip());
-        ByteBuffer all = unread.peek();
-        connection.receive(all);
-        unread.drop(unread.size() - all.remaining());
-      }
-    } catch (IOException e) {
-      release();
-    }
-    settle();
+  @Override
+  public void ready() {
+    step(this::read);
   }
 
   void checkTime() {
-    connection.checkTime();
-    settle();
+    step(connection::checkTime);
   }
 
-  void release() {
-    if (channel.isOpen()) {
-      worker.admission.release(sender);
-      try {
-        channel.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+  @Override
+  public void execute(Runnable task) {
+    worker.poller.execute(
+        () -> {
+          if (!connection.awaitsInput()) {
+            // Nobody watched the socket. A close over unread bytes resets the connection.
+            ready();
+          }
+          step(task);
+        });
   }
 
   @Override
@@ -80,40 +73,61 @@ final class DeviceSocket implements Transport {
   }
 
   @Override
-  public void execute(Runnable task) {
-    worker.execute(
-        () -> {
-          task.run();
-          settle();
-        });
-  }
-
-  @Override
   public long monotonicMs() {
-    return Worker.nowMs();
+    return Worker.monotonicMs();
   }
 
-  private void settle() {
+  private void step(Runnable work) {
+    if (closed) {
+      return;
+    }
     try {
-      if (!unsent.isEmpty()) {
-        unsent.drop(channel.write(unsent.peek()));
+      work.run();
+      flush();
+      if (!closing) {
+        worker.poller.watch(fd, this, !inputEnded && connection.awaitsInput(), !unsent.isEmpty());
       }
-      if (unsent.size() > MAX_UNSENT_BYTES) {
-        worker.clients.complain(sender, "it does not read its replies");
-        closing = true;
-      }
-      int wanted =
-          (ended ? 0 : SelectionKey.OP_READ) | (unsent.isEmpty() ? 0 : SelectionKey.OP_WRITE);
-      if (closing || !channel.isOpen()) {
-        release();
-      } else if (key == null) {
-        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-        key = channel.register(worker.selector, wanted, this);
-      } else {
-        key.interestOps(wanted);
-      }
-    } catch (IOException e) {
-      release();
+    } catch (RuntimeException e) {
+      LOG.error("Closing the TACACS+ connection from {}", sender.getHostAddress(), e);
+      closing = true;
+    }
+    if (closing) {
+      closed = true;
+      worker.admission.release(sender);
+      worker.poller.close(fd);
+    }
+  }
+
+  private void read() {
+    int count = worker.sockets.receive(fd);
+    if (count > 0) {
+      offer(worker.sockets.received());
+    } else if (count == 0) {
+      inputEnded = true;
+      connection.endOfInput();
+    } else if (count != -Linux.EAGAIN) {
+      close();
+    }
+  }
+
+  private void offer(ByteBuffer received) {
+    if (unread.isEmpty()) {
+      connection.receive(received);
+      unread.add(received);
+    } else {
+      unread.add(received);
+      ByteBuffer all = unread.peek();
+      connection.receive(all);
+      unread.drop(unread.size() - all.remaining());
+    }
+  }
+
+  private void flush() {
+    if (worker.sockets.send(fd, unsent, closing) < 0) {
+      close();
+    } else if (unsent.size() > MAX_UNSENT_BYTES) {
+      worker.clients.complain(sender, "it does not read its replies");
+      close();
     }
   }
 }

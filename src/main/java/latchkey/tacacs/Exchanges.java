@@ -45,6 +45,10 @@ final class Exchanges {
         && deciding[Header.ACCOUNTING] == 0;
   }
 
+  boolean hasPrompts() {
+    return !prompts.isEmpty();
+  }
+
   void dropPromptsDueBy(long monotonicMs) {
     prompts.values().removeIf(prompt -> prompt.expiresMs() <= monotonicMs);
   }
@@ -133,26 +137,37 @@ final class Exchanges {
   /** Replies exactly once, whether the decision comes, fails, throws or does not fit a packet. */
   private void decide(
       Header header, byte[] key, Supplier<CompletableFuture<? extends Body>> asker) {
-    CompletableFuture<byte[]> sealed =
-        completedFuture(asker)
-            .thenCompose(ask -> ask.get().thenApply(body -> seal(header, key, body)))
-            .exceptionally(
-                failure -> {
-                  LOG.error("A TACACS+ request failed unexpectedly", failure);
-                  return seal(header, key, undecided(header, "Internal error."));
-                });
-    if (sealed.isDone()) {
-      transport.send(sealed.join());
+    CompletableFuture<? extends Body> decision = started(asker);
+    if (decision.isDone()) {
+      answer(header, key, decision);
       return;
     }
     deciding[header.type()]++;
-    sealed.thenAcceptAsync(
-        bytes -> {
+    decision.whenCompleteAsync(
+        (_, _) -> {
           deciding[header.type()]--;
-          transport.send(bytes);
+          answer(header, key, decision);
           afterReply.run();
         },
         transport);
+  }
+
+  private static CompletableFuture<? extends Body> started(
+      Supplier<CompletableFuture<? extends Body>> asker) {
+    try {
+      return asker.get();
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void answer(Header header, byte[] key, CompletableFuture<? extends Body> decided) {
+    try {
+      reply(header, key, decided.join());
+    } catch (RuntimeException e) {
+      LOG.error("A TACACS+ request failed unexpectedly", e);
+      reply(header, key, undecided(header, "Internal error."));
+    }
   }
 
   private MalformedPacketException wrongKey(Header header, byte[] key) {
@@ -161,11 +176,7 @@ final class Exchanges {
   }
 
   private void reply(Header request, byte[] key, Body body) {
-    transport.send(seal(request, key, body));
-  }
-
-  private static byte[] seal(Header request, byte[] key, Body body) {
-    return Packet.seal(request.next(), body, key).toBytes();
+    transport.send(Packet.seal(request.next(), body, key).toBytes());
   }
 
   /** A command gets FAIL where the others get ERROR, because on ERROR a device may run it. */

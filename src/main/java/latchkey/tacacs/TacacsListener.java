@@ -1,47 +1,90 @@
 package latchkey.tacacs;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
-import java.nio.channels.ServerSocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.linux.Linux;
+import latchkey.linux.Sockets;
+import latchkey.linux.Sockets.Option;
 
-/** A TCP port, and the threads that serve it. Each has a listening socket of its own. */
+/**
+ * A TCP port, and the threads that serve it.
+ *
+ * <p>Each thread has a listening socket of its own, and the kernel deals connections among them. So
+ * threads share no queue, and their queues add up when every device reconnects at once.
+ */
 public final class TacacsListener implements AutoCloseable {
-  /** The kernel lowers this to net.core.somaxconn. */
-  private static final int BACKLOG = 65_535;
+  private static final InetAddress EVERY_ADDRESS = InetAddress.ofLiteral("::");
 
+  private final Sockets sockets = new Sockets();
   private final List<Worker> workers = new ArrayList<>();
-  private InetSocketAddress address;
+  private int port;
 
-  private TacacsListener(InetSocketAddress address) {
-    this.address = address;
+  private TacacsListener(int port) {
+    this.port = port;
   }
 
-  /** Starts to listen. */
+  /** Starts to listen. Either wildcard address takes both IPv4 and IPv6. */
   public static TacacsListener open(
       InetSocketAddress address, Clients clients, int maxConnections, int threads)
       throws IOException {
     var admission = new Admission(clients, maxConnections);
-    var listener = new TacacsListener(address);
-    for (int i = 0; i < threads; i++) {
-      var socket = ServerSocketChannel.open();
-      socket.setOption(StandardSocketOptions.SO_REUSEPORT, true);
-      socket.bind(listener.address, BACKLOG).configureBlocking(false);
-      listener.address = (InetSocketAddress) socket.getLocalAddress();
-      listener.workers.add(new Worker("tacacs-" + i, socket, clients, admission));
+    var listener = new TacacsListener(address.getPort());
+    try {
+      InetAddress host = listener.widened(address.getAddress());
+      for (int i = 0; i < threads; i++) {
+        listener.workers.add(new Worker("tacacs-" + i, listener.listen(host), clients, admission));
+      }
+      return listener;
+    } catch (UncheckedIOException e) {
+      listener.close();
+      throw e.getCause();
     }
-    return listener;
   }
 
-  public InetSocketAddress address() {
-    return address;
+  public int port() {
+    return port;
   }
 
-  /** Closes the port and every connection. */
+  /** Returns once the port and every connection are closed. */
   @Override
   public void close() {
     workers.forEach(Worker::stop);
+  }
+
+  private InetAddress widened(InetAddress host) {
+    int probe = host.isAnyLocalAddress() ? sockets.open(Sockets.Type.TCP, EVERY_ADDRESS) : -1;
+    if (probe < 0) {
+      return host;
+    }
+    sockets.close(probe);
+    return EVERY_ADDRESS;
+  }
+
+  private int listen(InetAddress host) {
+    int fd = Linux.checked("socket", sockets.open(Sockets.Type.TCP, host));
+    try {
+      sockets.set(fd, Option.REUSE_ADDRESS);
+      sockets.set(fd, Option.NO_DELAY); // accepted sockets inherit it
+      if (host.equals(EVERY_ADDRESS)) {
+        sockets.set(fd, Option.IPV4_TOO);
+      }
+      // The first socket binds before it agrees to share. Otherwise a second server that was given
+      // the same port would start, and quietly take half of the devices.
+      if (!workers.isEmpty()) {
+        sockets.set(fd, Option.REUSE_PORT);
+      }
+      sockets.bind(fd, new InetSocketAddress(host, port));
+      sockets.set(fd, Option.REUSE_PORT);
+      sockets.listen(fd);
+      port = sockets.localPort(fd);
+      return fd;
+    } catch (UncheckedIOException e) {
+      sockets.close(fd);
+      throw e;
+    }
   }
 }

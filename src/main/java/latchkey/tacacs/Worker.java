@@ -1,99 +1,111 @@
 package latchkey.tacacs;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.time.Duration;
+import latchkey.linux.Linux;
+import latchkey.linux.Poller;
+import latchkey.linux.Sockets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One thread, its listening socket, and the connections that it accepted. */
 final class Worker {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  /** As many as one poll serves, so that new and held connections get equal turns. */
   private static final int ACCEPTS_PER_TURN = 256;
+
+  /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
 
-  final Selector selector = Selector.open();
-  final ByteBuffer input = ByteBuffer.allocateDirect(Packet.MAX_BYTES);
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(1);
+
+  final Poller poller = new Poller();
+  final Sockets sockets = new Sockets();
   final Clients clients;
   final Admission admission;
-  private final ServerSocketChannel port;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private volatile boolean stopping;
+  private final int listening;
+  private final Thread thread;
+  private boolean moreToAccept;
+  private boolean stopping;
 
-  Worker(String name, ServerSocketChannel port, Clients clients, Admission admission)
-      throws IOException {
-    this.port = port;
+  Worker(String name, int listening, Clients clients, Admission admission) {
+    this.listening = listening;
     this.clients = clients;
     this.admission = admission;
-    port.register(selector, SelectionKey.OP_ACCEPT);
-    Thread.ofPlatform().name(name).daemon().start(this::run);
+    watchPort(true);
+    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+    thread.start();
   }
 
-  static long nowMs() {
+  static long monotonicMs() {
     return NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  void execute(Runnable task) {
-    tasks.add(task);
-    selector.wakeup();
-  }
-
   void stop() {
-    stopping = true;
-    selector.wakeup();
+    poller.execute(() -> stopping = true);
+    try {
+      thread.join(STOP_PATIENCE);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void run() {
-    try (selector;
-        port) {
-      for (long sweepAtMs = nowMs(); !stopping; ) {
-        selector.select(this::serve, SWEEP_MS);
-        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-          task.run();
+    try (poller) {
+      long sweepAtMs = monotonicMs() + SWEEP_MS;
+      while (!stopping) {
+        poller.poll(moreToAccept ? 0 : MILLISECONDS.toMicros(SWEEP_MS));
+        if (moreToAccept) {
+          acceptSome();
         }
-        if (nowMs() >= sweepAtMs) {
-          sweepAtMs = nowMs() + SWEEP_MS;
-          sockets().forEach(DeviceSocket::checkTime);
+        if (monotonicMs() >= sweepAtMs) {
+          sweepAtMs = monotonicMs() + SWEEP_MS;
+          sweep();
         }
       }
-      sockets().forEach(DeviceSocket::release);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
-  private List<DeviceSocket> sockets() {
-    return selector.keys().stream()
-        .filter(key -> key.attachment() != null)
-        .map(key -> (DeviceSocket) key.attachment())
-        .toList();
+  private void acceptSome() {
+    for (int i = 0; i < ACCEPTS_PER_TURN; i++) {
+      int fd = sockets.accept(listening);
+      if (fd >= 0) {
+        take(fd, sockets.peer());
+      } else if (fd != -Linux.ECONNABORTED) {
+        moreToAccept = false;
+        if (fd != -Linux.EAGAIN) {
+          LOG.warn("TACACS+: no new connections for a second: {}", Linux.describe(-fd));
+          watchPort(false);
+        }
+        return;
+      }
+    }
   }
 
-  private void serve(SelectionKey key) {
-    if (key.attachment() instanceof DeviceSocket socket) {
-      socket.read();
-      return;
+  /** The request has mostly come already, and is then answered without ever joining the poll. */
+  private void take(int fd, InetAddress sender) {
+    if (admission.admit(sender)) {
+      new DeviceSocket(this, fd, sender).ready();
+    } else {
+      sockets.close(fd);
     }
-    try {
-      SocketChannel channel;
-      for (int i = 0; i < ACCEPTS_PER_TURN && (channel = port.accept()) != null; i++) {
-        InetAddress sender = channel.socket().getInetAddress();
-        if (admission.admit(sender)) {
-          channel.configureBlocking(false);
-          new DeviceSocket(this, channel, sender).read();
-        } else {
-          channel.close();
-        }
-      }
-    } catch (IOException e) {
-      clients.complain(port.socket().getInetAddress(), "cannot accept: " + e);
-    }
+  }
+
+  private void sweep() {
+    watchPort(true);
+    poller.forEach(
+        watcher -> {
+          if (watcher instanceof DeviceSocket socket) {
+            socket.checkTime();
+          }
+        });
+  }
+
+  private void watchPort(boolean wanted) {
+    poller.watch(listening, () -> moreToAccept = true, wanted, false);
   }
 }

@@ -8,6 +8,7 @@ import static latchkey.tacacs.Wire.opening;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,7 +27,6 @@ class TacacsListenerTest {
   private final TacacsListener listener =
       TacacsListener.open(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), device, MAX_CONNECTIONS, 1);
-  private final InetSocketAddress server = listener.address();
 
   TacacsListenerTest() throws IOException {}
 
@@ -42,8 +42,7 @@ class TacacsListenerTest {
     try (Socket socket = connect(ADDRESS)) {
       socket.getOutputStream().write(opening(SHOW, 1, true));
       socket.shutdownOutput();
-      Packet reply = Packet.read(ByteBuffer.wrap(socket.getInputStream().readAllBytes()));
-      assertThat(reply.open(FakeDevice.KEY)).isEqualTo(PERMIT);
+      assertThat(lastReply(socket)).isEqualTo(PERMIT);
     }
   }
 
@@ -84,7 +83,119 @@ class TacacsListenerTest {
     assertThat(device.complaints).contains("it does not read its replies");
   }
 
+  @Test
+  void aLateReplySurvivesBytesThatTheDeviceShouldNotHaveSent() throws Exception {
+    var decision = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> decision;
+    try (Socket socket = connect(ADDRESS)) {
+      socket.setTcpNoDelay(true);
+      socket.getOutputStream().write(opening(SHOW, 1, false));
+      while (decision.getNumberOfDependents() == 0) {
+        Thread.sleep(1);
+      }
+      socket.getOutputStream().write(opening(SHOW, 2, false));
+      decision.complete(PERMIT);
+      assertThat(lastReply(socket)).isEqualTo(PERMIT);
+    }
+  }
+
+  @Test
+  void aReplyGoesOutThoughStrayBytesComeJustBeforeTheClose() throws Exception {
+    var asked = new CompletableFuture<Void>();
+    var strayed = new CompletableFuture<AuthorizationReply>();
+    device.decision =
+        () -> {
+          asked.complete(null);
+          return CompletableFuture.completedFuture(strayed.join());
+        };
+    try (Socket socket = connect(ADDRESS)) {
+      socket.setTcpNoDelay(true);
+      socket.getOutputStream().write(opening(SHOW, 1, false));
+      asked.join();
+      socket.getOutputStream().write(0);
+      strayed.complete(PERMIT);
+      byte[] reply = socket.getInputStream().readNBytes(Header.BYTES + PERMIT.encode().length);
+      assertThat(Packet.read(ByteBuffer.wrap(reply)).open(FakeDevice.KEY)).isEqualTo(PERMIT);
+    }
+  }
+
+  @Test
+  void aPacketMayComeByteByByte() throws Exception {
+    try (Socket socket = connect(ADDRESS)) {
+      socket.setTcpNoDelay(true);
+      for (byte next : opening(SHOW, 1, false)) {
+        socket.getOutputStream().write(next);
+        Thread.sleep(1);
+      }
+      assertThat(lastReply(socket)).isEqualTo(PERMIT);
+    }
+  }
+
+  @Test
+  void packetsCutAnywhereByFullBuffersAreAllAnsweredInOrder() throws Exception {
+    int count = 5000;
+    var requests = new ByteArrayOutputStream();
+    for (int id = 0; id < count; id++) {
+      requests.writeBytes(opening(SHOW, id, true));
+    }
+    try (Socket socket = connect(ADDRESS)) {
+      requests.writeTo(socket.getOutputStream());
+      socket.shutdownOutput();
+      ByteBuffer replies = ByteBuffer.wrap(socket.getInputStream().readAllBytes());
+      for (int id = 0; id < count; id++) {
+        assertThat(Packet.read(replies).header().sessionId()).isEqualTo(id);
+      }
+      assertThat(replies.hasRemaining()).isFalse();
+    }
+  }
+
+  @Test
+  void aFinishedConnectionGivesItsPlaceBack() throws Exception {
+    for (int id = 0; id < 10 * MAX_CONNECTIONS; id++) {
+      try (Socket socket = connect(ADDRESS)) {
+        socket.getOutputStream().write(opening(SHOW, id, false));
+        assertThat(lastReply(socket)).isEqualTo(PERMIT);
+      }
+    }
+  }
+
+  @Test
+  void aSilentConnectionIsClosedWhenItsTimeIsUp() throws Exception {
+    try (Socket socket = connect(ADDRESS)) {
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(device.complaints).containsExactly("no whole packet within 10 s");
+  }
+
+  @Test
+  void aSecondServerCannotShareThePort() {
+    var taken = new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port());
+    assertThatIOException()
+        .isThrownBy(() -> TacacsListener.open(taken, device, MAX_CONNECTIONS, 2))
+        .withMessageContaining("address already in use");
+  }
+
+  @Test
+  void everyThreadAnswersOnAWildcardAddressAndNoneAfterTheClose() throws Exception {
+    int port;
+    try (var wide = TacacsListener.open(new InetSocketAddress("0.0.0.0", 0), device, 64, 3)) {
+      port = wide.port();
+      for (int id = 0; id < 50; id++) {
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port, ADDRESS, 0)) {
+          socket.getOutputStream().write(opening(SHOW, id, false));
+          assertThat(lastReply(socket)).isEqualTo(PERMIT);
+        }
+      }
+    }
+    assertThatIOException().isThrownBy(() -> new Socket(InetAddress.getLoopbackAddress(), port));
+  }
+
+  private static Body lastReply(Socket socket) throws Exception {
+    byte[] bytes = socket.getInputStream().readAllBytes();
+    return Packet.read(ByteBuffer.wrap(bytes)).open(FakeDevice.KEY);
+  }
+
   private Socket connect(InetAddress from) throws IOException {
-    return new Socket(server.getAddress(), server.getPort(), from, 0);
+    return new Socket(InetAddress.getLoopbackAddress(), listener.port(), from, 0);
   }
 }

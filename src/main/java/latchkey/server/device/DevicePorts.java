@@ -2,7 +2,6 @@ package latchkey.server.device;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -14,11 +13,11 @@ import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Predicate;
 import latchkey.link.Transport;
+import latchkey.linux.Linux;
 import latchkey.radius.RadiusListener;
 import latchkey.radius.Responder;
 import latchkey.server.Broker;
@@ -102,8 +101,6 @@ public final class DevicePorts implements AutoCloseable {
 
   /** Devices may not use up the files that the links, the API and the audit log need. */
   private static int maxConnections() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? Math.clamp(unix.getMaxFileDescriptorCount() / 10 * 9, 1, MAX_CONNECTIONS)
-        : MAX_CONNECTIONS;
+    return Math.clamp(Linux.openFileLimit() / 10 * 9L, 1, MAX_CONNECTIONS);
   }
 }

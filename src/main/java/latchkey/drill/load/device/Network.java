@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import latchkey.drill.history.Answer;
 import latchkey.drill.load.net.Socket;
-import latchkey.drill.load.net.Socket.Transport;
 import latchkey.drill.load.plan.Stage;
+import latchkey.linux.Sockets;
 
 /** How one thread's devices reach the servers, and give up on them. */
 final class Network {
@@ -39,8 +39,8 @@ final class Network {
     return new Flight(inFlight, deadlineUs, then);
   }
 
-  Socket connect(Transport transport, Device device, int server, Socket.Listener listener) {
-    InetSocketAddress target = (transport == Transport.TCP ? tacacs : radius).get(server);
+  Socket connect(Sockets.Type transport, Device device, int server, Socket.Listener listener) {
+    InetSocketAddress target = (transport == Sockets.Type.TCP ? tacacs : radius).get(server);
     return new Socket(
         stage.reactor(), transport, proxied ? null : device.address, target, listener);
   }

@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange.Kind;
 import latchkey.drill.load.net.Socket;
+import latchkey.linux.Sockets;
 import latchkey.radius.Attribute;
 import latchkey.radius.Code;
 import latchkey.radius.MalformedPacketException;
@@ -52,7 +53,7 @@ final class RadiusDialect implements Dialect {
         };
     return (server, _, flight) -> {
       Socket socket =
-          network.connect(Socket.Transport.UDP, login.device(), server, listener(request, flight));
+          network.connect(Sockets.Type.UDP, login.device(), server, listener(request, flight));
       flight.onEnd(socket::close);
       socket.send(request.toBytes());
     };

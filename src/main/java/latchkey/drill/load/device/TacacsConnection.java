@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import latchkey.drill.history.Answer;
 import latchkey.drill.load.net.Socket;
+import latchkey.linux.Sockets;
 import latchkey.tacacs.Body;
 import latchkey.tacacs.Header;
 import latchkey.tacacs.MalformedPacketException;
@@ -39,7 +40,7 @@ final class TacacsConnection implements Socket.Listener {
     this.device = device;
     this.server = server;
     this.singleConnect = singleConnect;
-    socket = network.connect(Socket.Transport.TCP, device, server, this);
+    socket = network.connect(Sockets.Type.TCP, device, server, this);
     if (singleConnect) {
       socket.sendWithoutDelay();
     }

@@ -3,12 +3,12 @@ package latchkey.drill.load.net;
 import static latchkey.drill.history.Clock.SECOND;
 
 import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Lateness;
+import latchkey.linux.Poller;
+import latchkey.linux.Sockets;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -27,13 +27,12 @@ public final class Reactor implements Executor {
   }
 
   final Poller poller = new Poller();
+  final Sockets sockets = new Sockets();
   private final Clock clock;
   private final long measureFromUs;
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
-  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Histogram delaysUs = new Histogram(2);
   private final CompletableFuture<Lateness> ended = new CompletableFuture<>();
-  private volatile boolean polling;
   private boolean stopping;
 
   private Reactor(Clock clock, long measureFromUs) {
@@ -63,10 +62,7 @@ public final class Reactor implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    inbox.add(task);
-    if (polling) {
-      poller.wake();
-    }
+    poller.execute(task);
   }
 
   public void stop() {
@@ -82,14 +78,7 @@ public final class Reactor implements Executor {
     try {
       while (!stopping) {
         runDueTimers();
-        long idleUs = timers.isEmpty() ? SECOND : Math.max(0, timers.element().dueUs - nowUs());
-        // Raised before the inbox is looked at, so a task is either seen here or wakes the poll.
-        polling = true;
-        poller.poll(inbox.isEmpty() ? idleUs : 0);
-        polling = false;
-        for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
-          task.run();
-        }
+        poller.poll(timers.isEmpty() ? SECOND : Math.max(0, timers.element().dueUs - nowUs()));
       }
       ended.complete(
           new Lateness(
@@ -100,7 +89,13 @@ public final class Reactor implements Executor {
     } catch (RuntimeException | Error e) {
       ended.completeExceptionally(e);
     } finally {
-      poller.closeAll();
+      poller.forEach(
+          watcher -> {
+            if (watcher instanceof Socket socket) {
+              socket.close();
+            }
+          });
+      poller.close();
     }
   }
 

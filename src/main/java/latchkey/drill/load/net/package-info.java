@@ -1,7 +1,4 @@
-/**
- * Event loops and sockets straight on Linux's system calls, cheap enough for a connection per
- * request.
- */
+/** The event loops and outgoing sockets of simulated devices. */
 @NullMarked
 package latchkey.drill.load.net;
 

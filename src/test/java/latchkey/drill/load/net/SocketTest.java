@@ -15,7 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Clock;
-import latchkey.drill.load.net.Socket.Transport;
+import latchkey.linux.Sockets;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,7 +39,7 @@ class SocketTest implements Socket.Listener {
     var large = new byte[8 << 20];
     new Random(1).nextBytes(large);
     try (var listener = new ServerSocket(0, 1, SERVER)) {
-      send(Transport.TCP, listener.getLocalSocketAddress(), large);
+      send(Sockets.Type.TCP, listener.getLocalSocketAddress(), large);
       try (var accepted = listener.accept()) {
         assertThat(accepted.getInetAddress()).isEqualTo(DEVICE);
         assertThat(accepted.getInputStream().readNBytes(large.length)).isEqualTo(large);
@@ -53,7 +53,7 @@ class SocketTest implements Socket.Listener {
   @Test
   void aDatagramGetsItsReply() throws Exception {
     try (var server = DatagramChannel.open().bind(new InetSocketAddress(SERVER, 0))) {
-      send(Transport.UDP, server.getLocalAddress(), new byte[] {1, 2});
+      send(Sockets.Type.UDP, server.getLocalAddress(), new byte[] {1, 2});
       var buffer = ByteBuffer.allocate(10);
       SocketAddress device = server.receive(buffer);
       server.send(buffer.flip(), device);
@@ -65,13 +65,13 @@ class SocketTest implements Socket.Listener {
   @Test
   void aPortThatDoesNotListenIsUnreached() throws Exception {
     try (var bound = SocketChannel.open().bind(new InetSocketAddress(SERVER, 0))) {
-      send(Transport.TCP, bound.getLocalAddress(), new byte[] {1});
+      send(Sockets.Type.TCP, bound.getLocalAddress(), new byte[] {1});
 
       assertThat(heard.poll(10, SECONDS)).isEqualTo(Answer.UNREACHED);
     }
   }
 
-  private void send(Transport transport, SocketAddress target, byte[] bytes) {
+  private void send(Sockets.Type transport, SocketAddress target, byte[] bytes) {
     reactor.execute(
         () -> new Socket(reactor, transport, DEVICE, (InetSocketAddress) target, this).send(bytes));
   }

@@ -1,4 +1,4 @@
-package latchkey.drill.load.net;
+package latchkey.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,41 +12,28 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
-/** Raw system calls for one thread. A call that fails gives the negated error number. */
-final class Linux {
+/**
+ * Raw system calls for one thread. A call that fails gives the negated error number.
+ *
+ * <p>All go through {@code syscall(2)}, so a process pays for linking only one foreign function.
+ */
+public final class Linux {
   static final boolean X86 = System.getProperty("os.arch").equals("amd64");
 
-  static final int EINTR = 4;
-  static final int EAGAIN = 11;
-  static final int EMFILE = 24;
-  static final int EADDRNOTAVAIL = 99;
-  static final int ECONNREFUSED = 111;
-  static final int EINPROGRESS = 115;
+  public static final int EINTR = 4;
+  public static final int EAGAIN = 11;
+  public static final int EMFILE = 24;
+  public static final int EADDRNOTAVAIL = 99;
+  public static final int ECONNABORTED = 103;
+  public static final int ECONNREFUSED = 111;
+  public static final int EINPROGRESS = 115;
+  private static final int EACCES = 13;
+  private static final int EADDRINUSE = 98;
 
   /** O_NONBLOCK | O_CLOEXEC, which sockets and event counters both take. */
   static final int NONBLOCK_CLOEXEC = 0x800 | 0x80000;
 
-  /** The calls in use, with their numbers on x86-64 and on 64-bit Arm. */
-  enum Call {
-    READ(0, 63),
-    WRITE(1, 64),
-    CLOSE(3, 57),
-    SOCKET(41, 198),
-    CONNECT(42, 203),
-    SENDTO(44, 206),
-    BIND(49, 200),
-    SETSOCKOPT(54, 208),
-    EPOLL_CTL(233, 21),
-    EVENTFD2(290, 19),
-    EPOLL_CREATE1(291, 20),
-    EPOLL_PWAIT2(441, 441);
-
-    private final long number;
-
-    Call(int x86, int arm) {
-      number = X86 ? x86 : arm;
-    }
-  }
+  private static final int RLIMIT_NOFILE = 7;
 
   private static final MethodHandle SYSCALL = link();
   private static final long ERRNO_OFFSET =
@@ -72,18 +59,37 @@ final class Linux {
     return result < 0 ? -state.get(JAVA_INT, ERRNO_OFFSET) : (int) result;
   }
 
-  /** For a call that cannot fail on a working machine. */
-  static int checked(Call call, int result) {
+  /** Passes a call's result on, or throws {@link UncheckedIOException} if it is an error. */
+  public static int checked(String what, int result) {
     if (result < 0) {
-      throw new UncheckedIOException(new IOException(call + " failed with errno " + -result));
+      throw new UncheckedIOException(new IOException(what + ": " + describe(-result)));
     }
     return result;
+  }
+
+  public static String describe(int errno) {
+    return switch (errno) {
+      case EACCES -> "permission denied";
+      case EMFILE -> "too many open files";
+      case EADDRINUSE -> "address already in use";
+      case EADDRNOTAVAIL -> "this machine has no such address";
+      default -> "errno " + errno;
+    };
+  }
+
+  /** How many descriptors this process may hold. */
+  public static int openFileLimit() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+      checked("getrlimit", new Linux().call(Call.GETRLIMIT, RLIMIT_NOFILE, limits.address(), 0));
+      return Math.clamp(limits.get(JAVA_LONG, 0), 0, Integer.MAX_VALUE);
+    }
   }
 
   private static MethodHandle link() {
     if (!System.getProperty("os.name").equals("Linux")
         || !(X86 || System.getProperty("os.arch").equals("aarch64"))) {
-      throw new UnsupportedOperationException("a drill needs Linux 5.11 or later on x86-64 or Arm");
+      throw new UnsupportedOperationException("this needs Linux on x86-64 or 64-bit Arm");
     }
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(

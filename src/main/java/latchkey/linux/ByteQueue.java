@@ -1,27 +1,29 @@
-package latchkey.tacacs;
+package latchkey.linux;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 
 /**
  * Bytes that wait their turn. It holds no memory while empty, and each byte costs constant time.
  */
-final class ByteQueue {
+public final class ByteQueue {
   private static final byte[] NOTHING = {};
 
   private byte[] bytes = NOTHING;
   private int start;
   private int end;
 
-  int size() {
+  public int size() {
     return end - start;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return start == end;
   }
 
   /** May keep the array, so nobody may change it. */
-  void add(byte[] more) {
+  public void add(byte[] more) {
     if (isEmpty()) {
       bytes = more;
       start = 0;
@@ -32,7 +34,7 @@ final class ByteQueue {
   }
 
   /** Takes all that remains in the buffer. */
-  void add(ByteBuffer more) {
+  public void add(ByteBuffer more) {
     int count = more.remaining();
     if (count > bytes.length - end) {
       var larger = new byte[2 * size() + count];
@@ -46,12 +48,19 @@ final class ByteQueue {
   }
 
   /** All that waits, until the next change. */
-  ByteBuffer peek() {
+  public ByteBuffer peek() {
     return ByteBuffer.wrap(bytes, start, size());
   }
 
+  /** Copies as many of the oldest bytes as fit, and says how many. */
+  int copyTo(MemorySegment out) {
+    int count = (int) Math.min(size(), out.byteSize());
+    MemorySegment.copy(bytes, start, out, ValueLayout.JAVA_BYTE, 0, count);
+    return count;
+  }
+
   /** Drops the oldest bytes. */
-  void drop(int count) {
+  public void drop(int count) {
     start += count;
     if (isEmpty()) {
       bytes = NOTHING;

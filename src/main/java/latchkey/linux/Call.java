@@ -1,0 +1,30 @@
+package latchkey.linux;
+
+/** The system calls in use, with their numbers on x86-64 and on 64-bit Arm. */
+enum Call {
+  READ(0, 63),
+  WRITE(1, 64),
+  CLOSE(3, 57),
+  SOCKET(41, 198),
+  CONNECT(42, 203),
+  SENDTO(44, 206),
+  RECVFROM(45, 207),
+  SHUTDOWN(48, 210),
+  BIND(49, 200),
+  LISTEN(50, 201),
+  GETSOCKNAME(51, 204),
+  SETSOCKOPT(54, 208),
+  GETRLIMIT(97, 163),
+  EPOLL_CTL(233, 21),
+  EPOLL_PWAIT(281, 22),
+  ACCEPT4(288, 242),
+  EVENTFD2(290, 19),
+  EPOLL_CREATE1(291, 20),
+  EPOLL_PWAIT2(441, 441);
+
+  final long number;
+
+  Call(int x86, int arm) {
+    number = Linux.X86 ? x86 : arm;
+  }
+}

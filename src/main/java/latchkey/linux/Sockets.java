@@ -1,0 +1,159 @@
+package latchkey.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+
+/**
+ * Calls on non-blocking sockets, for one thread. One that fails gives the negated error number.
+ *
+ * <p>The kernel only ever sees this object's own memory, with lengths that fit it.
+ */
+public final class Sockets {
+  /** The transports, with Linux's numbers for their socket types. */
+  public enum Type {
+    TCP(1),
+    UDP(2);
+
+    private final int number;
+
+    Type(int number) {
+      this.number = number;
+    }
+  }
+
+  /** A setting of a socket. */
+  public enum Option {
+    REUSE_ADDRESS(1, 2, 1),
+    REUSE_PORT(1, 15, 1),
+    /** SO_LINGER, for 0 seconds. */
+    RESET_ON_CLOSE(1, 13, 1),
+    /** IP_BIND_ADDRESS_NO_PORT: only the whole four-tuple has to be free. */
+    PICK_PORT_ON_CONNECT(0, 24, 1),
+    NO_DELAY(6, 1, 1),
+    /** IPV6_V6ONLY, switched off. */
+    IPV4_TOO(41, 26, 0);
+
+    private final int level;
+    private final int number;
+    private final int value;
+
+    Option(int level, int number, int value) {
+      this.level = level;
+      this.number = number;
+      this.value = value;
+    }
+  }
+
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int MSG_NOSIGNAL = 0x4000;
+  private static final int MSG_MORE = 0x8000;
+  private static final int SHUT_WR = 1;
+
+  private final Linux linux = new Linux();
+  private final Arena arena = Arena.ofAuto();
+  private final MemorySegment input = arena.allocate(BUFFER_BYTES);
+  private final MemorySegment output = arena.allocate(BUFFER_BYTES);
+  private final MemorySegment address = arena.allocate(Addresses.BYTES, Integer.BYTES);
+  private final MemorySegment integers = arena.allocate(JAVA_INT, 2);
+  private final ByteBuffer inputBytes = input.asByteBuffer();
+  private final ByteBuffer addressBytes = address.asByteBuffer();
+
+  /** A new socket, of this address's family. */
+  public int open(Type type, InetAddress host) {
+    return linux.call(Call.SOCKET, Addresses.family(host), type.number | Linux.NONBLOCK_CLOEXEC, 0);
+  }
+
+  /** Throws if it fails. */
+  public void set(int fd, Option option) {
+    integers.set(JAVA_INT, 0, option.value);
+    int result =
+        linux.call(
+            Call.SETSOCKOPT,
+            fd,
+            option.level,
+            option.number,
+            integers.address(),
+            integers.byteSize());
+    Linux.checked(option.name(), result);
+  }
+
+  /** Throws if it fails. */
+  public void bind(int fd, InetSocketAddress local) {
+    Addresses.write(local, addressBytes);
+    Linux.checked("bind", linux.call(Call.BIND, fd, address.address(), Addresses.BYTES));
+  }
+
+  public int localPort(int fd) {
+    Linux.checked("getsockname", linux.call(Call.GETSOCKNAME, fd, address.address(), room()));
+    return Addresses.port(addressBytes);
+  }
+
+  /** Takes the longest queue that net.core.somaxconn allows. Throws if it fails. */
+  public void listen(int fd) {
+    Linux.checked("listen", linux.call(Call.LISTEN, fd, Integer.MAX_VALUE, 0));
+  }
+
+  public int connect(int fd, InetSocketAddress target) {
+    Addresses.write(target, addressBytes);
+    return linux.call(Call.CONNECT, fd, address.address(), Addresses.BYTES);
+  }
+
+  /** The next connection's socket. {@link #peer} then says who it is. */
+  public int accept(int fd) {
+    return linux.call(Call.ACCEPT4, fd, address.address(), room(), Linux.NONBLOCK_CLOEXEC, 0);
+  }
+
+  public InetAddress peer() {
+    return Addresses.host(addressBytes);
+  }
+
+  /** How many bytes came, which {@link #received} then holds; 0 at the end of a stream. */
+  public int receive(int fd) {
+    int count = linux.call(Call.RECVFROM, fd, input.address(), BUFFER_BYTES);
+    inputBytes.position(0).limit(Math.max(0, count));
+    return count;
+  }
+
+  /** Valid until the next {@link #receive}. */
+  public ByteBuffer received() {
+    return inputBytes;
+  }
+
+  /**
+   * Takes from the queue as much as the socket has room for. Returns 0, even if some is left.
+   *
+   * @param last also ends the stream, in the same packet as the last bytes
+   */
+  public int send(int fd, ByteQueue queue, boolean last) {
+    int flags = last ? MSG_NOSIGNAL | MSG_MORE : MSG_NOSIGNAL;
+    while (!queue.isEmpty()) {
+      int length = queue.copyTo(output);
+      int count = linux.call(Call.SENDTO, fd, output.address(), length, flags, 0);
+      if (count < 0) {
+        return count == -Linux.EAGAIN ? 0 : count;
+      }
+      queue.drop(count);
+      if (last && queue.isEmpty()) {
+        // A close would send them too, but not if a byte is unread: then it drops them and resets.
+        linux.call(Call.SHUTDOWN, fd, SHUT_WR, 0);
+      }
+    }
+    return 0;
+  }
+
+  /** For a socket that no {@link Poller} watches. */
+  public void close(int fd) {
+    linux.call(Call.CLOSE, fd);
+  }
+
+  /** Tells the kernel how long an address it may write. */
+  private long room() {
+    integers.set(JAVA_INT, 0, Addresses.BYTES);
+    return integers.address();
+  }
+}
