@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Every result completes normally within 2 s, and is complete already if the line is cached.
  */
 public final class Authorizer {
+  /** Nobody waits for a refresh, so those of this much time share one write to the store. */
+  private static final long REFRESH_PERIOD_MS = 20;
+
   private final Core core;
   private final LineCache cache;
+  private final Errands refreshes;
 
   Authorizer(Core core, LineCache cache) {
     this.core = core;
     this.cache = cache;
+    this.refreshes = new Errands(core.loop, REFRESH_PERIOD_MS);
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
@@ -50,7 +55,7 @@ public final class Authorizer {
       return slowly(asker, command, () -> afterReading(asker.device(), line, command, nowMs));
     }
     if (live.claimRefresh(nowMs)) {
-      core.loop.execute(() -> read(asker.device(), line, Core.DEVICE_PATIENCE_MS));
+      refreshes.add(() -> read(asker.device(), line, Core.DEVICE_PATIENCE_MS));
     }
     return completedFuture(
         audited(asker, command, byRules(live.rights(core.view().estate(), line), command)));

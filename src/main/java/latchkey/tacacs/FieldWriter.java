@@ -2,19 +2,26 @@ package latchkey.tacacs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes a body. A text's length goes where it is named; the text follows the last such field. */
 final class FieldWriter {
-  private final ByteArrayOutputStream fields = new ByteArrayOutputStream();
-  private final ByteArrayOutputStream texts = new ByteArrayOutputStream();
+  private byte[] fields = new byte[16];
+  private int fieldBytes;
+  private final List<byte[]> texts = new ArrayList<>();
+  private int textBytes;
 
   FieldWriter u8(int value) {
     if (value >>> 8 != 0) {
       throw new IllegalArgumentException("too large for a TACACS+ field: " + value);
     }
-    fields.write(value);
+    if (fieldBytes == fields.length) {
+      fields = Arrays.copyOf(fields, 2 * fieldBytes);
+    }
+    fields[fieldBytes++] = (byte) value;
     return this;
   }
 
@@ -33,13 +40,18 @@ final class FieldWriter {
   }
 
   byte[] toBytes() {
-    fields.writeBytes(texts.toByteArray());
-    return fields.toByteArray();
+    var body = ByteBuffer.allocate(fieldBytes + textBytes).put(fields, 0, fieldBytes);
+    texts.forEach(body::put);
+    return body.array();
   }
 
   private int append(String text) {
+    if (text.isEmpty()) {
+      return 0;
+    }
     byte[] bytes = text.getBytes(UTF_8);
-    texts.writeBytes(bytes);
+    texts.add(bytes);
+    textBytes += bytes.length;
     return bytes.length;
   }
 }
