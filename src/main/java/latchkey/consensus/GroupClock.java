@@ -24,9 +24,13 @@ final class GroupClock {
   static final long MAX_ROUND_TRIP_MS = 1000;
   private static final long SAMPLE_LIFETIME_MS = 60_000;
 
+  /** How far one member's estimate may be behind an entry that another member stamped. */
+  private static final long DISAGREEMENT_MS = MAX_ROUND_TRIP_MS;
+
   private final Loop loop;
   private final Map<String, Sample> samples = new TreeMap<>();
   private @Nullable Long estimateOffsetMs;
+  private long loggedMs;
 
   GroupClock(Loop loop) {
     this.loop = loop;
@@ -65,5 +69,23 @@ final class GroupClock {
     Collections.sort(offsets);
     // Of two, the earlier: time that ran ahead can never be taken back.
     estimateOffsetMs = offsets.get((offsets.size() - 1) / 2);
+    distrustAClockBehindTheLog();
+  }
+
+  /** The group's log has reached this time. */
+  void logged(long timeMs) {
+    loggedMs = timeMs;
+    distrustAClockBehindTheLog();
+  }
+
+  /**
+   * Two members that start without the third have no median. If the earlier of their clocks shows a
+   * time that the log has passed, it is the wrong one, and trusting it would stop the group's time.
+   */
+  private void distrustAClockBehindTheLog() {
+    if (samples.size() == 1 && nowMs() < loggedMs - DISAGREEMENT_MS) {
+      long peerOffsetMs = samples.values().iterator().next().offsetMs();
+      estimateOffsetMs = Math.max(peerOffsetMs, loop.wallMs() - loop.monotonicMs());
+    }
   }
 }

@@ -144,6 +144,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     Entry entry = ENTRIES.decode(bytes);
     checkVersion(entry.version());
     timeMs = Math.max(timeMs, entry.timeMs());
+    clock.logged(timeMs);
     machine.advance(timeMs);
     if (position.era() != applied.era()) {
       machine.enterEra(position.era());
@@ -211,6 +212,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     checkVersion(in.readInt());
     applied = new Position(in.readLong(), in.readLong());
     timeMs = in.readLong();
+    clock.logged(timeMs);
     machine.restore(in);
     onProgress.run();
   }

@@ -13,6 +13,7 @@ import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
@@ -81,6 +82,24 @@ class ClocksTest {
     assertThat(inTime.redeem()).isEqualTo(ACCEPTED);
     world.runFor(ofSeconds(6));
     assertThat(tooLate.redeem()).isEqualTo(UNKNOWN_TOKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-48, 48})
+  void twoMembersThatRestartWithoutTheThirdKeepTimeThoughOneClockIsWrong(long hours) {
+    var world = World.threeRegions(1, Map.of("staleness_ceiling", "60s"));
+    var shell = world.region(WEST).logIn(ALICE, ROUTER);
+    List<Member> witness = world.witness(WEST);
+    world.cutOff(WEST);
+
+    witness.forEach(Member::kill);
+    jump(witness.getFirst(), hours);
+    witness.subList(0, 2).forEach(Member::start);
+
+    world.runFor(ofSeconds(55));
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+    world.runFor(ofSeconds(6));
+    assertThat(shell.run("show version")).isEqualTo(STALE);
   }
 
   private static void jump(Node node, long hours) {
