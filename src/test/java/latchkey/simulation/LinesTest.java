@@ -51,6 +51,21 @@ class LinesTest {
   }
 
   @InWorlds
+  void closingABarredLineLiftsTheBar(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var revoked = west.logIn(alice, SWITCH);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(BARRED);
+
+    assertThat(west.closeLineOf(revoked)).isEqualTo(DONE);
+
+    assertThat(revoked.run("show version")).isEqualTo(NO_LOGIN);
+    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(ACCEPTED);
+  }
+
+  @InWorlds
   void aBarLastsOneLoginLifetimePastTheLinesLastCommand(long seed) {
     var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
     var west = world.region(WEST);

@@ -9,7 +9,7 @@ public final class Checker {
   /** A change with this many marks takes more than one page of news, and counts as a flood. */
   public static final int FLOOD_MARKS = 800;
 
-  /** No fault is shorter, except a cut, which is sampled as it happens. */
+  /** No fault is shorter. Cuts, heals and the ends of pauses are sampled as they happen. */
   public static final long SAMPLE_PERIOD_MS = 40;
 
   private final World world;

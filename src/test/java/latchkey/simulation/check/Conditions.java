@@ -40,9 +40,10 @@ final class Conditions {
   private final List<Node> nodes;
   private final List<Member> witness;
 
-  /** When each directory member could last have been asked, and could last have been heard. */
+  /** When each directory member could last have been asked, have answered, and have been heard. */
   private final long[] askableMs = new long[Layout.REGIONS];
 
+  private final long[] runningMs = new long[Layout.REGIONS];
   private final long[] audibleMs = new long[Layout.REGIONS];
   private final List<Long> shiftsMs = new ArrayList<>();
   private int reached = (1 << Layout.REGIONS) - 1;
@@ -66,9 +67,9 @@ final class Conditions {
       boolean out = network.isOpen(here, there);
       boolean back = network.isOpen(there, here);
       boolean slow = network.isSlow(here, there) || network.isSlow(there, here);
-      boolean runs = member.process().isRunning();
-      askableMs[there] = out && runs ? nowMs : askableMs[there];
-      audibleMs[there] = back && runs ? nowMs : audibleMs[there];
+      askableMs[there] = out ? nowMs : askableMs[there];
+      runningMs[there] = member.process().isRunning() ? nowMs : runningMs[there];
+      audibleMs[there] = back ? nowMs : audibleMs[there];
       anyRoundTrip |= there != here && out && back;
       anySlow |= slow || !member.machine().isWellConnected();
       reachedNow |= out && back && !slow && member.isReady() ? 1 << there : 0;
@@ -108,9 +109,13 @@ final class Conditions {
   }
 
   private long lastPossibleConfirmationMs() {
-    long one = Math.min(askableMs[0], audibleMs[0]);
-    long two = Math.min(askableMs[1], audibleMs[1]);
-    long three = Math.min(askableMs[2], audibleMs[2]);
-    return Math.clamp(three, Math.min(one, two), Math.max(one, two));
+    long one = lastPossibleAnswerMs(0);
+    long two = lastPossibleAnswerMs(1);
+    return Math.clamp(lastPossibleAnswerMs(2), Math.min(one, two), Math.max(one, two));
+  }
+
+  /** The three need not have held together: a question or its answer can wait in a buffer. */
+  private long lastPossibleAnswerMs(int member) {
+    return Math.min(runningMs[member], Math.min(askableMs[member], audibleMs[member]));
   }
 }

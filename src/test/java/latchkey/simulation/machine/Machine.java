@@ -4,6 +4,7 @@ import latchkey.link.Identity;
 
 /** Where one process runs, again after each crash. */
 public final class Machine {
+  final Network network;
   final Scheduler scheduler;
   final int number;
   final int region;
@@ -15,8 +16,9 @@ public final class Machine {
   private boolean unplugged;
   private boolean estranged;
 
-  Machine(Scheduler scheduler, Identity identity, int number, int region) {
-    this.scheduler = scheduler;
+  Machine(Network network, Identity identity, int number, int region) {
+    this.network = network;
+    scheduler = network.scheduler();
     this.identity = identity;
     this.number = number;
     this.region = region;

@@ -48,11 +48,12 @@ public final class Network {
   }
 
   public Machine add(Identity identity, int region) {
-    var machine = new Machine(scheduler, identity, machines.size(), region);
+    var machine = new Machine(this, identity, machines.size(), region);
     machines.put(identity.id(), machine);
     return machine;
   }
 
+  /** Told whenever a path changes, and whenever a process wakes from a pause. */
   public void onChange(Runnable observer) {
     onChange = observer;
   }
@@ -60,7 +61,7 @@ public final class Network {
   /** Cuts one direction. Cuts add up: each needs its own {@link #mend}. */
   public void cut(int from, int to) {
     paths[from][to].cuts++;
-    onChange.run();
+    changed();
   }
 
   public void mend(int from, int to) {
@@ -69,12 +70,12 @@ public final class Network {
       path.buffered.forEach(Runnable::run);
       path.buffered.clear();
     }
-    onChange.run();
+    changed();
   }
 
   public void setExtraDelay(int from, int to, long extraMs) {
     paths[from][to].extraMs = extraMs;
-    onChange.run();
+    changed();
   }
 
   public boolean isOpen(int from, int to) {
@@ -92,6 +93,10 @@ public final class Network {
     lastMs[target.number] =
         Math.max(lastMs[target.number], scheduler.nowMs() + delayMs(from, target, bytes));
     carry(from, target, lastMs[target.number] - scheduler.nowMs(), () -> to.receive(message));
+  }
+
+  void changed() {
+    onChange.run();
   }
 
   Machine machine(String id) {

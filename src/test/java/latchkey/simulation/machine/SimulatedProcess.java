@@ -80,6 +80,7 @@ public final class SimulatedProcess implements Loop {
   /** A real loop that wakes may see its overdue timers first, or its buffered messages. */
   public void resume() {
     paused = false;
+    machine.network.changed();
     var overdue = new ArrayList<>(missed);
     missed.clear();
     if (!scheduler.oneIn(3)) {

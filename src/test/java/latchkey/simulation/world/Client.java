@@ -1,11 +1,14 @@
 package latchkey.simulation.world;
 
 import java.util.List;
+import latchkey.consensus.Done;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
 import latchkey.server.SignIns.SignedIn;
+import latchkey.store.StoreClient;
+import latchkey.store.StoreCommand;
 
 /** What a scenario does through one server. Each call lets the world run until its answer. */
 public record Client(World world, Server server) {
@@ -63,6 +66,15 @@ public record Client(World world, Server server) {
 
   public Outcome run(Shell shell, String command) {
     return shell.runAt(server, command).await();
+  }
+
+  /** An operator vouches to the home shard that no shell is left on this one's line. */
+  public Outcome closeLineOf(Shell shell) {
+    var home = new StoreClient(server.around(), world.layout().homeOf(shell.mint().device()));
+    var close = new StoreCommand.Close(shell.asker().line());
+    return server
+        .ask(_ -> home.decide(0, () -> close, Done.class, 2000), _ -> Outcome.DONE)
+        .await();
   }
 
   public Outcome revoke(String principal) {

@@ -12,6 +12,7 @@ public abstract sealed class Node permits Member, Server {
 
   private final Region region;
   private final Machine machine;
+  private Surroundings around;
 
   Node(World world, String id, Identity.Kind kind, Region region) {
     this.world = world;
@@ -35,14 +36,15 @@ public abstract sealed class Node permits Member, Server {
   public final void start() {
     if (process().isDead()) {
       SimulatedProcess process = machine.startProcess();
-      run(
+      around =
           new Surroundings(
               machine.identity(),
               world.layout(),
               world.settings(),
               process,
               new SimulatedLink(world.network(), process),
-              world.scheduler().random()));
+              world.scheduler().random());
+      run(around);
     }
   }
 
@@ -57,6 +59,10 @@ public abstract sealed class Node permits Member, Server {
 
   /** Whether it is running, at full speed, and has got through its start. */
   public abstract boolean isReady();
+
+  Surroundings around() {
+    return around;
+  }
 
   abstract void run(Surroundings around);
 
