@@ -20,7 +20,7 @@ import javax.net.ssl.TrustManagerFactory;
 /** What a process proves itself with on the link, and whom it trusts: its cluster's authority. */
 public final class Credentials {
   /** Long enough for a cold process on a starved machine. */
-  static final long HANDSHAKE_MS = 20_000;
+  static final long HANDSHAKE_MS = 60_000;
 
   private static final int PROTOCOL_VERSION = 1;
 

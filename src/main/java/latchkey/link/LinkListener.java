@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,7 +128,7 @@ public final class LinkListener implements AutoCloseable {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause.getCause() instanceof SSLException refused) {
+      if (cause.getCause() instanceof SSLHandshakeException refused) {
         LOG.warn("Refused {}: {}", context.channel().remoteAddress(), refused.getMessage());
       }
       context.close();
