@@ -5,6 +5,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A TCP relay for tests. A connection that lives through a cut stays silent for good. */
@@ -14,6 +18,7 @@ public final class Relay implements AutoCloseable {
   private volatile InetSocketAddress target;
   private volatile boolean cut;
   private volatile long delayMs;
+  private volatile long roundTripMs;
 
   public Relay(InetSocketAddress target) throws IOException {
     this.target = target;
@@ -46,6 +51,10 @@ public final class Relay implements AutoCloseable {
     }
   }
 
+  public void setRoundTripMs(long roundTripMs) {
+    this.roundTripMs = roundTripMs;
+  }
+
   void delayConnections(long delayMs) {
     this.delayMs = delayMs;
   }
@@ -68,11 +77,18 @@ public final class Relay implements AutoCloseable {
   }
 
   private void pump(Socket from, Socket to, int born) throws IOException {
-    try (to) {
+    try (to;
+        var wire = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
       byte[] buffer = new byte[65536];
       for (int n; (n = from.getInputStream().read(buffer)) > 0; ) {
         if (!cut && changes.get() == born) {
-          to.getOutputStream().write(buffer, 0, n);
+          byte[] bytes = Arrays.copyOf(buffer, n);
+          Callable<Void> deliver =
+              () -> {
+                to.getOutputStream().write(bytes);
+                return null;
+              };
+          wire.schedule(deliver, roundTripMs / 2, TimeUnit.MILLISECONDS);
         }
       }
     }

@@ -70,7 +70,7 @@ final class Applier extends StateMachineAdapter {
    * Frees JRaft's thread from waiting for a loop that may have ended. Follows the storage's stop.
    */
   void release() {
-    room.release(Integer.MAX_VALUE / 2);
+    room.release(MAX_EVENTS_QUEUED);
   }
 
   @Override
@@ -152,6 +152,9 @@ final class Applier extends StateMachineAdapter {
   }
 
   private void pass(Consumer<Listener> event) {
+    if (storage.failed()) {
+      return;
+    }
     room.acquireUninterruptibly();
     loop.execute(
         () -> {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     System.setProperty("jraft.available_processors", "1");
     System.setProperty("jraft.append.entries.threads.send", "1");
     System.setProperty("jraft.max.append.entries.tasks.per.thread", "16");
+    // It warns of every failed heartbeat and pre-vote. The link reports a lost peer once.
     System.setProperty("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft", "error");
   }
 
@@ -162,21 +164,40 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   /** Hands over the leadership, if this member has it, and stops. Not to be called on the loop. */
   @Override
   public void close() throws IOException {
-    NodeImpl running = node;
-    if (running != null && !storage.silent()) {
-      handOver(running);
+    var leaving = Thread.ofPlatform().daemon().name("raft-stop").start(this::leave);
+    try {
+      // Leaving waits for the promise record, which may be out of reach.
+      if (!leaving.join(Duration.ofMillis(2L * options.timing().electionMs()))) {
+        abandon();
+        leaving.join(Duration.ofSeconds(2));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    storage.stop();
-    applier.release();
-    synchronized (this) {
-      running = node;
-    }
-    if (running != null) {
-      running.shutdown();
-    }
+    abandon();
     link.close();
     raftLoop.close();
     storage.data().close();
+  }
+
+  /** From now on nothing is written, applied or acknowledged, as after a crash. */
+  void abandon() {
+    storage.stop();
+    applier.release();
+  }
+
+  private synchronized void leave() {
+    NodeImpl running = node;
+    if (running == null) {
+      abandon();
+      return;
+    }
+    if (!storage.silent()) {
+      handOver(running);
+    }
+    var stopped = new CompletableFuture<Void>();
+    running.shutdown(_ -> stopped.complete(null));
+    stopped.join();
   }
 
   private synchronized void join() {

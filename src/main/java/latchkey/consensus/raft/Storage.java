@@ -64,18 +64,20 @@ final class Storage {
 
   /** A write that promises nothing. */
   boolean write(Write write) {
-    read(
-        () -> {
-          write.run();
-          return null;
-        });
+    if (!failed) {
+      read(
+          () -> {
+            write.run();
+            return null;
+          });
+    }
     return !failed;
   }
 
-  /** Null once the member has stopped. */
+  /** Goes on working after a stop, because JRaft keeps a lock for good if an entry vanishes. */
   <T> @Nullable T read(Read<T> read) {
     try {
-      return failed ? null : read.get();
+      return read.get();
     } catch (IOException e) {
       fail(data.failure(e));
     } catch (RuntimeException e) {
@@ -106,7 +108,7 @@ final class Storage {
     }
   }
 
-  /** Ends all waits and refuses all further work. True the first time. */
+  /** Ends all waits and refuses all further writes. True the first time. */
   synchronized boolean stop() {
     boolean first = !failed;
     failed = true;

@@ -9,12 +9,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RaftLogTest {
   private TestGroup group;
 
@@ -79,6 +82,24 @@ class RaftLogTest {
     group.write(20);
 
     group.rejoin(leader);
+    group.assertNothingLost();
+  }
+
+  @Test
+  void theDirectorysTimingHoldsOverTheLongestRoundTrip(@TempDir Path root) throws Exception {
+    group.close();
+    group = new TestGroup(root, Timing.WAN, 1 << 20);
+    group.setRoundTripMs(400);
+    group.start("a", "b", "c");
+    group.write(2);
+    var leader = group.leader();
+    long term = leader.position.term();
+
+    group.cut(leader.id, others(leader.id).getFirst());
+    group.write(15);
+    assertThat(group.leader().position.term()).as("one cut link unseats nobody").isEqualTo(term);
+
+    group.kill(leader.id);
     group.assertNothingLost();
   }
 

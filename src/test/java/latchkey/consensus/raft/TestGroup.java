@@ -110,10 +110,15 @@ final class TestGroup implements AutoCloseable {
   /** Stops a member without its peers hearing another word from it. */
   void kill(String... ids) throws IOException {
     List.of(ids).forEach(this::isolate);
+    List.of(ids).forEach(id -> member(id).crash());
     for (String id : ids) {
       stop(id);
     }
     List.of(ids).forEach(this::rejoin);
+  }
+
+  void setRoundTripMs(long roundTripMs) {
+    relays.values().forEach(relay -> relay.setRoundTripMs(roundTripMs));
   }
 
   void isolate(String id) {

@@ -73,6 +73,10 @@ final class TestMember implements ReplicatedLog.Listener {
     return CompletableFuture.supplyAsync(log::leader, loop).join();
   }
 
+  void crash() {
+    log.abandon();
+  }
+
   void stop() throws IOException {
     log.close();
     listener.close();
