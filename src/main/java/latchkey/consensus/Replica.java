@@ -31,9 +31,10 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * How a leader fills its log.
    *
    * @param entriesInFlight commands that arrive while this many are uncommitted share the next one
+   * @param spacingMs between entries, since an entry costs far more than a command in it
    * @param tickMs an idle leader appends this often, so that time passes in the log
    */
-  public record Pace(int entriesInFlight, long tickMs) {}
+  public record Pace(int entriesInFlight, long spacingMs, long tickMs) {}
 
   /** {@code run} and {@code batch} let the member that appended it find who is waiting. */
   private record Entry(int version, long run, long batch, long timeMs, List<byte[]> commands) {}
@@ -64,7 +65,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private long timeMs;
   private long queuedBytes;
   private long lastBatch;
-  private long appendedAtMs;
+  private long appendedAtMs = Long.MIN_VALUE / 2;
   private boolean flushDue;
   private boolean elected;
 
@@ -239,7 +240,12 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private void flushSoon() {
     if (!flushDue && !queue.isEmpty() && inFlight.size() < pace.entriesInFlight()) {
       flushDue = true;
-      loop.execute(this::flush);
+      long waitMs = appendedAtMs + pace.spacingMs() - loop.monotonicMs();
+      if (waitMs > 0 && queuedBytes < ENTRY_BYTES) {
+        loop.schedule(waitMs, this::flush);
+      } else {
+        loop.execute(this::flush);
+      }
     }
   }
 

@@ -24,7 +24,7 @@ import latchkey.runtime.Loop;
 
 /** One of the directory's three members. Everything here runs on the loop. */
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
-  private static final Replica.Pace PACE = new Replica.Pace(16, 500);
+  private static final Replica.Pace PACE = new Replica.Pace(16, 2, 500);
   private static final long MAX_PATIENCE_MS = 3000;
   private static final long MAX_PRUNE_PERIOD_MS = 600_000;
 
