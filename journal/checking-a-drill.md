@@ -55,6 +55,8 @@ with a random seed and a 22 s ceiling. Each was caught under the promise that it
 The control run beside them gave no wrong answer but failed P7 and P10 on mints that timed out. The machine's load
 average was near 100, and the load generator ran its own timers 1 s late at p99. From a history the checker cannot tell a
 starved client from a stalled server, and it was not taught to excuse one: it reports the lateness beside the result.
+`restart-storm` at scale 0.05 with seed 7003 failed twice on unanswered mints too (11e231b, 9740a7d). It passed at
+f7d7c21, after the load's API client stopped opening TLS connections faster than it got answers (34671c6).
 
 The first real drill gave 3,864 violations, all from one disagreement about an IOS attribute, and three examples a check
 showed nothing else. Violations are now grouped by symptom.
