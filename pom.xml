@@ -139,10 +139,17 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
+        <configuration>
+          <forkCount>0.125C</forkCount>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.4</version>
+        <configuration>
+          <!-- Each of these tests runs a whole cluster. -->
+          <forkCount>0.0625C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import latchkey.api.Json;
 import latchkey.config.ClusterFolder;
 import latchkey.config.Init;
@@ -44,14 +43,12 @@ final class InitCommand implements Callable<Integer> {
     var out = new ClusterFolder(dir);
     Init.write(topology, out);
     var processes = new LinkedHashMap<String, Placement>();
-    Stream.concat(
-            topology.members().stream()
-                .map(member -> Map.entry(member.identity(), member.address())),
-            topology.servers().stream().map(server -> Map.entry(server.identity(), server.api())))
-        .forEach(
-            each ->
-                processes.put(
-                    each.getKey().id(), place(out, each.getKey(), each.getValue().host())));
+    for (Topology.Member member : topology.members()) {
+      processes.put(member.identity().id(), place(out, member.identity(), member.address().host()));
+    }
+    for (Topology.Server server : topology.servers()) {
+      processes.put(server.identity().id(), place(out, server.identity(), server.api().host()));
+    }
     var report = new Report(out.authority().toString(), out.adminKey().toString(), processes);
     if (json) {
       System.out.println(Json.pretty(report));
