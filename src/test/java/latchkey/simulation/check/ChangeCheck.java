@@ -57,7 +57,7 @@ record ChangeCheck(World world, Truth truth, Tally tally) {
     }
     if (attempt.outcome() != NO_ANSWER
         && truth.around(attempt).cutOff.heldThroughout(attempt.beganMs(), attempt.endedMs())) {
-      boolean isRetry = change.attempts.size() > 1;
+      boolean isRetry = change.attempts.indexOf(attempt) > 0;
       tally.check(
           P8_A_CHANGE_IN_A_CUT_FAILS_VISIBLY,
           attempt.outcome() == NO_MAJORITY || (isRetry && attempt.outcome() == UNKNOWN_OUTCOME),

@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Shows that the simulation's checks can fail.
+
+Plants each bug, one at a time, in scratch copies of the sources that it touches, and runs seeds
+until an invariant breaks. Usage: scripts/plant_bugs.py [--seeds N] [--threads N] [BUG...]
+"""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+SOURCES = ROOT / "src/main/java/latchkey"
+JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Path()
+
+# Each bug is a list of (file, code, replacement). White space in the code matches any.
+BUGS = {
+    "no-receipt": [
+        ("store/Tokens", "receipt == null ? null : receipt.answer(redeem.request())", "null")
+    ],
+    "no-receipt-for-a-refusal": [
+        (
+            "store/Tokens",
+            "unspent.remove(token.hash());",
+            "if (refusal.isPresent()) return Redemption.refused(refusal.get(), tokenId);"
+            "unspent.remove(token.hash());",
+        )
+    ],
+    "a-receipt-answers-any-request": [("store/Tokens", "asked.equals(request)", "true")],
+    "snapshot-drops-receipts": [("store/Tokens", "receipts.put(receipt.hash(), receipt)", "{}")],
+    "a-spent-step-signs-in-again": [
+        ("directory/CodeSteps", "step <= lastStep &&", "step < lastStep &&"),
+        ("directory/CodeSteps", "matched <= lastStep", "matched < lastStep"),
+    ],
+    "saved-before-a-majority-applied": [
+        ("directory/DirectoryMember", "? appliedByAPeer(saved)", "? completedFuture(result)")
+    ],
+    "no-majority-check-before-a-change": [
+        (
+            "directory/DirectoryMember",
+            "CheckMajority() -> replica.barrier()",
+            "CheckMajority() -> (replica.isLeader() ? completedFuture(null) : replica.barrier())",
+        )
+    ],
+    "marks-pruned-early": [
+        ("directory/DirectoryState", ".timeMs() >= markLifetimeMs", ".timeMs() >= 0")
+    ],
+    "lease-counted-from-receipt": [
+        ("server/Lease", "sentAtMs + renewal.leaseMs()", "loop.monotonicMs() + renewal.leaseMs()")
+    ],
+    "lease-of-three-seconds": [("store/Rounds", "long LEASE_MS = 1700", "long LEASE_MS = 3000")],
+    "one-answer-confirms-a-round": [("store/Rounds", "silent.size() <= 1", "silent.size() <= 2")],
+    "no-lease-in-a-cut": [("store/Rounds", "++misses >= MISSES_FOR_A_CUT", "false")],
+    "no-witness-poll": [("server/Lease", "? Standing.UNSURE", "? Standing.CURRENT")],
+    "no-barrier-in-a-poll": [("store/Witness", ".thenCompose(_ -> replica.barrier())", "")],
+    "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],
+    "no-flush-on-a-mark": [("server/LineCache", ">= touches.latest(line)", ">= 0")],
+    "a-shard-ignores-the-senders-index": [
+        ("store/StoreMember", "markIndex() >= markIndex", "true")
+    ],
+    "no-bar": [
+        ("store/Lines", "open != null && line.kind() == LineKind.SHARED &&", "false &&"),
+        ("store/OpenLine", "case SHARED -> Refusal.BARRED", "case SHARED -> null"),
+    ],
+    "no-floor": [("consensus/floor/Floor", "log.compareTo(current) >= 0", "true")],
+    "time-from-the-leaders-clock": [
+        ("consensus/GroupClock", "loop.monotonicMs() + estimateOffsetMs", "loop.wallMs()")
+    ],
+    "deny-everything": [("model/Rights", "explain(command).permit()", "false")],
+}
+
+
+def build():
+    """Compiles the product and the simulation, and returns their class path."""
+    subprocess.run([ROOT / "scripts/simulate.sh", "0", "0"], check=True, stdout=subprocess.DEVNULL)
+    target = ROOT / "target"
+    libraries = (target / "test-classpath").read_text()
+    return f"{target}/test-classes:{target}/classes:{libraries}"
+
+
+def plant(bug, scratch, classpath):
+    for file, code, replacement in BUGS[bug]:
+        copy = scratch / (Path(file).name + ".java")
+        source = (copy if copy.exists() else SOURCES / (file + ".java")).read_text()
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", code)))
+        source, count = re.subn(pattern, lambda _: replacement, source)
+        if count != 1:
+            sys.exit(f"{bug}: {file}.java has '{code}' {count} times. Bring the bug up to date.")
+        copy.write_text(source)
+    javac = [JDK / "javac", "-proc:none", "-cp", classpath, "-d", scratch]
+    subprocess.run([*javac, *scratch.glob("*.java")], check=True)
+
+
+def first_failure(classpath, seeds, threads):
+    main = ["latchkey.simulation.random.Seeds", "1", str(seeds), str(threads)]
+    java = [JDK / "java", "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath]
+    with subprocess.Popen([*java, *main], stdout=subprocess.PIPE, text=True) as run:
+        failure = next((line for line in run.stdout if line.startswith("seed ")), None)
+        run.terminate()
+    return failure
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("bugs", nargs="*", metavar="BUG", help=", ".join(BUGS))
+    parser.add_argument("--seeds", type=int, default=2000, help="how many to try for each bug")
+    parser.add_argument("--threads", type=int, default=4)
+    options = parser.parse_args()
+    if unknown := set(options.bugs) - set(BUGS):
+        parser.error("there is no bug named " + ", ".join(unknown))
+    classpath = build()
+    missed = False
+    for bug in options.bugs or BUGS:
+        with tempfile.TemporaryDirectory() as scratch:
+            plant(bug, Path(scratch), classpath)
+            failure = first_failure(f"{scratch}:{classpath}", options.seeds, options.threads)
+        missed |= failure is None
+        verdict = "MISSED" if failure is None else ": ".join(failure.strip().split(": ")[:2])
+        print(f"{bug:36}{verdict}", flush=True)
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()
