@@ -34,7 +34,7 @@ public record LabDrill(
     Workload workload, LabOptions options, List<String> partArguments, Consumer<String> progress) {
 
   /** Keeps a process well inside 20,000 descriptors, even while a server is paused. */
-  private static final double SESSIONS_PER_PROCESS = 1_500;
+  private static final double SESSIONS_PER_PROCESS = 1_000;
 
   private static final double HELD_CONNECTIONS_PER_PROCESS = 6_000;
 

@@ -104,7 +104,8 @@ final class Script {
 
   private void command(long lastDueUs) {
     long endUs = stage.plan().durationUs();
-    long dueUs = lastDueUs + Math.round(workload.commandGapMs().draw(stage.random()) * MILLISECOND);
+    long gapUs = Math.round(workload.commandGapMs().draw(stage.random()) * MILLISECOND);
+    long dueUs = stage.reactor().nextTick(lastDueUs + gapUs);
     if (commandsLeft-- <= 0 || Math.max(dueUs, stage.nowUs()) >= endUs) {
       stage.reactor().at(Math.min(dueUs, endUs + stage.upTo(LOGOUT_SPREAD_US)), this::logOut);
       return;

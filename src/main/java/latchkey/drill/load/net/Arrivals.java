@@ -20,7 +20,7 @@ public record Arrivals(
   private void next(double lastS, double highest, LongConsumer arrival) {
     double dueS = lastS + random.nextExponential() / (perSecond * highest);
     if (dueS * Clock.SECOND < untilUs) {
-      long dueUs = Clock.micros(dueS);
+      long dueUs = reactor.nextTick(Clock.micros(dueS));
       reactor.at(
           dueUs,
           () -> {

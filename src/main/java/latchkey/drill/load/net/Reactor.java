@@ -5,6 +5,7 @@ import static latchkey.drill.history.Clock.SECOND;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Lateness;
 import latchkey.linux.Poller;
@@ -19,7 +20,9 @@ public final class Reactor implements Executor {
   /** So that a backlog of timers cannot keep answers unread, and make them look slow. */
   private static final int TIMERS_PER_POLL = 32;
 
-  private record Timer(long dueUs, Runnable task) implements Comparable<Timer> {
+  private static final long TICK_US = 1_000;
+
+  private record Timer(long dueUs, long setUs, Runnable task) implements Comparable<Timer> {
     @Override
     public int compareTo(Timer other) {
       return Long.compare(dueUs, other.dueUs);
@@ -33,6 +36,7 @@ public final class Reactor implements Executor {
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
   private final Histogram delaysUs = new Histogram(2);
   private final CompletableFuture<Lateness> ended = new CompletableFuture<>();
+  private final long phaseUs = ThreadLocalRandom.current().nextLong(TICK_US);
   private boolean stopping;
 
   private Reactor(Clock clock, long measureFromUs) {
@@ -51,13 +55,21 @@ public final class Reactor implements Executor {
     return clock.nowUs();
   }
 
-  /** A time that has passed means at once, and does not count as this thread's lateness. */
+  /**
+   * The first of this thread's ticks from that time on. Requests that are due on ticks share a
+   * wake-up without leaving late. Threads tick out of step, so that servers see no common burst.
+   */
+  public long nextTick(long timeUs) {
+    return timeUs + Math.floorMod(phaseUs - timeUs, TICK_US);
+  }
+
+  /** A time that has passed keeps its place in the order, but is not this thread's lateness. */
   public void at(long dueUs, Runnable task) {
-    timers.add(new Timer(Math.max(dueUs, nowUs()), task));
+    timers.add(new Timer(dueUs, nowUs(), task));
   }
 
   public void after(long delayUs, Runnable task) {
-    timers.add(new Timer(nowUs() + delayUs, task));
+    at(nowUs() + delayUs, task);
   }
 
   @Override
@@ -101,13 +113,13 @@ public final class Reactor implements Executor {
 
   private void runDueTimers() {
     for (int i = 0; i < TIMERS_PER_POLL && !timers.isEmpty(); i++) {
-      long lateUs = nowUs() - timers.element().dueUs;
-      if (lateUs < 0) {
+      long nowUs = nowUs();
+      if (nowUs < timers.element().dueUs) {
         return;
       }
       Timer timer = timers.remove();
       if (timer.dueUs >= measureFromUs) {
-        delaysUs.recordValue(lateUs);
+        delaysUs.recordValue(nowUs - Math.max(timer.dueUs, timer.setUs));
       }
       timer.task.run();
     }

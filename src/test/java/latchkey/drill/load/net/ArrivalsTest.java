@@ -37,4 +37,22 @@ class ArrivalsTest {
     assertThat(perFiveSeconds[0]).isCloseTo(10_000, withinPercentage(4));
     assertThat(perFiveSeconds[1]).isCloseTo(30_000, withinPercentage(4));
   }
+
+  @Test
+  @Timeout(30)
+  void overdueArrivalsDoNotQueueBehindLaterWork() {
+    var reactor = Reactor.start("test", new Clock(Clock.epochUs() - 60 * SECOND), 0);
+    var arrivals = new Arrivals(reactor, new SplittableRandom(1), 1_000, RateCurve.LEVEL, SECOND);
+    var arrived = new int[1];
+    var beforeLaterWork = new CompletableFuture<Integer>();
+
+    reactor.execute(
+        () -> {
+          reactor.after(0, () -> beforeLaterWork.complete(arrived[0]));
+          arrivals.start(_ -> arrived[0]++);
+        });
+
+    assertThat(beforeLaterWork.join()).isCloseTo(1_000, withinPercentage(10));
+    reactor.stop();
+  }
 }
