@@ -79,6 +79,7 @@ def _redeem(history, call):
     spent = any(
         rival.sent < call.got and rival.answer != UNSENT and "used already" not in rival.reason
         for rival in rivals
+        if is_for_its_token(history, rival)
     )
     fresh = call.got < expiry and not spent
     return fresh and is_for_its_token(history, call) and not history.marks.may_have_killed(call)

@@ -27,9 +27,9 @@ class Story(unittest.TestCase):
         self.call(0, "key_sign_in", sign_in="s")
         self.log_in(0.1, "t", "r")
 
-    def call(self, at, op, answer=YES, server="west", took=0.01, **facts):
+    def call(self, at, op, answer=YES, server="west", took=0.01, user="alice", **facts):
         self.record.calls.append(
-            Call(op, f"{server}-server", at, at + took, answer, user="alice", **facts)
+            Call(op, f"{server}-server", at, at + took, answer, user=user, **facts)
         )
 
     def mint(self, at, token, **facts):

@@ -36,6 +36,13 @@ class Tokens(Story):
         self.redeem(9, "b", "u", **USED)
         self.holds("S1")
 
+    def test_a_misdirected_token_is_not_spent(self):
+        self.mint(1, "u")
+        self.redeem(2, "a", "u", answer=NO, user="mallory")
+        self.holds("T1")
+        self.redeem(3, "b", "u", **USED)
+        self.breaks("S1")
+
     def test_an_expired_token_must_not_pass(self):
         self.mint(1, "u")
         self.redeem(63, "late", "u")
