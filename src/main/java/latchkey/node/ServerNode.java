@@ -1,7 +1,12 @@
 package latchkey.node;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -59,7 +64,18 @@ public final class ServerNode {
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
   }
 
+  /**
+   * Opening the log cuts off a torn tail, which under a running server would be its last records.
+   */
+  private void claimAuditDir() throws IOException {
+    Path dir = Files.createDirectories(node.config.auditDir());
+    if (node.own(FileChannel.open(dir.resolve(".lock"), CREATE, WRITE)).tryLock() == null) {
+      throw new IOException(dir + " is in use by another running server");
+    }
+  }
+
   private AuditFile openAudit() throws IOException {
+    claimAuditDir();
     ServerOptions options = config.options();
     var files =
         new AuditFile.Options(

@@ -33,7 +33,17 @@ class LabCommandIT {
   @BeforeAll
   static void up() throws Exception {
     dir = temporary.resolve("a lab");
-    succeeds("up", "--servers", "2,1,1", "--devices", "100", "--jobs", "3", "--wan-rtt", "10ms");
+    succeeds(
+        "up",
+        "--servers",
+        "2,1,1",
+        "--devices",
+        "100",
+        "--jobs",
+        "3",
+        "--wan-rtt",
+        "10ms",
+        "--brief");
     lab = Lab.open(dir);
   }
 
@@ -94,6 +104,16 @@ class LabCommandIT {
     succeeds("pause", server);
     succeeds("resume", server);
     lab.awaitServing(List.of(server), PATIENCE);
+  }
+
+  @Test
+  void aSecondCopyOfAServerStopsBeforeItTouchesTheAuditLog() throws Exception {
+    Path config = new ClusterFolder(dir).config("east-server-0");
+
+    Launcher.Result second = Launcher.run(temporary, "server", "--config", config);
+
+    assertThat(second.status()).isOne();
+    assertThat(second.output()).contains("is in use by another running server");
   }
 
   @Test
