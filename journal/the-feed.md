@@ -54,3 +54,6 @@ load, mints stalled for 2.1 s and a revocation for 2.9 s, since the directory, t
 server did it in turn. A new immutable estate per chunk would be quadratic: each chunk touches nearly
 every bucket. So each mirror keeps a mutable draft and feeds it chunks as they come. It is only a
 cache. If another edit passes between the chunks the draft starts again, three chunks per step.
+
+The same test with drafts (f7d7c21; 300 mints and 10 marks a second, one run, on a machine with a load
+average of 70 to 110): the longest mint took 0.25 s and the longest revocation 0.70 s, and none failed.

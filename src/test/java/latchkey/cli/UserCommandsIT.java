@@ -36,7 +36,7 @@ class UserCommandsIT {
 
   @BeforeAll
   static void start() {
-    lab = Lab.up(labDir, new LabOptions().servers(1));
+    lab = Lab.up(labDir, new LabOptions().brief().servers(1));
   }
 
   @AfterAll
@@ -162,6 +162,7 @@ class UserCommandsIT {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@src/main/resources/jvm/common.options",
                 "@src/main/resources/jvm/command.options",
+                "-XX:AOTCache=target/latchkey.aot",
                 "-jar",
                 "target/latchkey.jar"));
     for (String word : line.split(" ", -1)) {

@@ -38,7 +38,7 @@ class ApiIT {
 
   @BeforeAll
   static void start() throws Exception {
-    lab = Lab.up(dir, new LabOptions().servers(1));
+    lab = Lab.up(dir, new LabOptions().brief().servers(1));
     http =
         HttpClient.newBuilder()
             .sslContext(Trust.only(Pem.readCertificate(Path.of(lab.file().ca()))))
