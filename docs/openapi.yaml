@@ -55,6 +55,18 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/reseals:
+    post:
+      operationId: reseal
+      summary: Seal every device and code secret again, with this server's first key. It revokes nobody. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ResealRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/locks:
     get:
       operationId: locks
@@ -173,6 +185,12 @@ components:
         token: {type: string}
         lock: {type: integer, description: "For an unlock, the index of the lock to release. By default, those that stand."}
         reason: {type: string}
+    ResealRequest:
+      type: object
+      required: [request_id]
+      properties:
+        request_id: {type: string, description: "Random, and the same in each retry."}
+        dry_run: {type: boolean}
     ChangesRequest:
       type: object
       required: [request_id]

@@ -96,7 +96,7 @@ final class ChangeOptions {
       text.append("%-6s %s %s%s%n".formatted(entry.action(), entry.kind(), entry.name(), fields));
     }
     int unlisted = diff.added() + diff.changed() + diff.removed() - diff.entries().size();
-    if (unlisted > 0) {
+    if (unlisted > 0 && !diff.entries().isEmpty()) {
       text.append("and %d more%n".formatted(unlisted));
     }
     return text

@@ -47,6 +47,7 @@ final class Commands {
     all.put("unlock", () -> new MarkCommand.Unlock());
     all.put("apply", () -> new ApplyCommand());
     all.put("new", () -> new NewCommand());
+    all.put("reseal", () -> new ResealCommand());
     all.put("status", () -> new StatusCommand());
 
     // For trying it out.

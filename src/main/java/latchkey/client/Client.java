@@ -21,6 +21,7 @@ import latchkey.api.LocksReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.Problem;
+import latchkey.api.ResealRequest;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.api.StatusReply;
@@ -95,6 +96,11 @@ public final class Client {
   /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
   public CompletableFuture<ChangeReply> apply(String credential, ChangesRequest request) {
     return change(new Request("/v1/changes", credential, Json.write(request), BULK_TIMEOUT));
+  }
+
+  /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
+  public CompletableFuture<ChangeReply> reseal(String credential, ResealRequest request) {
+    return change(new Request("/v1/reseals", credential, Json.write(request), BULK_TIMEOUT));
   }
 
   /**

@@ -32,4 +32,16 @@ public record Device(
       throw Refused.invalid("A port is at most 65535.");
     }
   }
+
+  Device withSecrets(List<Bytes> sealed) {
+    return new Device(
+        name,
+        prefix,
+        platform,
+        region,
+        groups,
+        sealed,
+        requiresMessageAuthenticator,
+        disconnectPort);
+  }
 }

@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.util.Comparator;
 import java.util.List;
+import latchkey.wire.Bytes;
 
 /** One change to the principals, the inventory or the policy. */
 public sealed interface Edit {
@@ -40,4 +41,10 @@ public sealed interface Edit {
   record RemoveRole(String name) implements Edit {}
 
   record RemoveGrant(String name) implements Edit {}
+
+  /** The same secret under another key. It does nothing if the secret has changed meanwhile. */
+  record ResealCodeSecret(String principal, Bytes from, Bytes to) implements Edit {}
+
+  /** The same secrets under another key. It does nothing if they have changed meanwhile. */
+  record ResealDevice(String name, List<Bytes> from, List<Bytes> to) implements Edit {}
 }

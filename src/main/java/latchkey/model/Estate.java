@@ -92,6 +92,8 @@ public final class Estate {
       case Edit.RemoveDevice(String name) -> devices.get(name) != null;
       case Edit.RemoveRole(String name) -> policy.roles().containsKey(name);
       case Edit.RemoveGrant(String name) -> policy.grants().containsKey(name);
+      case Edit.ResealCodeSecret reseal -> !reseal.from().equals(reseal.to());
+      case Edit.ResealDevice reseal -> !reseal.from().equals(reseal.to());
     };
   }
 

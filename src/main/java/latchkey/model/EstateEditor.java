@@ -50,6 +50,8 @@ public final class EstateEditor {
       case Edit.RemoveDevice(String name) -> removeDevice(name);
       case Edit.RemoveRole(String name) -> roles.remove(name);
       case Edit.RemoveGrant(String name) -> grants.remove(name);
+      case Edit.ResealCodeSecret reseal -> reseal(reseal);
+      case Edit.ResealDevice reseal -> reseal(reseal);
     }
   }
 
@@ -95,10 +97,25 @@ public final class EstateEditor {
 
   private void enrol(String name, Enrolment enrolment) {
     Account old = account(name, Principal.Kind.ENGINEER, "a password");
-    if (old.enrolment().filter(known -> !known.equals(enrolment)).isPresent()) {
+    if (old.enrolment().filter(known -> known.version() != enrolment.version()).isPresent()) {
       ended.add(Subject.principal(name));
     }
     accounts.put(name, new Account(old.principal(), Optional.of(enrolment), List.of()));
+  }
+
+  private void reseal(Edit.ResealCodeSecret reseal) {
+    Optional.ofNullable(accounts.get(reseal.principal()))
+        .flatMap(Account::enrolment)
+        .filter(old -> old.sealedCodeSecret().equals(reseal.from()))
+        .map(old -> new Enrolment(old.passwordHash(), reseal.to(), old.version()))
+        .ifPresent(resealed -> enrol(reseal.principal(), resealed));
+  }
+
+  private void reseal(Edit.ResealDevice reseal) {
+    Device old = devices.get(reseal.name());
+    if (old != null && old.sealedSecrets().equals(reseal.from())) {
+      put(old.withSecrets(reseal.to()));
+    }
   }
 
   private void rekey(String name, List<JobKey.Stored> keys) {

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
@@ -26,13 +27,17 @@ import latchkey.api.Json;
 import latchkey.api.LocksReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
+import latchkey.api.ResealRequest;
 import latchkey.api.ShapeErrors;
 import latchkey.api.SubjectKind;
 import latchkey.directory.Locks;
 import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
 import latchkey.model.Mark;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Resealing;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
@@ -48,6 +53,9 @@ final class ChangeEndpoints implements AutoCloseable {
   private static final int ANYONES_MARKS_BYTES = 8 << 10;
   private static final int ADMINS_MARKS_BYTES = 8 << 20;
   private static final int CHANGES_BYTES = 256 << 20;
+  private static final int RESEAL_BYTES = 1 << 10;
+
+  private record Planned(List<Edit> edits, Diff diff) {}
 
   private final Broker broker;
   private final ExecutorService markWorker = worker("api-marks", 4096);
@@ -66,6 +74,11 @@ final class ChangeEndpoints implements AutoCloseable {
             "/v1/changes",
             call -> forAdmin(call, CHANGES_BYTES),
             call -> on(changeWorker, () -> apply(call))),
+        new Endpoint(
+            "POST",
+            "/v1/reseals",
+            call -> forAdmin(call, RESEAL_BYTES),
+            call -> on(changeWorker, () -> reseal(call))),
         Endpoint.get("/v1/locks", this::locks));
   }
 
@@ -111,14 +124,45 @@ final class ChangeEndpoints implements AutoCloseable {
     Digest content = Digest.of(body.getMessageDigest().digest());
     String requestId = Specs.requestId(request.requestId());
     var specs = new Specs(broker.keyring(), broker.layout());
+    return edit(
+        call,
+        requestId,
+        content,
+        request.dryRun(),
+        estate -> {
+          var plan = new ChangePlan(request, estate, specs);
+          return new Planned(plan.edits(), plan.diff());
+        });
+  }
+
+  private CompletableFuture<ChangeReply> reseal(Call call) {
+    ResealRequest request = read(call.body(), ResealRequest.class);
+    return edit(
+        call,
+        Specs.requestId(request.requestId()),
+        Digest.of("reseal"),
+        request.dryRun(),
+        estate -> {
+          var plan = Resealing.of(estate, broker.keyring());
+          return new Planned(
+              plan.edits(), new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of()));
+        });
+  }
+
+  private CompletableFuture<ChangeReply> edit(
+      Call call,
+      String requestId,
+      Digest content,
+      boolean dryRun,
+      Function<Estate, Planned> planner) {
     return broker
         .changes()
         .latest()
         .thenComposeAsync(
             view -> {
-              var plan = new ChangePlan(request, view.estate(), specs);
+              Planned plan = planner.apply(view.estate());
               Diff diff = plan.diff();
-              if (request.dryRun()) {
+              if (dryRun) {
                 return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
               }
               return broker

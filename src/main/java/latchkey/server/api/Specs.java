@@ -124,9 +124,7 @@ final class Specs {
     if (enrols) {
       byte[] codeSecret = Totp.parseSecret(required(spec.totpSecret(), "totp_secret"));
       var enrolment =
-          new Enrolment(
-              required(spec.passwordHash(), "password_hash"),
-              keyring.seal(Purpose.CODE_SECRET, codeSecret));
+          Enrolment.of(required(spec.passwordHash(), "password_hash"), codeSecret, keyring);
       edits.add(new Edit.PutEnrolment(principal.name(), enrolment));
     }
     if (spec.keys() != null) {

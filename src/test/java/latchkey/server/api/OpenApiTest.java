@@ -12,6 +12,7 @@ import latchkey.api.ClusterReply;
 import latchkey.api.LocksReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Problem;
+import latchkey.api.ResealRequest;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.api.StatusReply;
@@ -30,6 +31,7 @@ class OpenApiTest {
         TokenReply.class,
         MarksRequest.class,
         ChangesRequest.class,
+        ResealRequest.class,
         ChangeReply.class,
         LocksReply.class,
         StatusReply.class,

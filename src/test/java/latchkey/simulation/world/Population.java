@@ -114,8 +114,8 @@ public final class Population {
 
   private static Account engineer(String name) {
     var principal = new Principal(name, Principal.Kind.ENGINEER, List.of(), false);
-    Bytes secret = KEYRING.seal(Keyring.Purpose.CODE_SECRET, codeSecret(name));
-    return new Account(principal, Optional.of(new Enrolment(PASSWORD_HASH, secret)), List.of());
+    var enrolment = Enrolment.of(PASSWORD_HASH, codeSecret(name), KEYRING);
+    return new Account(principal, Optional.of(enrolment), List.of());
   }
 
   private static byte[] codeSecret(String engineer) {
