@@ -39,18 +39,34 @@ final class Planner {
     Init.write(topology, folder);
     lab.createControls();
 
+    int cpusEach = cpusEach(cluster.size());
     var processes = new LinkedHashMap<String, Plan.Launch>();
     List<String> keeper =
-        command(options.pins(), Keeper.ID, "keeper", Keeper.class.getName(), lab.dir().toString());
+        command(
+            options.pins(),
+            Keeper.ID,
+            "keeper",
+            cpusEach,
+            Keeper.class.getName(),
+            lab.dir().toString());
     processes.put(Keeper.ID, new Plan.Launch(keeper, null));
     for (Identity process : cluster) {
-      processes.put(process.id(), launch(process, folder.config(process.id()), options));
+      processes.put(process.id(), launch(process, folder.config(process.id()), options, cpusEach));
     }
     new Plan(processes, LabTopology.routes(topology), roundTripMs, ports.guards(), owner)
         .write(lab);
   }
 
-  private static Plan.Launch launch(Identity process, Path config, LabOptions options)
+  /**
+   * How many CPUs each JVM is told that it has. Left to count the machine's, every one would start
+   * compiler, collector and I/O threads for all of them, and they would crowd each other out.
+   */
+  private static int cpusEach(int processes) {
+    int cpus = Runtime.getRuntime().availableProcessors();
+    return Math.clamp(Math.ceilDiv(2 * cpus, processes), 1, cpus);
+  }
+
+  private static Plan.Launch launch(Identity process, Path config, LabOptions options, int cpusEach)
       throws IOException {
     String usual = process.kind() == Kind.SERVER ? "server" : "member";
     String flags = options.isBrief() ? "command" : usual;
@@ -60,6 +76,7 @@ final class Planner {
             options.pins(),
             process.id(),
             flags,
+            cpusEach,
             "latchkey.cli.Main",
             role,
             "--config",
@@ -68,13 +85,17 @@ final class Planner {
   }
 
   private static List<String> command(
-      Map<String, String> pins, String id, String flags, String... arguments) throws IOException {
+      Map<String, String> pins, String id, String flags, int cpusEach, String... arguments)
+      throws IOException {
     var command = new ArrayList<String>();
     String cpus = pins.get(id);
     if (cpus != null) {
       command.addAll(List.of("taskset", "--cpu-list", cpus));
     }
     command.addAll(JavaCommand.forRole(flags));
+    if (cpus == null) {
+      command.add("-XX:ActiveProcessorCount=" + cpusEach);
+    }
     command.addAll(List.of(arguments));
     return command;
   }
