@@ -23,6 +23,7 @@ import latchkey.lab.LabOptions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -194,6 +195,62 @@ class InteropIT {
   }
 
   @Test
+  @Timeout(120)
+  void devicesBehindHaproxyAreToldApartByItsProxyHeader(@TempDir Path dir) throws Exception {
+    Tool.SCAPY.require();
+    Tool.HAPROXY.require();
+    LabFile.Device ios = device("ios");
+    LabFile.Device eos = device("eos");
+    String token = mint(ios.name());
+    try (var haproxy = new Haproxy(dir, server.tacacs())) {
+      String front = haproxy.address();
+      assertThat(scapyAt(front, eos, "tty4", "pap", token)).isEqualTo("fail");
+      assertThat(scapyAt(front, ios, "tty4", "ascii", token)).isEqualTo("pass");
+      assertThat(scapyAt(front, ios, "tty5", "ascii", token)).isEqualTo("fail");
+
+      String[] show = {"service=shell", "cmd=show"};
+      assertThat(scapyAt(front, ios, "tty4", "authorize", show)).isEqualTo("pass add");
+      assertThat(scapyAt(front, eos, "tty4", "authorize", show)).isEqualTo("fail");
+      assertThat(scapy(ios, "tty4", "authorize", show)).isEqualTo("pass add");
+    }
+    assertThat(lab.log(server.id())).content().as("after health checks").doesNotContain("PROXY");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ios, service=shell cmd*, priv-lvl=15", "junos, service=junos-exec, deny-commands"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void tsharkDecodesEveryKindOfReply(String platform, String exec, String grant) throws Exception {
+    Tool.SCAPY.require();
+    Tool.RADCLIENT.require();
+    Tool.TSHARK.require();
+    LabFile.Device device = device(platform);
+    String token = mint(device.name());
+    String login = radiusLogin(mint(device.name()));
+    try (var capture = new Capture(server, device)) {
+      scapy(device, "tty6", "ascii", token);
+      assertThat(capture.nextReply()).contains("Status: Send Username");
+      assertThat(capture.nextReply()).contains("Status: Send Password");
+      assertThat(capture.nextReply()).contains("Status: Authentication Passed");
+      scapy(device, "tty7", "pap", token);
+      assertThat(capture.nextReply()).contains("Status: Authentication Failed", "used already");
+      scapy(device, "tty6", "authorize", exec.split(" "));
+      assertThat(capture.nextReply()).contains("PASS_ADD", grant);
+      scapy(device, "tty6", "authorize", "service=shell", "cmd=reload");
+      assertThat(capture.nextReply()).contains("Status: FAIL");
+      scapy(device, "tty6", "stop", "task_id=6", "service=shell");
+      assertThat(capture.nextReply()).contains("Status: Success");
+
+      String authentic = "[correct]";
+      radclient(device, "auth", login);
+      assertThat(capture.nextReply()).contains("Access-Accept", "Vendor-Specific", authentic);
+      radclient(device, "auth", login);
+      assertThat(capture.nextReply()).contains("Access-Reject", "used already", authentic);
+      radclient(device, "acct", "Acct-Status-Type=Stop,Acct-Session-Id=for-tshark");
+      assertThat(capture.nextReply()).contains("Accounting-Response", authentic);
+    }
+  }
+
+  @Test
   void aCodeFromOathtoolSignsInOnce() throws Exception {
     Tool.OATHTOOL.require();
     LabFile.Engineer engineer = lab.file().engineers().getFirst();
@@ -209,11 +266,17 @@ class InteropIT {
 
   private static String scapy(LabFile.Device device, String port, String verb, String... words)
       throws IOException {
+    return scapyAt(server.tacacs(), device, port, verb, words);
+  }
+
+  private static String scapyAt(
+      String address, LabFile.Device device, String port, String verb, String... words)
+      throws IOException {
     var arguments =
         new ArrayList<>(
             List.of(
                 SCRIPTS + "scapy_client.py",
-                server.tacacs(),
+                address,
                 device.address(),
                 device.secret(),
                 user,

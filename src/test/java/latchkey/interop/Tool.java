@@ -13,7 +13,9 @@ enum Tool {
   SCAPY("python3-scapy", "/usr/bin/python3", "-c", "import scapy.contrib.tacacs"),
   PERL("libauthen-tacacsplus-perl", "/usr/bin/perl", "-MAuthen::TacacsPlus", "-e1"),
   RADCLIENT("freeradius-utils", "radclient", "-v"),
-  OATHTOOL("oathtool", "oathtool", "--version");
+  OATHTOOL("oathtool", "oathtool", "--version"),
+  HAPROXY("haproxy", "/usr/sbin/haproxy", "-v"),
+  TSHARK("tshark", "tshark", "--interface=lo", "--list-data-link-types");
 
   private final String debianPackage;
 
@@ -27,7 +29,7 @@ enum Tool {
 
   void require() throws InterruptedException {
     if (!isInstalled()) {
-      String missing = "the Debian package " + debianPackage + " is not installed";
+      String missing = "the Debian package " + debianPackage + " is not installed, or may not run";
       assertThat(System.getenv("CI")).withFailMessage(missing).isNotEqualTo("true");
       System.err.println("Skipped: " + missing);
       abort(missing);
@@ -36,13 +38,18 @@ enum Tool {
 
   /** All that the program prints, errors too, given this input. */
   String run(String input, List<String> arguments) throws IOException {
-    var command = new ArrayList<>(arguments);
-    command.addFirst(probe.getFirst());
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    Process process = start(arguments);
     try (var in = process.getOutputStream()) {
       in.write(input.getBytes(UTF_8));
     }
     return new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+  }
+
+  /** Its errors come with its output. The caller ends it. */
+  Process start(List<String> arguments) throws IOException {
+    var command = new ArrayList<>(arguments);
+    command.addFirst(probe.getFirst());
+    return new ProcessBuilder(command).redirectErrorStream(true).start();
   }
 
   private boolean isInstalled() throws InterruptedException {
