@@ -168,6 +168,27 @@ class TacacsListenerTest {
   }
 
   @Test
+  void othersAreServedWhileOversizedSlowAndSilentSendersAreDropped() throws Exception {
+    byte[] request = opening(SHOW, 1, true);
+    try (Socket served = connect(ADDRESS);
+        Socket silent = connect(FakeDevice.BALANCER);
+        Socket slow = connectThroughBalancer();
+        Socket oversized = connectThroughBalancer()) {
+      slow.getOutputStream().write(request, 0, request.length - 1);
+      byte[] header = ByteBuffer.allocate(Header.BYTES).put(request, 0, 8).putInt(1 << 30).array();
+      oversized.getOutputStream().write(header);
+
+      assertThat(oversized.getInputStream().read()).isEqualTo(-1);
+      assertThat(ask(served, request)).isEqualTo(PERMIT);
+      assertThat(device.complaints).containsExactly("a packet is larger than 65536 bytes");
+
+      assertThat(silent.getInputStream().read()).isEqualTo(-1);
+      assertThat(slow.getInputStream().read()).isEqualTo(-1);
+      assertThat(ask(served, request)).isEqualTo(PERMIT);
+    }
+  }
+
+  @Test
   void aSecondServerCannotShareThePort() {
     var taken = new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port());
     assertThatIOException()
@@ -193,6 +214,18 @@ class TacacsListenerTest {
   private static Body lastReply(Socket socket) throws Exception {
     byte[] bytes = socket.getInputStream().readAllBytes();
     return Packet.read(ByteBuffer.wrap(bytes)).open(FakeDevice.KEY);
+  }
+
+  private static Body ask(Socket socket, byte[] request) throws Exception {
+    socket.getOutputStream().write(request);
+    byte[] reply = socket.getInputStream().readNBytes(Header.BYTES + PERMIT.encode().length);
+    return Packet.read(ByteBuffer.wrap(reply)).open(FakeDevice.KEY);
+  }
+
+  private Socket connectThroughBalancer() throws IOException {
+    Socket socket = connect(FakeDevice.BALANCER);
+    socket.getOutputStream().write(ProxyHeader.encode(new InetSocketAddress(ADDRESS, 1)));
+    return socket;
   }
 
   private Socket connect(InetAddress from) throws IOException {

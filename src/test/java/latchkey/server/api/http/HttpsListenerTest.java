@@ -115,6 +115,24 @@ class HttpsListenerTest {
   }
 
   @Test
+  void othersAreServedWhileOversizedSlowAndSilentClientsAreDropped() throws Exception {
+    start(new Limits(100, 5_000, 60_000));
+    try (var transport = transportTrusting(AUTHORITY);
+        var beforeTls = new Socket(InetAddress.getLoopbackAddress(), listener.port());
+        Socket inHeaders = say("GET /hello HT");
+        Socket inBody = say(ECHO + "Content-Length: 50\r\n\r\nonly this");
+        Socket oversized = say(ECHO + "Content-Length: 9000000000\r\n\r\nand so on")) {
+      assertThat(status(transport, "/echo", "good", 1)).isEqualTo(200);
+
+      assertThat(heardOn(oversized)).startsWith("HTTP/1.1 413");
+      assertThat(heardOn(inHeaders)).isEmpty();
+      assertThat(heardOn(inBody)).isEmpty();
+      assertThat(heardOn(beforeTls)).doesNotContain("HTTP");
+      assertThat(status(transport, "/echo", "good", 1)).isEqualTo(200);
+    }
+  }
+
+  @Test
   void connectionsPastTheLimitAreClosedWithoutHarmToTheRest() throws Exception {
     start(new Limits(1, 60_000, 60_000));
     try (var first = transportTrusting(AUTHORITY);
@@ -225,12 +243,21 @@ class HttpsListenerTest {
 
   /** Sends the text, and returns all that the server says until it closes the connection. */
   private String converse(String text) throws Exception {
-    var tls = Trust.only(AUTHORITY.certificate());
-    try (Socket socket =
-        tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), listener.port())) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write(text.getBytes(UTF_8));
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    try (Socket socket = say(text)) {
+      return heardOn(socket);
     }
+  }
+
+  private Socket say(String text) throws Exception {
+    var tls = Trust.only(AUTHORITY.certificate());
+    Socket socket =
+        tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), listener.port());
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String heardOn(Socket socket) throws IOException {
+    socket.setSoTimeout(30_000);
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
   }
 }
