@@ -19,7 +19,11 @@ import picocli.CommandLine.ScopeType;
     name = "latchkey",
     description = "Short-lived, single-use logins for routers and switches.",
     synopsisSubcommandLabel = "COMMAND",
-    footer = {"", "From a checkout, './latchkey test' runs the test suite."})
+    footer = {
+      "",
+      "From a checkout, './latchkey test' runs the test suite.",
+      "From a release, 'latchkey rehearse' records a cache that speeds up every start."
+    })
 final class Commands {
   private static final int FAILED = 1;
 
@@ -39,6 +43,8 @@ final class Commands {
 
     // For operators.
     all.put("init", () -> new InitCommand());
+    all.put("issue", () -> new IssueCommand());
+    all.put("rotate", () -> new RotateCommand());
     all.put("directory", () -> new ProcessCommands.Directory());
     all.put("store", () -> new ProcessCommands.Store());
     all.put("server", () -> new ProcessCommands.Server());

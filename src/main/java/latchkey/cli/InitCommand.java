@@ -59,8 +59,8 @@ final class InitCommand implements Callable<Integer> {
             "  %-20s latchkey %s --config %s%n", each.host(), each.role(), each.config());
       }
       System.out.printf(
-          "API clients trust %s. The first admin's key is %s. Keep %s offline.%n",
-          out.authority(), out.adminKey(), out.authorityKey());
+          "API clients trust %s. The first admin's key is %s. Keep %s safe and offline.%n",
+          out.authority(), out.adminKey(), dir);
     }
     return 0;
   }

@@ -4,19 +4,31 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import latchkey.api.ClusterReply;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code latchkey status}. */
 @Command(description = "Show every region and process.")
 final class StatusCommand implements Callable<Integer> {
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description =
+          "First wait until every member has caught up and the server that answers is current. Exits 1 if that takes longer.")
+  private @Nullable Integer waitSeconds;
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     try (Connection connection = cluster.connect()) {
-      ClusterReply reply = Connection.await(connection.client().cluster(connection.credential()));
+      ClusterReply reply =
+          waitSeconds == null
+              ? Connection.await(connection.client().cluster(connection.credential()))
+              : new Settling(connection).await(Duration.ofSeconds(waitSeconds));
       output.report(reply, describe(reply));
     }
     return 0;

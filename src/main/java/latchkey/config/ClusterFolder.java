@@ -1,6 +1,8 @@
 package latchkey.config;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Where {@code init} puts things: the cluster's own keys, and one folder for each process. */
 public record ClusterFolder(Path dir) {
@@ -19,6 +21,22 @@ public record ClusterFolder(Path dir) {
 
   public Path adminKey() {
     return dir.resolve("admin.key");
+  }
+
+  Path sealingKey() {
+    return dir.resolve("sealing.key");
+  }
+
+  Path charter() {
+    return dir.resolve("cluster.yaml");
+  }
+
+  /** All that is the cluster's own, and no process's. */
+  public List<Path> files() {
+    var files = new ArrayList<>(List.of(charter(), authority(), adminKey()));
+    files.addAll(new Rotation(authorityKey()).files());
+    files.addAll(new Rotation(sealingKey()).files());
+    return files;
   }
 
   /** Everything that the process needs, with no path that leads outside it but its run folder. */

@@ -19,18 +19,23 @@ public record DirectoryConfig(
   public static DirectoryConfig read(Path file) throws IOException {
     Yaml yaml = Yaml.read(file);
     var process = ProcessConfig.read(yaml, Kind.DIRECTORY, "listen", "data_dir", "first_admin_key");
-    Yaml key = yaml.get("first_admin_key").allowing("id", "hash");
-    long serial = key.get("id").as(id -> Subject.parse(Subject.Kind.KEY, id)).serial();
     return new DirectoryConfig(
         process,
         yaml.get("listen").as(Endpoint::parse),
         yaml.get("data_dir").path(),
-        key.get("hash")
-            .as(hex -> new JobKey.Stored(serial, new Bytes(HexFormat.of().parseHex(hex)))));
+        firstAdminKey(yaml));
   }
 
-  static Map<String, Object> document(JobKey adminKey) {
-    String hash = HexFormat.of().formatHex(adminKey.stored().hash().array());
-    return Map.of("first_admin_key", Map.of("id", adminKey.subject().id(), "hash", hash));
+  static JobKey.Stored firstAdminKey(Yaml yaml) {
+    Yaml key = yaml.get("first_admin_key").allowing("id", "hash");
+    long serial = key.get("id").as(id -> Subject.parse(Subject.Kind.KEY, id)).serial();
+    return key.get("hash")
+        .as(hex -> new JobKey.Stored(serial, new Bytes(HexFormat.of().parseHex(hex))));
+  }
+
+  static Map<String, Object> document(JobKey.Stored adminKey) {
+    String id = Subject.key(Init.FIRST_ADMIN, adminKey.serial()).id();
+    String hash = HexFormat.of().formatHex(adminKey.hash().array());
+    return Map.of("first_admin_key", Map.of("id", id, "hash", hash));
   }
 }

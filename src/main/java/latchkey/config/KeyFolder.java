@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.cert.X509Certificate;
 import latchkey.link.CertifiedKey;
 import latchkey.link.Credentials;
 import latchkey.link.Identity;
@@ -41,7 +40,10 @@ public record KeyFolder(Path dir) {
 
   /** Only servers have it, so a member's disk and keys together reveal no secret. */
   public Keyring keyring() throws IOException {
-    Path file = dir.resolve(KEYRING);
+    return readKeyring(dir.resolve(KEYRING));
+  }
+
+  static Keyring readKeyring(Path file) throws IOException {
     try {
       return Keyring.parse(Files.readString(file, ISO_8859_1));
     } catch (Refused e) {
@@ -49,25 +51,24 @@ public record KeyFolder(Path dir) {
     }
   }
 
-  void create(X509Certificate authority, CertifiedKey link) throws IOException {
-    Files.createDirectory(
+  /** {@code authorities} is the text of the certificates that the process is to trust. */
+  void write(String authorities, CertifiedKey link) throws IOException {
+    Files.createDirectories(
         dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Pem.writeCertificate(dir.resolve(AUTHORITY), authority);
-    link.write(dir.resolve(LINK_CERTIFICATE), dir.resolve(LINK_KEY));
+    Files.writeString(dir.resolve(AUTHORITY), authorities);
+    write(link, LINK_CERTIFICATE, LINK_KEY);
   }
 
   void add(CertifiedKey api) throws IOException {
-    api.write(dir.resolve(API_CERTIFICATE), dir.resolve(API_KEY));
+    write(api, API_CERTIFICATE, API_KEY);
   }
 
   void add(Keyring keyring) throws IOException {
-    writeSecret(dir.resolve(KEYRING), keyring.format());
+    SecretFile.write(dir.resolve(KEYRING), keyring.format());
   }
 
-  /** The file is new, and has mode 0600 before it has any content. */
-  static void writeSecret(Path file, String text) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text);
+  private void write(CertifiedKey both, String certificateFile, String keyFile) throws IOException {
+    Files.writeString(dir.resolve(certificateFile), Pem.text(both.certificate()));
+    SecretFile.write(dir.resolve(keyFile), Pem.text(both.key()));
   }
 }

@@ -43,9 +43,7 @@ public record ProcessConfig(
 
   /** Reads the shared keys, and checks that the file has none but those and the role's own. */
   static ProcessConfig read(Yaml yaml, Kind kind, String... ownKeys) {
-    if (!yaml.get("version").text().equals(Integer.toString(FORMAT_VERSION))) {
-      throw yaml.get("version").error("this release reads only version " + FORMAT_VERSION);
-    }
+    checkVersion(yaml);
     String role = yaml.get("role").text();
     if (!role.equals(role(kind))) {
       throw yaml.get("role").error("this is the file of a " + role + ", not of a " + role(kind));
@@ -66,6 +64,12 @@ public record ProcessConfig(
         yaml.get("audit_dir").path());
   }
 
+  static void checkVersion(Yaml yaml) {
+    if (!yaml.get("version").text().equals(Integer.toString(FORMAT_VERSION))) {
+      throw yaml.get("version").error("this release reads only version " + FORMAT_VERSION);
+    }
+  }
+
   /** The shared keys, as {@code init} writes them. */
   static Map<String, Object> document(Topology topology, String cluster, Identity identity) {
     var document = new LinkedHashMap<String, Object>();
@@ -74,12 +78,7 @@ public record ProcessConfig(
     document.put("id", identity.id());
     document.put("region", identity.region());
     document.put("cluster", cluster);
-    var regions = new ArrayList<Map<String, Integer>>();
-    topology
-        .layout()
-        .regions()
-        .forEach(region -> regions.add(Map.of(region.name(), region.shards())));
-    document.put("regions", regions);
+    document.put("regions", document(topology.layout()));
     var peers = new LinkedHashMap<String, String>();
     for (Topology.Member member : topology.members()) {
       peers.put(member.identity().id(), member.dialledFrom(identity.region()).toString());
@@ -91,12 +90,16 @@ public record ProcessConfig(
     return document;
   }
 
+  static List<Map<String, Integer>> document(Layout layout) {
+    return layout.regions().stream().map(region -> Map.of(region.name(), region.shards())).toList();
+  }
+
   /** The command that runs this kind of process. */
   public static String role(Kind kind) {
     return kind.name().toLowerCase(Locale.ROOT);
   }
 
-  private static Layout layout(Yaml yaml) {
+  static Layout layout(Yaml yaml) {
     var regions = new ArrayList<Layout.Region>();
     for (Yaml item : yaml.items()) {
       item.entries()

@@ -3,6 +3,7 @@ package latchkey.lab;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import latchkey.config.ClusterFolder;
 
@@ -35,15 +36,8 @@ record LabFolder(Path dir) {
 
   /** Makes room for a new lab. It removes a stopped lab's files, and never anything else. */
   void clear() throws IOException {
-    List<Path> own =
-        List.of(
-            topology(),
-            logs(),
-            LabFile.in(dir),
-            cluster().authority(),
-            cluster().authorityKey(),
-            cluster().adminKey(),
-            controls());
+    var own = new ArrayList<>(cluster().files());
+    own.addAll(List.of(topology(), logs(), LabFile.in(dir), controls()));
     if (Files.exists(plan())) {
       Plan old = Plan.read(this);
       var processes = new Processes(this);

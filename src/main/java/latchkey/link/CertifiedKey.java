@@ -14,11 +14,6 @@ public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
         certificate, Pem.readKey(keyFile, certificate.getPublicKey().getAlgorithm()));
   }
 
-  public void write(Path certificateFile, Path keyFile) throws IOException {
-    Pem.writeCertificate(certificateFile, certificate);
-    Pem.writeKey(keyFile, key);
-  }
-
   /** Presents this certificate in every handshake. */
   public KeyManager keyManager() {
     return new SoleKeyManager(this);

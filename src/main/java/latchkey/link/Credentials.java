@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -17,7 +18,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 
-/** What a process proves itself with on the link, and whom it trusts: its cluster's authority. */
+/**
+ * What a process proves itself with on the link, and whom it trusts: its cluster's authority, and a
+ * second during a rotation.
+ */
 public final class Credentials {
   /** Long enough for a cold process on a starved machine. */
   static final long HANDSHAKE_MS = 60_000;
@@ -30,12 +34,14 @@ public final class Credentials {
   private final Identity identity;
   private final SSLContext context;
 
-  public Credentials(X509Certificate authority, CertifiedKey own) throws IOException {
+  public Credentials(List<X509Certificate> authorities, CertifiedKey own) throws IOException {
     try {
       identity = IdentityName.in(own.certificate());
       var trusted = KeyStore.getInstance("JKS");
       trusted.load(null, null);
-      trusted.setCertificateEntry("authority", authority);
+      for (X509Certificate authority : authorities) {
+        trusted.setCertificateEntry("authority-" + trusted.size(), authority);
+      }
       var trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(trusted);
       context = SSLContext.getInstance("TLSv1.3");
@@ -48,7 +54,7 @@ public final class Credentials {
   public static Credentials read(Path authorityFile, Path certificateFile, Path keyFile)
       throws IOException {
     return new Credentials(
-        Pem.readCertificate(authorityFile), CertifiedKey.read(certificateFile, keyFile));
+        Pem.readCertificates(authorityFile), CertifiedKey.read(certificateFile, keyFile));
   }
 
   public Identity identity() {

@@ -6,14 +6,16 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Certificates and PKCS #8 keys as PEM files (RFC 7468). */
 public final class Pem {
@@ -22,50 +24,60 @@ public final class Pem {
 
   private Pem() {}
 
+  /** The first in the file. */
   public static X509Certificate readCertificate(Path file) throws IOException {
+    return readCertificates(file).getFirst();
+  }
+
+  /** At least one. */
+  public static List<X509Certificate> readCertificates(Path file) throws IOException {
     try {
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(read(file, CERTIFICATE)));
+      var factory = CertificateFactory.getInstance("X.509");
+      var certificates = new ArrayList<X509Certificate>();
+      for (byte[] der : read(file, CERTIFICATE)) {
+        certificates.add(
+            (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(der)));
+      }
+      return certificates;
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " does not hold a valid certificate", e);
     }
   }
 
-  public static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
+  public static String text(X509Certificate certificate) {
     try {
-      Files.writeString(file, text(CERTIFICATE, certificate.getEncoded()));
+      return text(CERTIFICATE, certificate.getEncoded());
     } catch (GeneralSecurityException e) {
-      throw new IOException("cannot encode the certificate for " + file, e);
+      throw new IllegalArgumentException("cannot encode the certificate", e);
     }
+  }
+
+  /** It is the secret itself. */
+  public static String text(PrivateKey key) {
+    return text(PRIVATE_KEY, key.getEncoded());
   }
 
   static PrivateKey readKey(Path file, String algorithm) throws IOException {
     try {
       return KeyFactory.getInstance(algorithm)
-          .generatePrivate(new PKCS8EncodedKeySpec(read(file, PRIVATE_KEY)));
+          .generatePrivate(new PKCS8EncodedKeySpec(read(file, PRIVATE_KEY).getFirst()));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " does not hold a valid " + algorithm + " key", e);
     }
   }
 
-  /** The file is its owner's alone from the moment that it exists. */
-  static void writeKey(Path file, PrivateKey key) throws IOException {
-    Files.deleteIfExists(file);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text(PRIVATE_KEY, key.getEncoded()));
-  }
-
-  private static byte[] read(Path file, String label) throws IOException {
-    String text = Files.readString(file, ISO_8859_1);
+  private static List<byte[]> read(Path file, String label) throws IOException {
     String begin = "-----BEGIN " + label + "-----";
-    int from = text.indexOf(begin);
-    int to = text.indexOf("-----END " + label + "-----", from);
-    if (from < 0 || to < 0) {
+    List<byte[]> sections =
+        Pattern.compile(begin + "([^-]*)-----END " + label + "-----")
+            .matcher(Files.readString(file, ISO_8859_1))
+            .results()
+            .map(section -> Base64.getMimeDecoder().decode(section.group(1)))
+            .toList();
+    if (sections.isEmpty()) {
       throw new IOException(file + " has no complete " + begin + " section");
     }
-    return Base64.getMimeDecoder().decode(text.substring(from + begin.length(), to));
+    return sections;
   }
 
   private static String text(String label, byte[] der) {

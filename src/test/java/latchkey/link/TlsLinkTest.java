@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -124,7 +123,8 @@ class TlsLinkTest {
 
   @Test
   void aCertificateOfAnotherClusterIsRefused() throws IOException {
-    var stranger = new Credentials(AUTHORITY.certificate(), Authority.create("test").issue(SERVER));
+    var stranger =
+        new Credentials(List.of(AUTHORITY.certificate()), Authority.create("test").issue(SERVER));
     assertThat(failureOf(call(link(stranger, address), "hi", PATIENT_MS)).mayHaveArrived())
         .isFalse();
   }
@@ -132,7 +132,7 @@ class TlsLinkTest {
   @Test
   void anApiCertificateIsNoIdentity() {
     var api = AUTHORITY.issueForApi(SERVER.id(), List.of("localhost", "127.0.0.1"));
-    assertThat(catchThrowable(() -> new Credentials(AUTHORITY.certificate(), api)))
+    assertThat(catchThrowable(() -> new Credentials(List.of(AUTHORITY.certificate()), api)))
         .hasMessageContaining("not the certificate of a process");
   }
 
@@ -187,16 +187,17 @@ class TlsLinkTest {
   }
 
   @Test
-  void credentialsSurviveTheirFilesAndTheKeyIsPrivate(@TempDir Path dir) throws Exception {
-    Pem.writeCertificate(dir.resolve("ca"), AUTHORITY.certificate());
-    AUTHORITY.issue(SERVER).write(dir.resolve("cert"), dir.resolve("key"));
+  void credentialsReadFromFilesTrustEachAuthorityListed(@TempDir Path dir) throws Exception {
+    String another = Pem.text(Authority.create("test").certificate());
+    CertifiedKey own = AUTHORITY.issue(SERVER);
+    Files.writeString(dir.resolve("ca"), another + Pem.text(AUTHORITY.certificate()));
+    Files.writeString(dir.resolve("cert"), Pem.text(own.certificate()));
+    Files.writeString(dir.resolve("key"), Pem.text(own.key()));
 
     var read = Credentials.read(dir.resolve("ca"), dir.resolve("cert"), dir.resolve("key"));
 
     assertThat(read.identity()).isEqualTo(SERVER);
     assertThat(call(link(read, address), "hi", PATIENT_MS).get()).hasSize(2);
-    assertThat(Files.getPosixFilePermissions(dir.resolve("key")))
-        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(catchThrowable(() -> Pem.readCertificate(dir.resolve("key"))))
         .hasMessageContaining("BEGIN CERTIFICATE");
   }
@@ -231,7 +232,7 @@ class TlsLinkTest {
   }
 
   private static Credentials credentials(Identity identity) throws IOException {
-    return new Credentials(AUTHORITY.certificate(), AUTHORITY.issue(identity));
+    return new Credentials(List.of(AUTHORITY.certificate()), AUTHORITY.issue(identity));
   }
 
   private static byte[] bytes(String text) {

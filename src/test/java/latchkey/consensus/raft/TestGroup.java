@@ -92,7 +92,7 @@ final class TestGroup implements AutoCloseable {
     var member =
         new TestMember(
             new MemberOptions(CLUSTER, IDS, data(id), timing, reason, compactAfterBytes),
-            new Credentials(AUTHORITY.certificate(), AUTHORITY.issue(identity)),
+            new Credentials(List.of(AUTHORITY.certificate()), AUTHORITY.issue(identity)),
             peers,
             records.apply(new MemoryRecord(root.resolve("run-" + id), CLUSTER, id)));
     running.put(id, member);

@@ -21,6 +21,7 @@ import latchkey.client.HttpsTransport;
 import latchkey.client.NoAnswerException;
 import latchkey.client.Transport.Request;
 import latchkey.link.Authority;
+import latchkey.link.Pem;
 import latchkey.runtime.Metrics;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -226,7 +227,7 @@ class HttpsListenerTest {
 
   private HttpsTransport transportTrusting(Authority authority) throws IOException {
     Path folder = Files.createTempDirectory(dir, "ca");
-    authority.root().write(folder.resolve("ca.pem"), folder.resolve("ca.key"));
+    Files.writeString(folder.resolve("ca.pem"), Pem.text(authority.certificate()));
     return new HttpsTransport(folder.resolve("ca.pem"), 1);
   }
 

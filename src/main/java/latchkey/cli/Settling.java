@@ -1,0 +1,70 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import latchkey.api.ClusterReply;
+import latchkey.client.Client;
+import latchkey.client.NoAnswerException;
+import latchkey.client.ProblemException;
+import latchkey.lab.Patience;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until the next process may be stopped. Of the servers only the one that answers counts,
+ * since a witness lists one that was taken away for another hour.
+ */
+final class Settling {
+  private static final Set<String> READY = Set.of("leader", "follower", "current");
+
+  private final Connection connection;
+  private @Nullable String credential;
+  private String obstacle = "";
+
+  Settling(Connection connection) {
+    this.connection = connection;
+  }
+
+  ClusterReply await(Duration limit) {
+    return Patience.awaitValue(limit, this::look, () -> obstacle);
+  }
+
+  private Optional<ClusterReply> look() {
+    try {
+      if (credential == null) {
+        credential = connection.credential();
+      }
+      ClusterReply cluster = Connection.await(connection.client().cluster(credential));
+      obstacle = String.join(", ", obstacles(cluster));
+      return obstacle.isEmpty() ? Optional.of(cluster) : Optional.empty();
+    } catch (NoAnswerException | ProblemException e) {
+      if (!Client.anotherServerMayDo(e)) {
+        throw e;
+      }
+      obstacle = Commands.describe(e);
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<String> obstacles(ClusterReply cluster) {
+    var obstacles = new ArrayList<String>();
+    for (ClusterReply.Region region : cluster.regions()) {
+      if (!READY.contains(region.state())) {
+        obstacles.add(region.name() + " is " + region.state());
+      }
+      for (ClusterReply.Node node : region.processes()) {
+        boolean counts = !node.role().equals("server") || node.id().equals(cluster.seenFrom());
+        if (counts && !READY.contains(node.state())) {
+          obstacles.add(node.id() + " is " + node.state());
+        }
+      }
+    }
+    return obstacles;
+  }
+}

@@ -1,0 +1,30 @@
+package latchkey.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import latchkey.model.JobKey;
+import latchkey.model.Layout;
+
+/** {@code cluster.yaml}: what {@code init} settled for the life of a cluster. */
+record Charter(String cluster, Layout layout, JobKey.Stored firstAdminKey) {
+  static Charter read(Path file) throws IOException {
+    Yaml yaml = Yaml.read(file);
+    ProcessConfig.checkVersion(yaml);
+    yaml.allowing("version", "cluster", "regions", "first_admin_key");
+    return new Charter(
+        yaml.get("cluster").text(),
+        ProcessConfig.layout(yaml.get("regions")),
+        DirectoryConfig.firstAdminKey(yaml));
+  }
+
+  void write(Path file) throws IOException {
+    var document = new LinkedHashMap<String, Object>();
+    document.put("version", ProcessConfig.FORMAT_VERSION);
+    document.put("cluster", cluster);
+    document.put("regions", ProcessConfig.document(layout));
+    document.putAll(DirectoryConfig.document(firstAdminKey));
+    Files.writeString(file, Yaml.format(document));
+  }
+}

@@ -1,0 +1,97 @@
+package latchkey.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import latchkey.link.Authority;
+import latchkey.link.Identity;
+import latchkey.model.Keyring;
+
+/**
+ * Writes processes' configurations, with new certificates and the cluster's current keys. It never
+ * writes a data directory: a formatted one would pass for a member that has lost nothing.
+ */
+public final class Issuer {
+  private final Topology topology;
+  private final Charter charter;
+  private final Authority authority;
+  private final String trusted;
+  private final Keyring keyring;
+  private final ClusterFolder out;
+
+  private Issuer(Topology topology, ClusterFolder cluster, ClusterFolder out) throws IOException {
+    this.topology = topology;
+    this.out = out;
+    charter = Charter.read(cluster.charter());
+    if (!charter.layout().regions().equals(topology.layout().regions())) {
+      throw new ConfigException(
+          cluster.charter().toString(),
+          "the topology must keep these regions, in this order, with as many shards: "
+              + ProcessConfig.document(charter.layout()));
+    }
+    var keys = new ClusterKeys(cluster);
+    authority = keys.authority();
+    trusted = keys.trusted();
+    keyring = keys.keyring();
+  }
+
+  /** Replaces what an earlier call wrote for these processes. Writes nothing if one is unknown. */
+  public static void write(
+      Topology topology, ClusterFolder cluster, Collection<String> ids, ClusterFolder out)
+      throws IOException {
+    for (String id : ids) {
+      if (topology.processes().stream().noneMatch(process -> process.id().equals(id))) {
+        throw new IllegalArgumentException("the topology has no process " + id);
+      }
+    }
+    var issuer = new Issuer(topology, cluster, out);
+    for (Topology.Member member : topology.members()) {
+      if (ids.contains(member.identity().id())) {
+        issuer.writeMember(member);
+      }
+    }
+    for (Topology.Server server : topology.servers()) {
+      if (ids.contains(server.identity().id())) {
+        issuer.writeServer(server);
+      }
+    }
+  }
+
+  private void writeMember(Topology.Member member) throws IOException {
+    String id = member.identity().id();
+    writeLinkKeys(member.identity());
+    Map<String, Object> config =
+        ProcessConfig.document(topology, charter.cluster(), member.identity());
+    config.put("listen", member.address().on(member.listen()).toString());
+    config.put("data_dir", ClusterFolder.DATA);
+    if (member.identity().kind() == Identity.Kind.DIRECTORY) {
+      config.putAll(DirectoryConfig.document(charter.firstAdminKey()));
+    } else {
+      config.put("run_dir", "/dev/shm/latchkey-" + charter.cluster() + "-" + id);
+    }
+    Files.writeString(out.config(id), Yaml.format(config));
+  }
+
+  private void writeServer(Topology.Server server) throws IOException {
+    String id = server.identity().id();
+    KeyFolder keys = writeLinkKeys(server.identity());
+    List<String> hosts =
+        Stream.concat(Stream.of(server.api().host()), server.names().stream()).toList();
+    keys.add(authority.issueForApi(id, hosts));
+    keys.add(keyring);
+    Map<String, Object> config =
+        ProcessConfig.document(topology, charter.cluster(), server.identity());
+    config.putAll(ServerConfig.document(server, topology.serverOptions()));
+    Files.writeString(out.config(id), Yaml.format(config));
+  }
+
+  private KeyFolder writeLinkKeys(Identity identity) throws IOException {
+    var keys =
+        new KeyFolder(Files.createDirectories(out.of(identity.id())).resolve(ClusterFolder.KEYS));
+    keys.write(trusted, authority.issue(identity));
+    return keys;
+  }
+}

@@ -1,0 +1,118 @@
+package latchkey.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import latchkey.lab.Folders;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.Patience;
+
+/** Does to a lab what the runbook says, and notes for the checker when each process was down. */
+final class Operator {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Lab lab;
+  private final Path dir;
+  private final List<Map<String, Object>> faults = new ArrayList<>();
+
+  Operator(Lab lab, Path dir) {
+    this.lab = lab;
+    this.dir = dir;
+  }
+
+  /** As {@code drill --faults} reads them. */
+  List<Map<String, Object>> faults() {
+    return faults;
+  }
+
+  String run(Object... arguments) throws IOException, InterruptedException {
+    Launcher.Result result = Launcher.run(dir, arguments);
+    assertThat(result.status()).as(result.output()).isZero();
+    return result.output();
+  }
+
+  void rotate(String key, String step) throws IOException, InterruptedException {
+    run("rotate", key, step, "--dir", dir);
+  }
+
+  void issue(String... ids) throws IOException, InterruptedException {
+    var command = new ArrayList<Object>(List.of("issue", dir.resolve("topology.yaml")));
+    command.addAll(List.of(ids));
+    command.addAll(List.of("--dir", dir, "--out", dir));
+    run(command.toArray());
+  }
+
+  /** In three turns, each of which takes one member of every group and one server of a region. */
+  void restartEverything() throws IOException, InterruptedException {
+    List<LabFile.Region> regions = lab.file().regions();
+    for (int turn = 0; turn < 3; turn++) {
+      var ids = new ArrayList<>(List.of(regions.get(turn).directory().id()));
+      for (LabFile.Region region : regions) {
+        ids.add(region.stores().get(turn).id());
+        region.servers().stream().skip(turn).limit(1).forEach(server -> ids.add(server.id()));
+      }
+      double begin = now();
+      stop(ids);
+      bringBack("kill", ids, begin);
+    }
+  }
+
+  /** Their disks, keys and memory are lost, and new machines take their addresses. */
+  void replaceMachinesOf(String... ids) throws IOException, InterruptedException {
+    double begin = now();
+    lab.kill(List.of(ids), true);
+    List.of(ids).forEach(id -> Folders.delete(dir.resolve(id)));
+    issue(ids);
+    bringBack("wipe", List.of(ids), begin);
+  }
+
+  void stop(List<String> ids) {
+    ids.forEach(id -> ProcessHandle.of(lab.pid(id).orElseThrow()).orElseThrow().destroy());
+    Patience.await(
+        PATIENCE,
+        () -> ids.stream().allMatch(id -> lab.pid(id).isEmpty()),
+        () -> ids + " outlived SIGTERM");
+  }
+
+  void start(List<String> ids) throws IOException, InterruptedException {
+    lab.start(ids);
+    lab.awaitServing(ids, PATIENCE);
+    run("status", "--lab", dir, "--wait", PATIENCE.toSeconds());
+  }
+
+  private void bringBack(String fault, List<String> ids, double begin)
+      throws IOException, InterruptedException {
+    double down = now();
+    start(ids);
+    double up = now();
+    for (String id : ids) {
+      int region = Lab.REGIONS.indexOf(id.substring(0, id.indexOf('-')));
+      faults.add(
+          Map.of(
+              "do",
+              fault,
+              "region",
+              region,
+              "processes",
+              List.of(id),
+              "begin",
+              begin,
+              "applied",
+              down,
+              "undo",
+              down,
+              "undone",
+              up));
+    }
+  }
+
+  private static double now() {
+    return System.currentTimeMillis() / 1000.0;
+  }
+}
