@@ -2,8 +2,11 @@ package latchkey.server.device;
 
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import latchkey.model.Device;
+import latchkey.model.Estate;
 import latchkey.model.Prefix;
 import latchkey.server.Broker;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +29,16 @@ abstract sealed class Inventory<D extends KnownDevice> {
     D make(Broker broker, Device device, List<byte[]> keys);
   }
 
+  /** What was found in one estate. Any change to the estate starts afresh. */
+  private record Found<D>(Estate estate, Map<InetAddress, D> byAddress) {}
+
+  private static final int MAX_FOUND = 65_536;
+
   private final Broker broker;
   private final Predicate<InetAddress> balancers;
   private final Maker<D> maker;
   private final Complaints complaints;
+  private volatile Found<D> found = new Found<>(Estate.EMPTY, new ConcurrentHashMap<>());
 
   private Inventory(
       String protocol, Broker broker, Predicate<InetAddress> balancers, Maker<D> maker) {
@@ -40,7 +49,25 @@ abstract sealed class Inventory<D extends KnownDevice> {
   }
 
   public @Nullable D at(InetAddress address) {
-    Device device = broker.view().estate().deviceAt(Prefix.of(address));
+    Estate estate = broker.view().estate();
+    Found<D> known = found;
+    D device = known.estate() == estate ? known.byAddress().get(address) : null;
+    if (device != null) {
+      return device;
+    }
+    device = find(estate, address);
+    if (device != null) {
+      if (known.estate() != estate || known.byAddress().size() >= MAX_FOUND) {
+        known = new Found<>(estate, new ConcurrentHashMap<>());
+        found = known;
+      }
+      known.byAddress().put(address, device);
+    }
+    return device;
+  }
+
+  private @Nullable D find(Estate estate, InetAddress address) {
+    Device device = estate.deviceAt(Prefix.of(address));
     if (device == null) {
       return null;
     }

@@ -7,7 +7,7 @@ import latchkey.model.Names;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
 
-/** A device of the inventory as one packet finds it, and what both protocols do alike for it. */
+/** A device as one version of the inventory has it, and what both protocols do alike for it. */
 abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   final Broker broker;
   final Device device;
