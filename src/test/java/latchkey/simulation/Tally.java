@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 public final class Tally {
   private final long[] tested = new long[Invariant.values().length];
 
-  /** Call it only where the invariant could have failed, or the count means nothing. */
+  /** Call it only where the premise of the invariant holds, or the count means nothing. */
   public void check(Invariant invariant, boolean holds, Supplier<String> evidence) {
     tested[place(invariant)]++;
     if (!holds) {

@@ -25,6 +25,9 @@ import latchkey.simulation.world.World;
  * and one member's clock is ever wrong.
  */
 final class NodeFaults {
+  /** A whole run. */
+  private static final long LONGEST_OUTAGE_MS = 180_000;
+
   private final Stage stage;
   private final World world;
   private final Scheduler chance;
@@ -144,6 +147,25 @@ final class NodeFaults {
     long errorMs = chance.between(1000, 1_000_000_000) * chance.oneOf(List.of(-1, -1, 0, 1, 1));
     stage.tell("set the clock of " + node + " off by " + errorMs + " ms");
     node.machine().setClockError(errorMs);
+    mendClocksThatNoRuleCouldCatch();
+  }
+
+  /**
+   * Two members that start without the third have only their two clocks and the log's last time. A
+   * clock that is behind by less than the outage then looks just like the other being ahead.
+   */
+  private void mendClocksThatNoRuleCouldCatch() {
+    for (List<Member> group : world.groups()) {
+      if (group.stream().filter(Member::isStarting).count() >= 2) {
+        for (Member member : group) {
+          long errorMs = member.machine().clockErrorMs();
+          if (-LONGEST_OUTAGE_MS < errorMs && errorMs < 0) {
+            stage.tell("set the clock of " + member + " right");
+            member.machine().setClockError(0);
+          }
+        }
+      }
+    }
   }
 
   private void blackOutARegion() {
@@ -184,6 +206,7 @@ final class NodeFaults {
     long forMs = chance.between(Checker.SAMPLE_PERIOD_MS, 15_000);
     stage.tell(words + " " + node + " for " + forMs + " ms");
     stage.undo(forMs, node::start);
+    mendClocksThatNoRuleCouldCatch();
   }
 
   private Node anyNode() {

@@ -109,7 +109,12 @@ public final class Member extends Node {
 
   /** Whether it has lost its disk, and not caught up since. */
   public boolean isForgetful() {
-    return forgetful && (process().isDead() || log.waitingFor() != null);
+    return forgetful && isStarting();
+  }
+
+  /** Whether it is down, or has not caught up since it started. */
+  public boolean isStarting() {
+    return process().isDead() || log.waitingFor() != null;
   }
 
   @Override
