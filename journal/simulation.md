@@ -1,0 +1,66 @@
+# The simulation
+
+## The problem
+
+A drill gets through a few faults a minute and cannot be replayed. The promises are about
+interleavings that it would meet once a month, and about a cut of six hours.
+
+## How much Raft
+
+**A log that simply commits when two members can talk** was the cheap option, and was not built. It
+has no elections, so it could not drive the floor, and it never leaves a deposed leader that still
+takes calls.
+
+**SOFAJRaft itself** has its own threads and timers, so a seed would not replay.
+
+**A small Raft of our own around the real `Floor`.** Chosen: about 750 lines. Its leaders linger for
+up to 5 s without a majority, far longer than SOFAJRaft's, because `ReplicatedLog` promises no limit.
+The price is that the adapter between the floor and SOFAJRaft is not simulated.
+
+## How to check
+
+Asking the product which marks kill a login would have made the checks agree with its bugs. They
+work that out from the clients' history, in a sure form that obliges a denial and a possible form
+that excuses one. A refusal with no excuse is a violation. That was meant to catch "deny everything".
+It found both real bugs, and no promise's own invariant fired first for either.
+
+A lease that is wrongly held may last one round trip, a few milliseconds, and no client would land
+in it. So servers are also examined after each of their steps.
+
+## Bugs that it found
+
+The scenarios found none: 219 of 220 passed at their first run, and the other expected the wrong
+member to record an override. Seeds are as of the commit before each fix.
+
+**A bar from a lock that was over** (seed 37). A principal is locked and unlocked while a region is
+cut off, signs in elsewhere afterwards, and logs in to a shared line in the cut region. At the heal
+the shard passes through the lock between two pages of the feed. The sweep saw a locked login and
+barred the line, and the bar outlived the unlock, by eight hours past the last command. Now a sign-in
+from beyond the shard's index shows that the lock will be released, and no bar starts.
+
+**Time that stopped** (seed 1709). Two members restart while the third is unheard, and one clock is
+52 minutes behind. They took the earlier of the two clocks, since time that ran ahead cannot be
+taken back, and the group's time stood still. In the directory, right codes were refused. In a
+witness, the ceiling never came: a scenario showed that it broke P7. Now a clock behind the log's
+own time is taken for the wrong one.
+
+**What is left of that** (seed 798). A clock that is 19 s behind after a longer outage is not behind
+the log. From two clocks nobody can tell that from the other being 19 s ahead. It is now a stated
+assumption, and the random faults set such a clock right while two members of its group are starting.
+
+## Where the checks were wrong
+
+| Check | Mistake | Now |
+|---|---|---|
+| P2 | It wanted the same reason for each copy of a second use. That leaves no receipt, so `already_used` becomes `unknown_token` when the first use's receipt goes. The device gets FAIL both times | That one pair is allowed |
+| P7 | It sampled every 40 ms, and missed a directory member that answered just after a pause, or into a buffer during a cut. Seeds 1237, 1432 and 1631 | It samples when a pause ends, and counts buffered answers |
+| P8 | A first attempt in a cut was excused as a retry if any retry followed it, and one always does. The planted bug with no majority check survived 400 seeds | Only later attempts are excused; caught at seed 7 |
+
+The last is the reason to plant bugs: that check had been "tested" 2,001 times in 200 seeds.
+
+## Cost
+
+A seed takes 0.2 CPU-s: 10,000 took 2,070. The profile is flat: encoding about a fifth, snapshots an
+eighth, and the rest spread over polls, rounds and heartbeats, which run whether or not a client asks
+anything. Skipping idle time would have meant changing the logic under test, so the six-hour cut takes
+about 20 s.
