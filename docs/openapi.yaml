@@ -19,6 +19,43 @@ paths:
           description: Signed in.
           content: {application/json: {schema: {$ref: "#/components/schemas/SignInReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/invitations:
+    post:
+      operationId: invite
+      summary: Make a one-time invitation for an engineer. For admins. It changes nothing until it is used.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/InvitationRequest"}}}
+      responses:
+        "200":
+          description: Invited.
+          content: {application/json: {schema: {$ref: "#/components/schemas/InvitationReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/invitation:
+    get:
+      operationId: invitation
+      summary: Describe the bearer's invitation, if it can still be used.
+      security:
+        - invitation: []
+      responses:
+        "200":
+          description: It can.
+          content: {application/json: {schema: {$ref: "#/components/schemas/InvitationReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/enrolments:
+    post:
+      operationId: enrol
+      summary: Use an invitation to set a password and a code secret.
+      security:
+        - invitation: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EnrolmentRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     post:
       operationId: mint
@@ -123,6 +160,7 @@ paths:
 components:
   securitySchemes:
     signIn: {type: http, scheme: bearer, description: The credential of a sign-in.}
+    invitation: {type: http, scheme: bearer, description: An invitation.}
   responses:
     Saved:
       description: Saved on a directory majority or, for a dry run, checked.
@@ -153,6 +191,27 @@ components:
         credential: {type: string}
         id: {type: string}
         expires_at: {type: string, format: date-time}
+    InvitationRequest:
+      type: object
+      required: [user]
+      properties:
+        user: {type: string}
+    InvitationReply:
+      type: object
+      required: [invitation, id, user, expires_at]
+      properties:
+        invitation: {type: string, description: A secret.}
+        id: {type: string, description: A mark on this sign-in id ends the invitation.}
+        user: {type: string}
+        expires_at: {type: string, format: date-time}
+    EnrolmentRequest:
+      type: object
+      required: [request_id, password, totp_secret, code]
+      properties:
+        request_id: {type: string, description: "Random, and kept private. A retry repeats all but the code."}
+        password: {type: string, minLength: 12, maxLength: 1024}
+        totp_secret: {type: string, description: 128 to 512 random bits in base32.}
+        code: {type: string, pattern: "^[0-9]{6}$", description: A present code of that secret. It is spent.}
     TokenRequest:
       type: object
       required: [device]

@@ -92,6 +92,6 @@ final class ClusterOptions {
         .orElseThrow(
             () ->
                 new IllegalStateException(
-                    "not signed in. Run: latchkey login USER --server URL --ca FILE"));
+                    "not signed in, so no cluster is known. Give --server URL and --ca FILE, to this command or to: latchkey login USER"));
   }
 }

@@ -37,6 +37,7 @@ final class Commands {
   private static Map<String, Supplier<Object>> all() {
     var all = new LinkedHashMap<String, Supplier<Object>>();
     // For engineers and jobs.
+    all.put("enrol", () -> new EnrolCommand());
     all.put("login", () -> new LoginCommand());
     all.put("logout", () -> new LogoutCommand());
     all.put("token", () -> new TokenCommand());
@@ -53,6 +54,7 @@ final class Commands {
     all.put("unlock", () -> new MarkCommand.Unlock());
     all.put("apply", () -> new ApplyCommand());
     all.put("new", () -> new NewCommand());
+    all.put("invite", () -> new InviteCommand());
     all.put("reseal", () -> new ResealCommand());
     all.put("status", () -> new StatusCommand());
 

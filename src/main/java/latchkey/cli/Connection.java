@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
+import latchkey.api.TokenReply;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,18 @@ final class Connection implements AutoCloseable {
         .orElseThrow(() -> new IllegalStateException("not signed in. Run: latchkey login USER"))
         .signIn()
         .credential();
+  }
+
+  TokenReply mint(String device) throws IOException {
+    return await(client.mint(credential(), device));
+  }
+
+  /** The options that lead another command to the same cluster. */
+  String asOptions() {
+    return "--server "
+        + servers.stream().map(URI::toString).collect(Collectors.joining(","))
+        + " --ca "
+        + ca;
   }
 
   /** Signs in, and keeps the sign-in and these servers for later commands. */

@@ -58,7 +58,7 @@ final class LoginCommand implements Callable<Integer> {
       return asMemberOf(lab.get(), user);
     }
     String password = Secrets.ask("Password");
-    String code = Secrets.ask("Code").replace(" ", "");
+    String code = Secrets.askCode();
     return SignInRequest.withCode(user, password, code, Client.newRequestId());
   }
 

@@ -22,40 +22,62 @@ import picocli.CommandLine.Parameters;
     description = "Make a principal's secrets, and a file for 'latchkey apply'.",
     synopsisSubcommandLabel = "KIND")
 final class NewCommand {
-  private static final int LEAST_PASSWORD_LENGTH = 12;
-
   @Command(
       description =
           "Ask for a password, write NAME.yaml, and print the link for an authenticator app.")
   void engineer(@Mixin Target target) throws IOException {
-    String password = Secrets.ask("Password");
-    if (password.length() < LEAST_PASSWORD_LENGTH || password.length() > Passwords.MAX_LENGTH) {
-      throw new IllegalArgumentException(
-          "a password has "
-              + LEAST_PASSWORD_LENGTH
-              + " to "
-              + Passwords.MAX_LENGTH
-              + " characters");
-    }
-    if (Secrets.areTyped() && !password.equals(Secrets.ask("Again"))) {
-      throw new IllegalArgumentException("the two passwords differ");
-    }
+    String password = Secrets.askNewPassword();
     var random = new SecureRandom();
     String codeSecret = Totp.newSecret(random);
     target.writeRecord(
         "engineer",
         "password_hash: '" + Passwords.hash(password, random) + "'",
         "totp_secret: " + codeSecret);
-    System.out.println(
-        "otpauth://totp/Latchkey:" + target.name() + "?issuer=Latchkey&secret=" + codeSecret);
+    System.out.println(Totp.link(target.name(), codeSecret));
   }
 
   @Command(description = "Write a key to NAME.key, and its hash to NAME.yaml.")
   void job(@Mixin Target target) throws IOException {
     JobKey key = JobKey.generate(target.name(), new SecureRandom());
-    String hash = HexFormat.of().formatHex(key.stored().hash().array());
-    target.writeRecord("job", "keys:", "  - id: " + key.subject().id(), "    hash: " + hash);
+    target.writeRecord("job", keysField(List.of(key)));
     target.write(".key", key.text() + "\n");
+  }
+
+  @Command(description = "Write another key for a job, and print the 'keys' field that has both.")
+  void key(
+      @Parameters(paramLabel = "OLD_FILE", description = "The key that the job has now.")
+          Path oldFile,
+      @Parameters(paramLabel = "NEW_FILE", description = "Where to write the new key.")
+          Path newFile)
+      throws IOException {
+    JobKey old =
+        JobKey.parse(Secrets.inFile(oldFile))
+            .orElseThrow(() -> new IOException(oldFile + " holds no job key"));
+    JobKey key = JobKey.generate(old.subject().principal(), new SecureRandom());
+    create(newFile, key.text() + "\n");
+    System.out.print(keysField(List.of(old, key)).indent(4));
+  }
+
+  private static String keysField(List<JobKey> keys) {
+    var field = new StringBuilder("keys:");
+    for (JobKey key : keys) {
+      field.append("\n  - id: ").append(key.subject().id());
+      field.append("\n    hash: ").append(HexFormat.of().formatHex(key.stored().hash().array()));
+    }
+    return field.toString();
+  }
+
+  private static void create(Path file, String text) throws IOException {
+    try {
+      Files.writeString(Files.createFile(file, Secrets.OWNER_ONLY), text);
+    } catch (FileAlreadyExistsException e) {
+      throw alreadyThere(file);
+    }
+    System.err.println("Wrote " + file);
+  }
+
+  private static IOException alreadyThere(Path file) {
+    return new IOException(file + " is already there");
   }
 
   static final class Target {
@@ -74,7 +96,7 @@ final class NewCommand {
 
     void writeRecord(String kind, String... lines) throws IOException {
       if (Files.exists(dir.resolve(name() + ".key"))) {
-        throw alreadyThere(".key");
+        throw alreadyThere(dir.resolve(name() + ".key"));
       }
       List<String> quoted =
           groups.stream().map(group -> "'" + Names.label("group", group) + "'").toList();
@@ -90,17 +112,7 @@ final class NewCommand {
     }
 
     void write(String ending, String text) throws IOException {
-      Path file = dir.resolve(name() + ending);
-      try {
-        Files.writeString(Files.createFile(file, Secrets.OWNER_ONLY), text);
-      } catch (FileAlreadyExistsException e) {
-        throw alreadyThere(ending);
-      }
-      System.err.println("Wrote " + file);
-    }
-
-    private IOException alreadyThere(String ending) {
-      return new IOException(dir.resolve(name() + ending) + " is already there");
+      create(dir.resolve(name() + ending), text);
     }
   }
 }

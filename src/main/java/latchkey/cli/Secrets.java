@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
+import latchkey.model.Passwords;
 
 /** The ways a secret reaches a command. None is its command line, which other users can read. */
 final class Secrets {
@@ -39,6 +40,20 @@ final class Secrets {
       throw new IOException("no " + what.toLowerCase(Locale.ROOT) + " was given");
     }
     return answer;
+  }
+
+  /** Apps show a code in two groups of three. */
+  static String askCode() throws IOException {
+    return ask("Code").replace(" ", "");
+  }
+
+  static String askNewPassword() throws IOException {
+    String password = ask("New password");
+    Passwords.checkNew(password);
+    if (areTyped() && !password.equals(ask("Again"))) {
+      throw new IOException("the two passwords differ");
+    }
+    return password;
   }
 
   @SuppressWarnings("SystemConsoleNull") // Java 25 again gives no console without a terminal.

@@ -22,14 +22,13 @@ final class TokenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Connection connection = cluster.connect(TokenCommand::firstJobKey)) {
-      TokenReply token =
-          Connection.await(connection.client().mint(connection.credential(), device));
+      TokenReply token = connection.mint(device);
       output.report(token, token.token());
     }
     return 0;
   }
 
-  private static String firstJobKey(LabFile lab) {
+  static String firstJobKey(LabFile lab) {
     return lab.jobs().isEmpty() ? lab.adminKey() : lab.jobs().getFirst().key();
   }
 }

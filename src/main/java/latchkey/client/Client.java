@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.ClusterReply;
+import latchkey.api.EnrolmentRequest;
+import latchkey.api.InvitationReply;
+import latchkey.api.InvitationRequest;
 import latchkey.api.Json;
 import latchkey.api.LocksReply;
 import latchkey.api.MarksRequest;
@@ -73,6 +76,21 @@ public final class Client {
   public CompletableFuture<TokenReply> mint(String credential, String device) {
     byte[] body = Json.write(new TokenRequest(device));
     return call(new Request("/v1/tokens", credential, body, timeout), TokenReply.class);
+  }
+
+  public CompletableFuture<InvitationReply> invite(String credential, String user) {
+    byte[] body = Json.write(new InvitationRequest(user));
+    return call(new Request("/v1/invitations", credential, body, timeout), InvitationReply.class);
+  }
+
+  /** Fails unless the invitation can be used now. */
+  public CompletableFuture<InvitationReply> invitation(String invitation) {
+    return call(new Request("/v1/invitation", invitation, null, timeout), InvitationReply.class);
+  }
+
+  /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
+  public CompletableFuture<ChangeReply> enrol(String invitation, EnrolmentRequest request) {
+    return change(new Request("/v1/enrolments", invitation, Json.write(request), timeout));
   }
 
   public CompletableFuture<StatusReply> status() {

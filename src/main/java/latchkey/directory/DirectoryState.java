@@ -203,19 +203,16 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   private Saved enrol(Proposal.Enrol enrol) {
-    String name = enrol.invitation().principal();
+    String name = enrol.invitation().user();
     Account account = view().estate().accounts().get(name);
     if (account != null && account.enrolmentVersion() == enrol.enrolment().version()) {
       return new Saved(view().index());
     }
-    if (account == null
-        || account.enrolmentVersion() != enrol.replaces()
-        || view().marks().againstUse(enrol.invitation(), nowMs) != null) {
-      throw new Refused(
-          Refusal.BAD_CREDENTIALS, "The invitation was used, revoked or has expired.");
-    }
+    enrol.invitation().checkOpen(view().estate(), view().marks(), nowMs);
     if (codes.spend(name, enrol.matches(), nowMs) != CodeSteps.Verdict.SPENT) {
-      throw new Refused(Refusal.BAD_CREDENTIALS, "The code is wrong or spent. Try the next one.");
+      throw new Refused(
+          Refusal.BAD_CREDENTIALS,
+          "The code is wrong or spent. Try the next one, and check your phone's clock.");
     }
     return publish(new Delta.Edited(List.of(new Edit.PutEnrolment(name, enrol.enrolment()))));
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
+import latchkey.model.Invitation;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
 
@@ -42,13 +43,9 @@ public sealed interface Proposal {
 
   /**
    * Sets an engineer's password and code secret, and spends the confirming code. Gives {@link
-   * Saved}.
-   *
-   * @param invitation who was invited, and when; its key serial is unused
-   * @param replaces the enrolment version that the invitation was made for, so that it works once
+   * Saved}, as does a retry with the same enrolment.
    */
-  record Enrol(SignIn invitation, long replaces, Enrolment enrolment, long[] matches)
-      implements Proposal {}
+  record Enrol(Invitation invitation, Enrolment enrolment, long[] matches) implements Proposal {}
 
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}

@@ -12,6 +12,7 @@ import org.bouncycastle.crypto.params.Argon2Parameters;
 public final class Passwords {
   public static final int MAX_LENGTH = 1024;
 
+  private static final int LEAST_NEW_LENGTH = 12;
   private static final int MEMORY_KIB = 19_456;
   private static final int PASSES = 2;
   private static final int MAX_MEMORY_KIB = 65_536;
@@ -24,9 +25,22 @@ public final class Passwords {
 
   private Passwords() {}
 
+  /** Throws {@link Refused} unless an engineer may choose this password. */
+  public static void checkNew(String password) {
+    if (password.length() < LEAST_NEW_LENGTH || password.length() > MAX_LENGTH) {
+      throw Refused.invalid(
+          "A password has %d to %d characters.".formatted(LEAST_NEW_LENGTH, MAX_LENGTH));
+    }
+  }
+
   public static String hash(String password, RandomGenerator random) {
     var salt = new byte[16];
     random.nextBytes(salt);
+    return hash(password, salt);
+  }
+
+  /** No other password may have this salt. */
+  public static String hash(String password, byte[] salt) {
     return format(salt, derive(password, new Parsed(MEMORY_KIB, PASSES, 1, salt, new byte[32])));
   }
 

@@ -29,7 +29,8 @@ public enum Refusal {
   NO_MAJORITY(503, "This region cannot reach a directory majority. Nothing was changed."),
   UNKNOWN_OUTCOME(504, "The directory may or may not have this. Ask again with the same id."),
   OVERLOADED(503, "The server is busy. Try again."),
-  INTERNAL(500, "The server failed. Its log says why.");
+  INTERNAL(500, "The server failed. Its log says why."),
+  BAD_INVITATION(401, "This is not an invitation of this cluster. Check that you have all of it.");
 
   private final int httpStatus;
   private final String message;

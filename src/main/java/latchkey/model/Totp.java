@@ -40,6 +40,11 @@ public final class Totp {
     return Base32.toBase32String(secret);
   }
 
+  /** What an authenticator app scans. */
+  public static String link(String user, String base32Secret) {
+    return "otpauth://totp/Latchkey:" + user + "?issuer=Latchkey&secret=" + base32Secret;
+  }
+
   /** Reads base32 as authenticator apps show it: any case, with or without spaces and padding. */
   public static byte[] parseSecret(String base32) {
     String digits = base32.replaceAll("[ =]", "").toUpperCase(Locale.ROOT);

@@ -36,6 +36,7 @@ public final class Broker {
   private final Logins logins;
   private final Authorizer authorizer;
   private final Changes changes;
+  private final Enrolments enrolments;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
@@ -47,6 +48,7 @@ public final class Broker {
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
     changes = new Changes(core);
+    enrolments = new Enrolments(core, signIns, changes);
   }
 
   /**
@@ -64,6 +66,10 @@ public final class Broker {
 
   public SignIns signIns() {
     return signIns;
+  }
+
+  public Enrolments enrolments() {
+    return enrolments;
   }
 
   public Mints mints() {

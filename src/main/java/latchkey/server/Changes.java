@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.directory.Locks;
+import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
@@ -115,11 +116,13 @@ public final class Changes {
 
   /** A view that has every change saved before this call, or {@link Refusal#NO_MAJORITY}. */
   public CompletableFuture<View> latest() {
-    return core.loop
-        .call(core.directory::checkMajority)
-        .thenCompose(
-            majority ->
-                core.progress.await(() -> core.mirror.index() >= majority.index(), CATCH_UP_MS))
+    return core.loop.call(() -> core.directory.checkMajority().thenCompose(this::viewAt));
+  }
+
+  /** Call it on the loop. */
+  CompletableFuture<View> viewAt(Majority majority) {
+    return core.progress
+        .await(() -> core.mirror.index() >= majority.index(), CATCH_UP_MS)
         .thenCompose(
             reached ->
                 reached

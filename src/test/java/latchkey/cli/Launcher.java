@@ -8,18 +8,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs the packaged {@code latchkey} command in a process of its own, as a user would. */
-final class Launcher {
+public final class Launcher {
   record Result(int status, String output) {}
 
   private Launcher() {}
 
   /** It goes round {@code ./latchkey}, which might rebuild the jar under the running tests. */
-  static ProcessBuilder command(Path temporaryDir, Object... arguments) {
+  public static ProcessBuilder command(Path temporaryDir, Object... arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("@src/main/resources/jvm/common.options");
-    command.add("@src/main/resources/jvm/command.options");
-    command.addAll(List.of("-Djava.io.tmpdir=" + temporaryDir, "-jar", "target/latchkey.jar"));
+    command.add("@" + absolute("src/main/resources/jvm/common.options"));
+    command.add("@" + absolute("src/main/resources/jvm/command.options"));
+    command.addAll(
+        List.of("-Djava.io.tmpdir=" + temporaryDir, "-jar", absolute("target/latchkey.jar")));
     for (Object argument : arguments) {
       command.add(argument.toString());
     }
@@ -38,5 +39,9 @@ final class Launcher {
     return ProcessHandle.allProcesses()
         .filter(process -> process.info().commandLine().orElse("").contains(dir + "/"))
         .toList();
+  }
+
+  private static String absolute(String path) {
+    return Path.of(path).toAbsolutePath().toString();
   }
 }

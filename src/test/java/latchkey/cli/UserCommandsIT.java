@@ -83,6 +83,55 @@ class UserCommandsIT {
   }
 
   @Test
+  void anInvitedEngineerEnrolsOnceAndSignsIn() throws Exception {
+    Files.writeString(home.resolve("erin.yaml"), "principals: [{name: erin, kind: engineer}]");
+    run(0, "apply --lab LAB HOME/erin.yaml");
+    String invitation = run(0, "invite erin --lab LAB").out();
+    String cluster =
+        " --ca " + lab.file().ca() + " --server " + lab.file().servers().getFirst().api();
+    assertThat(typing(invitation.substring(9), 1, "enrol" + cluster).err()).contains("all of it");
+
+    Process enrol = Launcher.command(home, (Object[]) ("enrol" + cluster).split(" ", -1)).start();
+    enrol.outputWriter().append(invitation).append("a long enough password\n12345\n").flush();
+    String link =
+        enrol
+            .inputReader()
+            .lines()
+            .filter(line -> line.startsWith("otpauth:"))
+            .findFirst()
+            .orElseThrow();
+    byte[] secret = Totp.parseSecret(link.replaceAll(".*secret=", ""));
+    long step = Totp.stepAt(System.currentTimeMillis());
+    enrol.outputWriter().append(Totp.code(secret, step)).append('\n').close();
+    assertThat(enrol.inputReader().readAllAsString()).contains("six digits", "Enrolled.");
+    assertThat(enrol.waitFor()).isZero();
+
+    assertThat(typing(invitation, 1, "enrol" + cluster).err()).contains("used already");
+    typing("a long enough password\n" + Totp.code(secret, step), 1, "login erin" + cluster);
+    typing("a long enough password\n" + Totp.code(secret, step + 1), 0, "login erin" + cluster);
+    assertThat(run(1, "invite engineer-0").err()).contains("Only an admin");
+  }
+
+  @Test
+  void aJobsKeyRotatesWithBothKeysWorkingInBetween() throws Exception {
+    Path record = home.resolve("rotor.yaml");
+    run(0, "new job rotor --dir HOME");
+    run(0, "apply --lab LAB " + record);
+    String head = Files.readString(record).replaceAll("(?s) {4}keys:.*", "");
+
+    String both = run(0, "new key HOME/rotor.key HOME/next.key").out();
+    Files.writeString(record, head + both);
+    run(0, "apply --lab LAB " + record);
+    run(0, "login --lab LAB --key-file HOME/rotor.key");
+    run(0, "login --lab LAB --key-file HOME/next.key");
+
+    Files.writeString(record, head + both.replaceFirst(" *- id: .*\n.*\n", ""));
+    run(0, "apply --lab LAB " + record);
+    run(1, "login --lab LAB --key-file HOME/rotor.key");
+    run(0, "status");
+  }
+
+  @Test
   void aJobWorksFromItsEnvironmentUnlessItIsLocked() throws Exception {
     String token = "token " + lab.file().devices().getFirst().name();
     LabFile.Job job = lab.file().jobs().get(3);

@@ -30,6 +30,7 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     var changes = new ChangeEndpoints(broker);
     var endpoints = new ArrayList<Endpoint>(changes.all());
+    endpoints.addAll(new EnrolmentEndpoints(broker).all());
     endpoints.addAll(new CredentialEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());
     return new ApiServer(

@@ -214,8 +214,12 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private static CompletableFuture<Reply> on(
       Executor worker, Supplier<CompletableFuture<ChangeReply>> change) {
-    return completedFuture(change)
-        .thenComposeAsync(Supplier::get, worker)
+    return answer(completedFuture(change).thenComposeAsync(Supplier::get, worker));
+  }
+
+  /** The reply to a change, which names its outcome even when it failed. */
+  static CompletableFuture<Reply> answer(CompletableFuture<ChangeReply> change) {
+    return change
         .thenApply(reply -> Reply.json(Json.write(reply)))
         .exceptionallyCompose(
             failure -> {

@@ -76,6 +76,7 @@ class ApiIT {
         .isEqualTo(1);
     assertThat(call(200, "/v1/cluster", job, null).findValuesAsString("state"))
         .contains("leader", "follower", "current");
+    enrol(lab.file().engineers().getLast().name());
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
       call(200, path, null, null);
     }
@@ -171,6 +172,27 @@ class ApiIT {
 
     call(200, "/v1/sign-ins", null, body);
     assertThat(code(401, "/v1/sign-ins", null, body)).isEqualTo("bad_credentials");
+  }
+
+  private void enrol(String user) throws Exception {
+    String invitation =
+        call(200, "/v1/invitations", admin, "{'user': '" + user + "'}")
+            .get("invitation")
+            .asString();
+    assertThat(call(200, "/v1/invitation", invitation, null).get("user").asString())
+        .isEqualTo(user);
+    assertThat(code(401, "/v1/tokens", invitation, "{'device': 'd'}")).isEqualTo("bad_sign_in");
+    assertThat(code(401, "/v1/invitation", admin, null)).isEqualTo("bad_invitation");
+
+    String secret = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
+    String code = Totp.code(Totp.parseSecret(secret), Totp.stepAt(System.currentTimeMillis()));
+    String body =
+        "{'request_id': 'e', 'password': 'a long password', 'totp_secret': '%s', 'code': '%s'}"
+            .formatted(secret, code);
+    assertThat(code(400, "/v1/enrolments", invitation, body.replace("a long ", "")))
+        .isEqualTo("invalid");
+    call(200, "/v1/enrolments", invitation, body);
+    assertThat(code(401, "/v1/invitation", invitation, null)).isEqualTo("bad_invitation");
   }
 
   private static String device() {

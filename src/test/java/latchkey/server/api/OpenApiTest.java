@@ -9,6 +9,9 @@ import java.util.Locale;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.ClusterReply;
+import latchkey.api.EnrolmentRequest;
+import latchkey.api.InvitationReply;
+import latchkey.api.InvitationRequest;
 import latchkey.api.LocksReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Problem;
@@ -27,6 +30,9 @@ class OpenApiTest {
       classes = {
         SignInRequest.class,
         SignInReply.class,
+        InvitationRequest.class,
+        InvitationReply.class,
+        EnrolmentRequest.class,
         TokenRequest.class,
         TokenReply.class,
         MarksRequest.class,

@@ -14,6 +14,7 @@ public enum Outcome {
   DONE,
 
   BAD_CREDENTIALS,
+  BAD_INVITATION,
   CODE_LOCKED,
   SIGN_IN_EXPIRED,
   REVOKED,

@@ -1,0 +1,52 @@
+package latchkey.model;
+
+import java.util.Optional;
+import latchkey.wire.Codec;
+
+/**
+ * An admin's leave for an engineer to set a password and a code secret. Nothing stores it: it works
+ * once because using it changes the enrolment that it names.
+ *
+ * @param invitee shaped like a sign-in, so that it expires and is revoked as one is
+ * @param replaces the engineer's enrolment version when it was made
+ * @param by the admin's sign-in. Revoking a stolen one must leave the thief no way back in.
+ */
+public record Invitation(SignIn invitee, long replaces, SignIn by) {
+  private static final Codec<Invitation> CODEC = Codec.of(Invitation.class);
+
+  /** Empty unless this cluster signed exactly this text. Says nothing of expiry or marks. */
+  public static Optional<Invitation> verify(String text, Keyring keyring) {
+    return keyring.verify(Keyring.Purpose.INVITATION, text).map(CODEC::decode);
+  }
+
+  /** The secret that the engineer is given. */
+  public String text(Keyring keyring) {
+    return keyring.sign(Keyring.Purpose.INVITATION, CODEC.encode(this));
+  }
+
+  public String user() {
+    return invitee.principal();
+  }
+
+  /** Throws {@link Refused} unless it can be used now. Only its holder ever hears the reason. */
+  public void checkOpen(Estate estate, Marks marks, long nowMs) {
+    Account account = estate.accounts().get(user());
+    if (account != null && account.enrolmentVersion() != replaces) {
+      throw closed("was used already, or the password has been set since");
+    }
+    if (nowMs >= invitee.expiresAtMs()) {
+      throw closed("has expired");
+    }
+    if (account == null || marks.against(invitee) != null) {
+      throw closed("was revoked");
+    }
+    if (marks.against(by) != null || !estate.isAdmin(by.principal())) {
+      throw closed("ended when the admin who made it logged out or lost access");
+    }
+  }
+
+  private static Refused closed(String why) {
+    return new Refused(
+        Refusal.BAD_INVITATION, "The invitation " + why + ". Ask an admin for another.");
+  }
+}

@@ -1,0 +1,164 @@
+package latchkey.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import latchkey.directory.CodeSteps;
+import latchkey.directory.Proposal;
+import latchkey.directory.Saved;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Digest;
+import latchkey.model.Enrolment;
+import latchkey.model.Invitation;
+import latchkey.model.Names;
+import latchkey.model.Passwords;
+import latchkey.model.Principal;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.model.Totp;
+
+/** Invites engineers, and enrols them. Each step needs a majority. Any thread may call it. */
+public final class Enrolments {
+  /** What an engineer chose, and the code that shows that their app has the secret. */
+  public record Choice(String requestId, String password, String codeSecret, String code) {
+    @Override
+    public String toString() {
+      return "Choice";
+    }
+  }
+
+  /** The directory as a majority had it at this time of its own, or later. */
+  private record Present(View view, long timeMs) {}
+
+  private final Core core;
+  private final SignIns signIns;
+  private final Changes changes;
+
+  Enrolments(Core core, SignIns signIns, Changes changes) {
+    this.core = core;
+    this.signIns = signIns;
+    this.changes = changes;
+  }
+
+  /** Changes nothing: a password that the engineer has works until the invitation is used. */
+  public CompletableFuture<Invitation> invite(String credential, String user, String source) {
+    Optional<SignIn> by = SignIn.verify(credential, core.keyring);
+    CompletableFuture<Invitation> result =
+        core.loop.call(
+            () -> {
+              core.signInOf(credential);
+              return present()
+                  .thenApply(
+                      now ->
+                          invite(
+                              signIns.authenticateAdmin(credential), Names.principal(user), now));
+            });
+    return core.audited(
+        result,
+        "invite",
+        invitation -> List.of("invitation", invitation.invitee().subject().id()),
+        "sign_in",
+        by.map(signIn -> signIn.subject().id()).orElse(""),
+        "user",
+        core.loggable(user),
+        "source",
+        source);
+  }
+
+  /** The invitation, if it can be used now. */
+  public CompletableFuture<Invitation> check(String text) {
+    return core.loop.call(
+        () -> {
+          Invitation invitation = verified(text);
+          return present()
+              .thenApply(
+                  now -> {
+                    invitation.checkOpen(now.view().estate(), now.view().marks(), now.timeMs());
+                    return invitation;
+                  });
+        });
+  }
+
+  /**
+   * Has the outcomes of {@link Changes}. A retry with the same request id, password and code secret
+   * is saved if any attempt was, whatever its code.
+   */
+  public CompletableFuture<Saved> enrol(String text, Choice choice, String source) {
+    Optional<SignIn> invitee = Invitation.verify(text, core.keyring).map(Invitation::invitee);
+    return core.audited(
+        core.loop.call(() -> enrol(verified(text), choice)),
+        "enrol",
+        saved -> List.of("index", Long.toString(saved.index())),
+        "invitation",
+        invitee.map(known -> known.subject().id()).orElse(""),
+        "user",
+        invitee.map(SignIn::principal).orElse(""),
+        "source",
+        source);
+  }
+
+  private Invitation invite(SignIn by, String name, Present now) {
+    Account account = now.view().estate().accounts().get(name);
+    if (account == null || account.principal().kind() != Principal.Kind.ENGINEER) {
+      throw new Refused(
+          Refusal.UNKNOWN_SUBJECT,
+          "There is no engineer " + name + ". Apply a principal of kind engineer first.");
+    }
+    if (now.view().marks().lockOn(Subject.principal(name)) != 0) {
+      throw new Refused(Refusal.CONFLICT, name + " is locked. Unlock first.");
+    }
+    long expiresAtMs = now.timeMs() + core.settings.signInLifetime().toMillis();
+    var invitee =
+        new SignIn(name, core.around.random().nextLong(), 0, now.view().index(), expiresAtMs);
+    return new Invitation(invitee, account.enrolmentVersion(), by);
+  }
+
+  private CompletableFuture<Saved> enrol(Invitation invitation, Choice choice) {
+    Passwords.checkNew(choice.password());
+    byte[] secret = Totp.parseSecret(choice.codeSecret());
+    if (!Totp.isCode(choice.code())) {
+      throw new Refused(Refusal.BAD_CREDENTIALS, "A code is six digits.");
+    }
+    return signIns
+        .offLoop(() -> enrolmentOf(choice, secret))
+        .thenCompose(
+            enrolment ->
+                core.directory
+                    .checkMajority()
+                    .thenApply(
+                        majority ->
+                            new Proposal.Enrol(
+                                invitation,
+                                enrolment,
+                                CodeSteps.matches(secret, choice.code(), majority.timeMs()))))
+        .thenCompose(proposal -> core.directory.propose(proposal, Saved.class))
+        .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved));
+  }
+
+  /**
+   * The same at every server, which is how a retry is known. The salt depends on the request id, so
+   * that nobody else can pose as a retry to try out passwords.
+   */
+  private Enrolment enrolmentOf(Choice choice, byte[] secret) {
+    byte[] salt = Digest.sha256((choice.requestId() + ' ' + choice.codeSecret()).getBytes(UTF_8));
+    return Enrolment.of(Passwords.hash(choice.password(), salt), secret, core.keyring);
+  }
+
+  private Invitation verified(String text) {
+    return Invitation.verify(text, core.keyring)
+        .orElseThrow(() -> new Refused(Refusal.BAD_INVITATION));
+  }
+
+  private CompletableFuture<Present> present() {
+    return core.directory
+        .checkMajority()
+        .thenCompose(
+            majority ->
+                changes.viewAt(majority).thenApply(view -> new Present(view, majority.timeMs())));
+  }
+}

@@ -1,0 +1,60 @@
+package latchkey.simulation.world;
+
+import java.util.SplittableRandom;
+import latchkey.directory.Saved;
+import latchkey.model.Invitation;
+import latchkey.model.Subject;
+import latchkey.model.Totp;
+import latchkey.server.Enrolments;
+
+/** Someone who holds an invitation, and has chosen a password and a code secret. */
+public record Invitee(World world, Invitation invitation, String password, String codeSecret) {
+  /** The invitation must be granted. */
+  public static Invitee invitedAt(Server server, String user) {
+    return choosing(server.world, invite(server, user).awaitYes(), 0);
+  }
+
+  public static Attempt<Invitation> invite(Server server, String user) {
+    return server.ask(
+        broker -> broker.enrolments().invite(Population.ADMIN_CREDENTIAL, user, "desk"),
+        _ -> Outcome.DONE);
+  }
+
+  /** Another holder of the same invitation. */
+  public Invitee rival(int number) {
+    return choosing(world, invitation, number);
+  }
+
+  public Subject inviter() {
+    return invitation.by().subject();
+  }
+
+  /** With the code that is this many steps from now. */
+  public Attempt<Saved> enrolAt(Server server, int steps) {
+    var choice = new Enrolments.Choice("enrolment", password, codeSecret, code(steps));
+    String text = invitation.text(Population.KEYRING);
+    return server.ask(
+        broker -> broker.enrolments().enrol(text, choice, "home"), _ -> Outcome.SAVED);
+  }
+
+  public Outcome signInAt(Server server, int steps) {
+    String requestId = "sign-in-" + world.history().nextNumber();
+    return server
+        .ask(
+            broker ->
+                broker
+                    .signIns()
+                    .withCode(invitation.user(), password, code(steps), requestId, "home"),
+            _ -> Outcome.SIGNED_IN)
+        .await();
+  }
+
+  private String code(int steps) {
+    return Totp.code(Totp.parseSecret(codeSecret), world.code(invitation.user(), steps).step());
+  }
+
+  private static Invitee choosing(World world, Invitation invitation, int number) {
+    return new Invitee(
+        world, invitation, "long password " + number, Totp.newSecret(new SplittableRandom(number)));
+  }
+}
