@@ -41,6 +41,7 @@ final class Commands {
     all.put("login", () -> new LoginCommand());
     all.put("logout", () -> new LogoutCommand());
     all.put("token", () -> new TokenCommand());
+    all.put("ssh", () -> new SshCommand());
 
     // For operators.
     all.put("init", () -> new InitCommand());

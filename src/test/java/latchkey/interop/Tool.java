@@ -12,6 +12,19 @@ import java.util.List;
 enum Tool {
   SCAPY("python3-scapy", "/usr/bin/python3", "-c", "import scapy.contrib.tacacs"),
   PERL("libauthen-tacacsplus-perl", "/usr/bin/perl", "-MAuthen::TacacsPlus", "-e1"),
+  SSHD("openssh-server", "test", "-x", "/usr/sbin/sshd"),
+  PAM_RADIUS(
+      "libpam-radius-auth",
+      "sh",
+      "-c",
+      "find /lib/ /lib64/ -maxdepth 3 -name pam_radius_auth.so | grep -q ."),
+  UNSHARE(
+      "util-linux, with user namespaces allowed,", "unshare", "--map-user=1000", "--mount", "true"),
+  SSHPASS("sshpass", "sshpass", "-V"),
+  ANSIBLE("ansible-core", "test", "-x", "/usr/bin/ansible-playbook"),
+  NETMIKO("python3-netmiko", "/usr/bin/python3", "-c", "import netmiko"),
+  CURL("curl", "curl", "--version"),
+  JQ("jq", "jq", "--version"),
   RADCLIENT("freeradius-utils", "radclient", "-v"),
   OATHTOOL("oathtool", "oathtool", "--version"),
   HAPROXY("haproxy", "/usr/sbin/haproxy", "-v"),

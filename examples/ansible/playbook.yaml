@@ -1,0 +1,18 @@
+# Ansible evaluates the lookup again for each task, so each connection has a token of its own.
+# It needs sshpass, and a sign-in: run `latchkey login`, or set LATCHKEY_SERVERS, _CA and _KEY.
+#
+#   ansible-playbook -i core-1, -u config-backup playbook.yaml
+- name: Read from devices
+  hosts: all
+  gather_facts: false
+  vars:
+    ansible_password: "{{ lookup('pipe', 'latchkey token ' ~ (inventory_hostname | quote)) }}"
+    ansible_ssh_args: -o ControlPath=none -o PubkeyAuthentication=no
+  tasks:
+    - name: Show the version
+      ansible.builtin.raw: show version
+      changed_when: false
+
+    - name: Show the clock
+      ansible.builtin.raw: show clock
+      changed_when: false

@@ -1,0 +1,277 @@
+package latchkey.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import latchkey.cli.Launcher;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code latchkey ssh} and the examples, against a real sshd that asks Latchkey over RADIUS. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SshIT {
+  private record Result(int exit, String output) {}
+
+  private static final String USER = "job-0";
+  private static final String DEVICE_ADDRESS = "127.250.0.1";
+  private static final String DEVICE_SECRET = "shared-with-the-switch";
+  private static final String SSH = "latchkey ssh -F $HOME/ssh_config ";
+
+  @TempDir static Path labDir;
+  private static Lab lab;
+
+  @TempDir Path home;
+  private Sshd device;
+
+  @BeforeAll
+  static void start() throws Exception {
+    lab = Lab.up(labDir, new LabOptions().brief().servers(1));
+    Path inventory =
+        Files.writeString(
+            labDir.resolve("switch.csv"),
+            "name,address,platform,region,secret,require_message_authenticator\n"
+                + "switch,%s,linux,west,%s,false\n".formatted(DEVICE_ADDRESS, DEVICE_SECRET));
+    Process apply = Launcher.command(labDir, "apply", "--lab", labDir, inventory).start();
+    assertThat(resultOf(apply).output()).contains("Saved");
+  }
+
+  @AfterAll
+  static void stop() {
+    lab.close();
+  }
+
+  @BeforeEach
+  void startDevice() throws Exception {
+    Tool.SSHD.require();
+    Tool.PAM_RADIUS.require();
+    Tool.UNSHARE.require();
+    Path servers =
+        Files.writeString(
+            home.resolve("radius.conf"),
+            "%s %s 10 %s\n".formatted(server().radius(), DEVICE_SECRET, DEVICE_ADDRESS));
+    device = new Sshd(home.resolve("device"), USER, "pam_radius_auth.so conf=" + servers);
+    Files.writeString(
+        Files.createDirectory(home.resolve(".ssh")).resolve("known_hosts"),
+        device.knownHostsLine());
+    Files.writeString(
+        home.resolve("ssh_config"),
+        """
+        HostName 127.0.0.1
+        Port %d
+        UserKnownHostsFile %s/.ssh/known_hosts
+        """
+            .formatted(device.port(), home));
+    Sshd.script(
+        home.resolve("latchkey"),
+        Launcher.command(home).command().stream().collect(joining("' '", "exec '", "' \"$@\"")));
+  }
+
+  @AfterEach
+  void stopDevice() {
+    if (device != null) {
+      device.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keyboard-interactive", "password"})
+  void aTokenLetsLatchkeySshInAndNobodyASecondTime(String method) throws Exception {
+    Result first =
+        run(SSH + "-o PreferredAuthentications=" + method + " switch -- 'show version; exit 7'");
+    assertThat(first).as(device.log()).isEqualTo(new Result(7, "the version of job-0\n"));
+    assertThat(device.passwords()).hasSize(1);
+    String token = device.passwords().getFirst();
+
+    long reusesBefore = reuses();
+    Result second = sshWithPassword(token);
+
+    assertThat(second.exit()).isEqualTo(255);
+    assertThat(second.output()).contains("Permission denied");
+    while (reuses() == reusesBefore) {
+      Thread.sleep(20);
+    }
+    assertThat(device.passwords()).containsExactly(token, token);
+    assertThat(home).isDirectoryNotContaining("glob:**/latchkey-ssh*");
+  }
+
+  @Test
+  void theTokenIsInNoCommandLineEnvironmentOrFileWhileSshRuns() throws Exception {
+    Process latchkey = shell(SSH + "switch -- 'show clock; read -r _'").start();
+    readUntil(latchkey.inputReader(), "the clock");
+    String token = device.passwords().getFirst();
+
+    List<ProcessHandle> children = latchkey.descendants().toList();
+    assertThat(children).anyMatch(child -> child.info().command().orElse("").endsWith("/ssh"));
+    for (ProcessHandle child : children) {
+      for (String file : List.of("cmdline", "environ")) {
+        assertThat(Path.of("/proc/" + child.pid(), file)).content(UTF_8).doesNotContain(token);
+      }
+    }
+    assertThat(run("grep -r --devices=skip " + token + " $HOME/latchkey-ssh*").exit()).isEqualTo(1);
+    latchkey.getOutputStream().close();
+    latchkey.waitFor();
+  }
+
+  /** Both hosts have one address and one user, so their prompts are the same to the letter. */
+  @Test
+  void theUserAnswersAJumpHostAndAHostKeyQuestionAtTheTerminal() throws Exception {
+    try (var jump = new Sshd(home.resolve("jump"), USER, "pam_permit.so")) {
+      Files.writeString(home.resolve(".ssh/known_hosts"), jump.knownHostsLine());
+      String ssh =
+          SSH + "-o ProxyJump=" + USER + "@127.0.0.1:" + jump.port() + " switch -- show clock";
+      Process terminal = shell("script --quiet --return --command '" + ssh + "' /dev/null").start();
+
+      String screen = answer(terminal, "Password: ", "the jump host's own");
+      screen += answer(terminal, "[fingerprint])? ", "yes");
+      screen += readUntil(terminal.inputReader(), "the clock of job-0");
+
+      assertThat(terminal.waitFor()).isZero();
+      assertThat(jump.passwords()).containsExactly("the jump host's own");
+      assertThat(device.passwords()).hasSize(1);
+      assertThat(screen).doesNotContain(device.passwords().getFirst(), "host's own");
+    }
+  }
+
+  @Test
+  void withNoTerminalAnUnknownHostGetsNothing() throws Exception {
+    Files.delete(home.resolve(".ssh/known_hosts"));
+
+    Result result = run(SSH + "switch -- show clock");
+
+    assertThat(result.exit()).isEqualTo(255);
+    assertThat(result.output()).contains("needs a terminal", "Host key verification failed");
+    assertThat(device.passwords()).isEmpty();
+  }
+
+  @Test
+  void aRefusalSaysWhyAndNothingElseIsTried() throws Exception {
+    assertThat(run(SSH + "nowhere").output()).contains("no such device");
+    assertThat(device.passwords()).isEmpty();
+
+    Result wrongDevice = run(SSH + lab.file().devices().getFirst().name() + " -- show clock");
+
+    assertThat(wrongDevice.exit()).isNotZero();
+    assertThat(wrongDevice.output()).contains("the device did not take the token");
+    assertThat(device.passwords()).hasSize(1);
+  }
+
+  @Test
+  void theCurlExampleMintsATokenOrSaysWhyNot() throws Exception {
+    Tool.CURL.require();
+    Tool.JQ.require();
+
+    String token = run("examples/curl/token.sh switch").output().strip();
+
+    assertThat(sshWithPassword(token)).isEqualTo(new Result(0, "the version of job-0\n"));
+    Result refused = run("examples/curl/token.sh nowhere");
+    assertThat(refused.exit()).isNotZero();
+    assertThat(refused.output()).contains("no such device");
+  }
+
+  @Test
+  void theAnsibleExampleUsesOneTokenForEachConnection() throws Exception {
+    Tool.ANSIBLE.require();
+    Tool.SSHPASS.require();
+
+    Result result =
+        run(
+            "ansible-playbook -v -i switch, -u %s --ssh-common-args=\"-F $HOME/ssh_config\" $PWD/examples/ansible/playbook.yaml"
+                .formatted(USER));
+
+    assertThat(result.output()).contains("the version of job-0", "the clock of job-0");
+    assertThat(device.passwords()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theNetmikoExampleRunsACommand() throws Exception {
+    Tool.NETMIKO.require();
+
+    Result result =
+        run(
+            "/usr/bin/python3 examples/netmiko/show.py switch 'show version' --type linux --host 127.0.0.1 --port "
+                + device.port());
+
+    assertThat(result.output()).contains("the version of job-0");
+    assertThat(device.passwords()).hasSize(1);
+  }
+
+  private static LabFile.Server server() {
+    return lab.file().region("west").servers().getFirst();
+  }
+
+  /** PAM does not show why it refuses, but the audit log soon does. */
+  private static long reuses() throws IOException {
+    return Files.readAllLines(Path.of(server().auditDir(), "audit.jsonl")).stream()
+        .filter(record -> record.contains("already_used"))
+        .count();
+  }
+
+  private Result sshWithPassword(String password) throws Exception {
+    Path askpass = Sshd.script(home.resolve("askpass"), "echo " + password);
+    return run(
+        "env SSH_ASKPASS=%s SSH_ASKPASS_REQUIRE=force ssh -F $HOME/ssh_config -l %s -o NumberOfPasswordPrompts=1 -o PreferredAuthentications=keyboard-interactive switch show version"
+            .formatted(askpass, USER));
+  }
+
+  private Result run(String line) throws Exception {
+    Process process = shell(line).start();
+    process.getOutputStream().close();
+    return resultOf(process);
+  }
+
+  /** As the job, in a session of its own, so that ssh cannot find the terminal of the build. */
+  private ProcessBuilder shell(String line) {
+    var builder = new ProcessBuilder("setsid", "--wait", "sh", "-c", line);
+    builder.environment().clear();
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "PATH", home + ":/usr/bin:/bin",
+                "HOME", home.toString(),
+                "LANG", "C.UTF-8",
+                "LATCHKEY_SERVERS", server().api(),
+                "LATCHKEY_CA", lab.file().ca(),
+                "LATCHKEY_KEY", lab.file().jobs().getFirst().key()));
+    return builder.redirectErrorStream(true);
+  }
+
+  private static Result resultOf(Process process) throws IOException, InterruptedException {
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Result(process.waitFor(), output);
+  }
+
+  /** Returns the screen up to the prompt. */
+  private static String answer(Process terminal, String prompt, String text) throws IOException {
+    String screen = readUntil(terminal.inputReader(), prompt);
+    terminal.outputWriter().append(text).append('\n').flush();
+    return screen;
+  }
+
+  private static String readUntil(Reader output, String end) throws IOException {
+    var seen = new StringBuilder();
+    while (seen.indexOf(end) < 0) {
+      int next = output.read();
+      assertThat(next).as("'%s' after: %s", end, seen).isNotNegative();
+      seen.append((char) next);
+    }
+    return seen.toString();
+  }
+}
