@@ -117,6 +117,46 @@ paths:
           description: The standing locks, if any.
           content: {application/json: {schema: {$ref: "#/components/schemas/LocksReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/logins:
+    get:
+      operationId: logins
+      summary: One page of the logins of every region that answers. For admins.
+      parameters:
+        - {name: principal, in: query, schema: {type: string}}
+        - {name: device, in: query, schema: {type: string}}
+        - {name: unstoppable, in: query, description: Only logins in that state., schema: {type: boolean}}
+        - {name: index, in: query, description: A region that lacks the marks up to here is unanswered., schema: {type: integer}}
+        - {name: after, in: query, description: "The next of the page before, with the same filters.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LoginsReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/closed-lines:
+    post:
+      operationId: closeLine
+      summary: End the logins on a line, and lift its bar. For admins. After a 503 it may or may not be closed.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CloseRequest"}}}
+      responses:
+        "200":
+          description: This line is closed, whether or not it was open.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LineSpec"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/explanations:
+    post:
+      operationId: explain
+      summary: The grants, role and rule that decide a command. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExplainRequest"}}}
+      responses:
+        "200":
+          description: What this server's policy says.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExplainReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: cluster
@@ -360,6 +400,67 @@ components:
       properties:
         index: {type: integer}
         cause: {type: string, enum: [operator, wrong-codes]}
+    LoginsReply:
+      type: object
+      required: [logins, bars, unanswered]
+      properties:
+        logins: {type: array, items: {$ref: "#/components/schemas/Login"}}
+        bars:
+          type: array
+          description: On the first page, lines whose bar has outlived all their logins. Up to 100 a shard.
+          items: {$ref: "#/components/schemas/LineSpec"}
+        unanswered:
+          type: array
+          description: Regions with a shard that did not answer. Later pages leave that shard out.
+          items: {type: string}
+        next: {type: string, description: "Present if there may be more, even on an empty page."}
+    Login:
+      type: object
+      required: [line, region, state, opened_at, expires_at, token, sign_in, disconnect]
+      properties:
+        line: {$ref: "#/components/schemas/LineSpec"}
+        region: {type: string}
+        state: {type: string, enum: [live, barred, revoked, unstoppable]}
+        opened_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time}
+        token: {type: string, description: An id.}
+        sign_in: {type: string, description: An id.}
+        key: {type: string, description: "An id, for a job."}
+        disconnect: {type: boolean, description: Whether a revocation sends its device a Disconnect-Request.}
+    LineSpec:
+      type: object
+      description: A field that the device does not keep stable is absent.
+      required: [device, user, protocol]
+      properties:
+        device: {type: string}
+        user: {type: string}
+        protocol: {type: string, enum: [tacacs, radius]}
+        remote_address: {type: string}
+        port: {type: string}
+    CloseRequest:
+      type: object
+      required: [line]
+      properties:
+        line: {$ref: "#/components/schemas/LineSpec"}
+        reason: {type: string}
+    ExplainRequest:
+      type: object
+      required: [user, device, command]
+      properties:
+        user: {type: string}
+        device: {type: string}
+        command: {type: string}
+    ExplainReply:
+      type: object
+      required: [permit, grants, notes]
+      properties:
+        permit: {type: boolean}
+        role: {type: string, description: Absent if the user has none on the device.}
+        grants: {type: array, items: {type: string}}
+        rule: {type: integer, description: From 1. Absent if none matched.}
+        pattern: {type: string}
+        part: {type: string, description: What the rule was matched against. Absent if no rule could permit the command.}
+        notes: {type: array, description: "For people: locks, and devices that never ask.", items: {type: string}}
     StatusReply:
       type: object
       required: [state, mark_index, confirmation_age_ms]

@@ -39,6 +39,8 @@ class ArchitectureTest {
           "server",
           "server.audit",
           "server.device",
+          "server.disconnect",
+          "server.metrics",
           "api",
           "server.api",
           "client",

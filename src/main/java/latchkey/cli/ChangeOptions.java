@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import latchkey.api.ChangeReply;
 import latchkey.api.Diff;
 import latchkey.api.Outcome;
@@ -24,11 +25,17 @@ final class ChangeOptions {
       String requestId,
       @Nullable Long index,
       @Nullable Diff diff,
-      @Nullable String detail) {}
+      @Nullable String detail,
+      @Nullable Enforcement enforcement) {}
 
   /** One request for a change. */
   interface Submission {
     CompletableFuture<ChangeReply> send(Client client, String credential, String requestId);
+  }
+
+  /** Asks how far a change that was saved at this index has come. */
+  interface FollowUp {
+    Enforcement ask(Client client, String credential, long index);
   }
 
   @Option(
@@ -42,8 +49,55 @@ final class ChangeOptions {
 
   /** Sends the change, prints what became of it, and returns the exit code. */
   int submit(Submission submission) throws IOException {
+    return submit(submission, null);
+  }
+
+  /** The follow-up cannot change the exit code, and in text the outcome is printed before it. */
+  int submit(Submission submission, @Nullable FollowUp followUp) throws IOException {
     String requestId = requireNonNullElse(retryId, Client.newRequestId());
-    ChangeReply reply = send(submission, requestId);
+    try (Connection connection = cluster.connect()) {
+      String credential;
+      try {
+        credential = connection.credential();
+      } catch (NoAnswerException | ProblemException e) {
+        if (!Client.anotherServerMayDo(e)) {
+          throw e;
+        }
+        return print(new ChangeReply(Outcome.REFUSED, null, null, e.getMessage()), requestId, null);
+      }
+      Client client = connection.client();
+      ChangeReply reply = Connection.await(submission.send(client, credential, requestId));
+      Long index = reply.index();
+      if (followUp == null || index == null) {
+        return print(reply, requestId, null);
+      }
+      Supplier<Enforcement> question = () -> followUp.ask(client, credential, index);
+      if (output.isJson()) {
+        return print(reply, requestId, answerTo(question));
+      }
+      int exitCode = print(reply, requestId, null);
+      Enforcement enforcement = answerTo(question);
+      if (enforcement != null) {
+        output.report(enforcement, enforcement.describe());
+      }
+      return exitCode;
+    }
+  }
+
+  boolean printsJson() {
+    return output.isJson();
+  }
+
+  private @Nullable Enforcement answerTo(Supplier<Enforcement> question) {
+    try {
+      return question.get();
+    } catch (RuntimeException e) {
+      warn("It is saved, but there is no report on it: " + Commands.describe(e));
+      return null;
+    }
+  }
+
+  private int print(ChangeReply reply, String requestId, @Nullable Enforcement enforcement) {
     // A refusal speaks for this attempt alone: the first one may still apply.
     Outcome outcome =
         retryId != null && reply.outcome() == Outcome.REFUSED ? Outcome.UNKNOWN : reply.outcome();
@@ -57,7 +111,7 @@ final class ChangeOptions {
                   .formatted(reply.detail(), requestId);
         };
     output.report(
-        new Report(outcome, requestId, reply.index(), reply.diff(), reply.detail()),
+        new Report(outcome, requestId, reply.index(), reply.diff(), reply.detail(), enforcement),
         reply.diff() == null ? verdict : describe(reply.diff()) + verdict);
     return exitCode(outcome);
   }
@@ -72,21 +126,6 @@ final class ChangeOptions {
       case REFUSED -> 3;
       case UNKNOWN -> 4;
     };
-  }
-
-  private ChangeReply send(Submission submission, String requestId) throws IOException {
-    try (Connection connection = cluster.connect()) {
-      String credential;
-      try {
-        credential = connection.credential();
-      } catch (NoAnswerException | ProblemException e) {
-        if (!Client.anotherServerMayDo(e)) {
-          throw e;
-        }
-        return new ChangeReply(Outcome.REFUSED, null, null, e.getMessage());
-      }
-      return Connection.await(submission.send(connection.client(), credential, requestId));
-    }
   }
 
   private static String describe(Diff diff) {

@@ -57,6 +57,8 @@ final class Commands {
     all.put("new", () -> new NewCommand());
     all.put("invite", () -> new InviteCommand());
     all.put("reseal", () -> new ResealCommand());
+    all.put("logins", () -> new LoginsCommand());
+    all.put("policy", () -> new PolicyCommand());
     all.put("status", () -> new StatusCommand());
 
     // For trying it out.

@@ -1,5 +1,7 @@
 package latchkey.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +17,28 @@ import picocli.CommandLine.Parameters;
 
 /** {@code latchkey revoke}, {@code lock} and {@code unlock}: one batch of marks, all or nothing. */
 abstract class MarkCommand implements Callable<Integer> {
+  /** The marks that end something, and can report how far they have come. */
+  abstract static class Ending extends MarkCommand {
+    @Option(
+        names = "--report",
+        negatable = true,
+        description =
+            "Once saved, say which regions enforce it and which logins it cannot stop"
+                + " (default: unless --json).")
+    private @Nullable Boolean report;
+
+    @Override
+    ChangeOptions.@Nullable FollowUp followUp(List<MarkSpec> marks) {
+      return requireNonNullElse(report, !change.printsJson())
+          ? (client, credential, index) -> Enforcement.of(client, credential, marks, index)
+          : null;
+    }
+  }
+
   @Command(
       description = "End what a subject has now: its sign-ins, tokens and logins.",
       footer = ChangeOptions.EXIT_CODES)
-  static final class Revoke extends MarkCommand {
+  static final class Revoke extends Ending {
     @Override
     MarkSpec mark(SubjectKind subject, String name) {
       return MarkSpec.of("revoke", subject, name, reason);
@@ -28,7 +48,7 @@ abstract class MarkCommand implements Callable<Integer> {
   @Command(
       description = "Revoke a principal, device or key, and bar anything new until an unlock.",
       footer = ChangeOptions.EXIT_CODES)
-  static final class Lock extends MarkCommand {
+  static final class Lock extends Ending {
     @Override
     MarkSpec mark(SubjectKind subject, String name) {
       return MarkSpec.of("lock", subject, name, reason);
@@ -61,7 +81,7 @@ abstract class MarkCommand implements Callable<Integer> {
   @Option(names = "--reason", paramLabel = "TEXT", description = "For the audit log.")
   @Nullable String reason;
 
-  @Mixin private final ChangeOptions change = new ChangeOptions();
+  @Mixin final ChangeOptions change = new ChangeOptions();
 
   abstract MarkSpec mark(SubjectKind subject, String name);
 
@@ -69,7 +89,12 @@ abstract class MarkCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<MarkSpec> marks = subjects.stream().map(this::markOn).toList();
     return change.submit(
-        (client, credential, id) -> client.mark(credential, new MarksRequest(id, marks)));
+        (client, credential, id) -> client.mark(credential, new MarksRequest(id, marks)),
+        followUp(marks));
+  }
+
+  ChangeOptions.@Nullable FollowUp followUp(List<MarkSpec> marks) {
+    return null;
   }
 
   private MarkSpec markOn(String subject) {

@@ -16,6 +16,10 @@ final class Output {
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
+  boolean isJson() {
+    return json;
+  }
+
   void report(Object value, String text) {
     requireNonNull(command).commandLine().getOut().println(json ? Json.pretty(value) : text);
   }

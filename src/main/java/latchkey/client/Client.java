@@ -15,12 +15,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
+import latchkey.api.CloseRequest;
 import latchkey.api.ClusterReply;
 import latchkey.api.EnrolmentRequest;
+import latchkey.api.ExplainReply;
+import latchkey.api.ExplainRequest;
 import latchkey.api.InvitationReply;
 import latchkey.api.InvitationRequest;
 import latchkey.api.Json;
+import latchkey.api.LineSpec;
 import latchkey.api.LocksReply;
+import latchkey.api.LoginsQuery;
+import latchkey.api.LoginsReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.Problem;
@@ -106,6 +112,28 @@ public final class Client {
     return call(new Request(path, credential, null, timeout), LocksReply.class);
   }
 
+  /** One page. {@code after} is null, or the {@code next} of the page before. */
+  public CompletableFuture<LoginsReply> logins(
+      String credential, LoginsQuery query, @Nullable String after, int limit) {
+    String path =
+        "/v1/logins?limit=%d&index=%d&unstoppable=%b"
+                .formatted(limit, query.index(), query.unstoppable())
+            + parameter("principal", query.principal())
+            + parameter("device", query.device())
+            + parameter("after", after);
+    return call(new Request(path, credential, null, timeout), LoginsReply.class);
+  }
+
+  public CompletableFuture<LineSpec> closeLine(String credential, CloseRequest request) {
+    byte[] body = Json.write(request);
+    return call(new Request("/v1/closed-lines", credential, body, timeout), LineSpec.class);
+  }
+
+  public CompletableFuture<ExplainReply> explain(String credential, ExplainRequest request) {
+    byte[] body = Json.write(request);
+    return call(new Request("/v1/explanations", credential, body, timeout), ExplainReply.class);
+  }
+
   /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
   public CompletableFuture<ChangeReply> mark(String credential, MarksRequest request) {
     return change(new Request("/v1/marks", credential, Json.write(request), timeout));
@@ -148,6 +176,10 @@ public final class Client {
                       new ChangeReply(Outcome.REFUSED, null, null, failure.getMessage()))
                   : failedFuture(failure);
             });
+  }
+
+  private static String parameter(String name, @Nullable String value) {
+    return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value, UTF_8);
   }
 
   private static boolean mayStillApply(RuntimeException failure) {

@@ -7,5 +7,8 @@ import java.util.Optional;
  *
  * @param waitingFor in words for an operator, while it has not caught up with its floor
  */
-public record MemberStatus(
-    boolean leader, long term, long markIndex, Optional<String> waitingFor) {}
+public record MemberStatus(boolean leader, long term, long markIndex, Optional<String> waitingFor) {
+  public String state() {
+    return leader ? "leader" : waitingFor.isPresent() ? "waiting" : "follower";
+  }
+}

@@ -44,4 +44,9 @@ public record Device(
         requiresMessageAuthenticator,
         disconnectPort);
   }
+
+  /** A whole network has no one address to send a Disconnect-Request to. */
+  public boolean takesDisconnects() {
+    return disconnectPort != 0 && prefix.length() == Prefix.MAX_LENGTH;
+  }
 }

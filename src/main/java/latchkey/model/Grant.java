@@ -13,7 +13,7 @@ public record Grant(
     role = Names.label("role", role);
   }
 
-  boolean covers(Principal principal, Device device) {
+  public boolean covers(Principal principal, Device device) {
     return overlap(principalGroups, principal.groups()) && overlap(deviceGroups, device.groups());
   }
 

@@ -75,6 +75,15 @@ public record Layout(List<Region> regions) {
     return region + "-directory";
   }
 
+  /** The region's directory member, and then its store members. */
+  public List<String> membersIn(String region) {
+    var ids = new ArrayList<>(List.of(directoryMember(region)));
+    shards().stream()
+        .filter(shard -> shard.region() == indexOf(region))
+        .forEach(shard -> ids.addAll(members(shard)));
+    return ids;
+  }
+
   public List<String> members(Shard shard) {
     String prefix = regions.get(shard.region()).name() + "-store-" + shard.number() + "-";
     return List.of(prefix + 0, prefix + 1, prefix + 2);

@@ -2,6 +2,8 @@ package latchkey.model;
 
 /** What ties a command to a login. A field that the device does not keep stable is empty. */
 public record Line(String device, String user, String remoteAddress, String port, LineKind kind) {
+  private static final String RADIUS = "radius/";
+
   /** The line of a TACACS+ request. */
   public static Line of(Device device, String user, String remoteAddress, String port) {
     LineKind kind = device.platform().lineKind();
@@ -15,6 +17,15 @@ public record Line(String device, String user, String remoteAddress, String port
 
   /** The line of a RADIUS request. Accounting need not repeat the caller's address. */
   public static Line overRadius(Device device, String user, String port) {
-    return new Line(device.name(), Names.fold(user), "", "radius/" + port, LineKind.UNASKED);
+    return new Line(device.name(), Names.fold(user), "", RADIUS + port, LineKind.UNASKED);
+  }
+
+  public boolean isOverRadius() {
+    return kind == LineKind.UNASKED && port.startsWith(RADIUS);
+  }
+
+  /** The port as the device names it. */
+  public String devicePort() {
+    return isOverRadius() ? port.substring(RADIUS.length()) : port;
   }
 }

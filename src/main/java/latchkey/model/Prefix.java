@@ -49,6 +49,11 @@ public record Prefix(long high, long low, int length) {
     }
   }
 
+  /** For one host, its address. */
+  public InetAddress firstAddress() {
+    return InetAddress.ofLiteral(new Prefix(high, low, MAX_LENGTH).toString());
+  }
+
   public Prefix shortenedTo(int shorter) {
     return shorter == length ? this : new Prefix(high, low, shorter);
   }

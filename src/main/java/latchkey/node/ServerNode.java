@@ -25,6 +25,9 @@ import latchkey.server.Broker;
 import latchkey.server.api.ApiServer;
 import latchkey.server.audit.AuditFile;
 import latchkey.server.device.DevicePorts;
+import latchkey.server.disconnect.Disconnector;
+import latchkey.server.metrics.BrokerMetrics;
+import latchkey.server.metrics.CountingAudit;
 import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
@@ -53,13 +56,16 @@ public final class ServerNode {
   }
 
   private void run() throws IOException, InterruptedException {
-    Broker broker =
-        Broker.start(node.around, keyring, openAudit(), restoreMirror(), passwordPool());
+    var audit = new CountingAudit(openAudit(), metrics);
+    Broker broker = Broker.start(node.around, keyring, audit, restoreMirror(), passwordPool());
+    String region = node.config.identity().region();
+    BrokerMetrics.register(metrics, broker, node.loop, region);
     node.own(
         ApiServer.start(
             config.api().resolve(), node.config.keys().api(), broker, node.id(), metrics));
     broker.whenOpen().join();
     node.own(DevicePorts.open(devicePorts(), broker));
+    node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
   }

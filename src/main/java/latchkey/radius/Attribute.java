@@ -22,9 +22,11 @@ public record Attribute(int type, byte[] value) {
   public static final int ACCT_SESSION_ID = 44;
   public static final int ACCT_SESSION_TIME = 46;
   public static final int ACCT_TERMINATE_CAUSE = 49;
+  public static final int EVENT_TIMESTAMP = 55;
   public static final int MESSAGE_AUTHENTICATOR = 80;
   public static final int NAS_PORT_ID = 87;
   public static final int NAS_IPV6_ADDRESS = 95;
+  public static final int ERROR_CAUSE = 101;
 
   /** Values of Acct-Status-Type (RFC 2866 §5.1). */
   public static final int STATUS_START = 1;

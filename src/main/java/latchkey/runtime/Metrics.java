@@ -30,6 +30,11 @@ public final class Metrics {
         });
   }
 
+  /** For a count that is kept elsewhere. It is read like a gauge. */
+  public void counter(String name, String help, Supplier<Number> count, String... labels) {
+    family(name, "counter", help).put(series(name, labels), count);
+  }
+
   /** The value is read at each scrape, on the scraping thread. */
   public void gauge(String name, String help, Supplier<Number> value, String... labels) {
     family(name, "gauge", help).put(series(name, labels), value);

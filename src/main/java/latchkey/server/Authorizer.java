@@ -3,6 +3,7 @@ package latchkey.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import latchkey.feed.View;
 import latchkey.model.Device;
@@ -27,6 +28,7 @@ public final class Authorizer {
   private final Core core;
   private final LineCache cache;
   private final Errands refreshes;
+  private final LongAdder permits = new LongAdder();
 
   Authorizer(Core core, LineCache cache) {
     this.core = core;
@@ -45,6 +47,10 @@ public final class Authorizer {
   /** The command is its words, joined by spaces. */
   public CompletableFuture<Authorization> command(Asker asker, String command) {
     return authorize(asker, command);
+  }
+
+  public long permits() {
+    return permits.sum();
   }
 
   private CompletableFuture<Authorization> authorize(Asker asker, @Nullable String command) {
@@ -117,6 +123,9 @@ public final class Authorizer {
   }
 
   private Authorization audited(Asker asker, @Nullable String command, Authorization answer) {
+    if (answer instanceof Authorization.Permit) {
+      permits.increment();
+    }
     if (answer instanceof Authorization.Deny || core.settings.auditCommands()) {
       core.audit.record(
           "authorize",

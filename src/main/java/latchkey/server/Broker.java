@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import latchkey.consensus.Done;
+import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
@@ -19,6 +20,7 @@ import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.store.Follower;
+import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
 import latchkey.wire.Bytes;
 
@@ -37,6 +39,7 @@ public final class Broker {
   private final Authorizer authorizer;
   private final Changes changes;
   private final Enrolments enrolments;
+  private final Roster roster;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
@@ -49,6 +52,7 @@ public final class Broker {
     authorizer = new Authorizer(core, cache);
     changes = new Changes(core);
     enrolments = new Enrolments(core, signIns, changes);
+    roster = new Roster(core, signIns, cache);
   }
 
   /**
@@ -88,6 +92,10 @@ public final class Broker {
     return changes;
   }
 
+  public Roster roster() {
+    return roster;
+  }
+
   public Audit audit() {
     return core.audit;
   }
@@ -110,6 +118,21 @@ public final class Broker {
 
   public Status status() {
     return new Status(core.lease.standing(), core.mirror.index(), core.lease.confirmationAgeMs());
+  }
+
+  /** 0 or less if this server holds no lease. */
+  public long leaseLeftMs() {
+    return core.lease.leftMs();
+  }
+
+  /** What this region's witness knows. */
+  public CompletableFuture<RegionReport> regionReport() {
+    return core.loop.call(core.witness::report);
+  }
+
+  /** What any directory or store member says of itself. */
+  public CompletableFuture<MemberStatus> describe(String member) {
+    return core.loop.call(() -> core.directory.describe(member));
   }
 
   public CompletableFuture<Survey> survey() {

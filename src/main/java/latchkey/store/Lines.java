@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import latchkey.feed.Mirror;
 import latchkey.model.Digest;
 import latchkey.model.Line;
@@ -185,6 +186,14 @@ final class Lines {
   /** At most {@code limit} logins, from the one after this number on. */
   List<Login> loginsAfter(long number, int limit) {
     return logins.tailMap(number, false).values().stream().limit(limit).toList();
+  }
+
+  /** Barred lines that no login would lead an operator to. */
+  List<Line> barsWithoutLogins(Predicate<Line> wanted, int limit) {
+    return bars.keySet().stream()
+        .filter(line -> wanted.test(line) && requireNonNull(lines.get(line)).logins.isEmpty())
+        .limit(limit)
+        .toList();
   }
 
   private void expire(Login login, long nowMs) {

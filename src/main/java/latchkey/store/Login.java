@@ -2,6 +2,8 @@ package latchkey.store;
 
 import latchkey.model.Line;
 import latchkey.model.Minted;
+import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a redemption opened.
@@ -22,6 +24,13 @@ public record Login(
     boolean stopped,
     String task,
     String formerTask) {
+  /** Whether what the marks up to this index say against it will stand. */
+  boolean isDeadForGood(@Nullable Refusal refusal, long markIndex) {
+    // A sign-in from beyond this index shows that the lock is released before it.
+    boolean passing = refusal == Refusal.LOCKED && token.signIn().epoch() > markIndex;
+    return refusal != null && !passing;
+  }
+
   Login asStopped() {
     return new Login(
         number, line, token, mintNumber, openedAtMs, expiresAtMs, true, task, formerTask);

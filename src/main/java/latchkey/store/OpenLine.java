@@ -45,9 +45,7 @@ final class OpenLine {
         Refusal refusal = mirror.view().marks().against(login.token());
         firstDeath = firstDeath == null ? refusal : firstDeath;
         dead += refusal == null ? 0 : 1;
-        // A sign-in from beyond this index shows that the lock is released before it.
-        boolean passing = refusal == Refusal.LOCKED && login.token().signIn().epoch() > checkedAt;
-        deadForGood |= refusal != null && !passing;
+        deadForGood |= login.isDeadForGood(refusal, checkedAt);
       }
     }
     if (dead == 0 || dead == logins.size()) {

@@ -49,9 +49,9 @@ public final class StoreClient {
   }
 
   public CompletableFuture<LoginPage> logins(
-      long markIndex, long after, String principal, String device) {
-    var request = new StoreRequest.ListLogins(markIndex, after, principal, device);
-    return group.call(() -> request, LoginPage.class, Lane.BULK, PAGE_TIMEOUT_MS);
+      long markIndex, LoginQuery query, long after, int limit) {
+    var request = new StoreRequest.ListLogins(markIndex, query, after, limit);
+    return group.call(() -> request, LoginPage.class, Lane.BULK, READ_TIMEOUT_MS);
   }
 
   /** Of a witness. */

@@ -30,8 +30,6 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   /** Leaves a sender that is ahead the time to hear that nothing was decided. */
   private static final long CATCH_UP_MS = 1000;
 
-  private static final int LOGINS_PER_SCAN = 5000;
-
   private final Surroundings around;
   private final Layout.Shard shard;
   private final StoreState state = new StoreState();
@@ -109,7 +107,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());
       case StoreRequest.ListLogins list ->
-          atIndex(list.markIndex(), () -> replica.barrier().thenApply(_ -> list(list)));
+          atIndex(
+              list.markIndex(),
+              () -> replica.barrier().thenApply(_ -> Listing.page(state, list, replica.nowMs())));
       case StoreRequest.CountGuess guess -> completedFuture(guess).thenApply(witness()::countGuess);
     };
   }
@@ -145,23 +145,6 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private CompletableFuture<Object> inspect(StoreCommand.Inspect inspect) {
     LineSummary summary = state.lines.summary(inspect.line(), replica.nowMs());
     return summary.refusal().isEmpty() ? completedFuture(summary) : replica.submit(inspect);
-  }
-
-  private LoginPage list(StoreRequest.ListLogins list) {
-    List<Login> scanned = state.lines.loginsAfter(list.after(), LOGINS_PER_SCAN);
-    var listed =
-        scanned.stream()
-            .filter(
-                login -> list.principal().isEmpty() || list.principal().equals(login.line().user()))
-            .filter(login -> list.device().isEmpty() || list.device().equals(login.line().device()))
-            .map(
-                login ->
-                    new LoginPage.Listed(
-                        login,
-                        state.mirror.view().marks().against(login.token()) != null,
-                        state.lines.summary(login.line(), replica.nowMs()).refusal()))
-            .toList();
-    return new LoginPage(listed, scanned.size() < LOGINS_PER_SCAN ? 0 : scanned.getLast().number());
   }
 
   private <T> CompletableFuture<T> atIndex(long markIndex, Supplier<CompletableFuture<T>> then) {

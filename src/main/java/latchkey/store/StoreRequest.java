@@ -27,8 +27,8 @@ sealed interface StoreRequest {
   /** Gives a {@link RegionReport}. */
   record Report() implements StoreRequest {}
 
-  /** Gives a {@link LoginPage}, from the login after this number. An empty name matches any. */
-  record ListLogins(long markIndex, long after, String principal, String device)
+  /** Gives a {@link LoginPage}, from the login after this number. */
+  record ListLogins(long markIndex, LoginQuery query, long after, int limit)
       implements StoreRequest {}
 
   /** Gives {@link Done}, or refuses a guesser. With {@code right}, takes the attempt back. */

@@ -25,6 +25,7 @@ enum Tool {
   NETMIKO("python3-netmiko", "/usr/bin/python3", "-c", "import netmiko"),
   CURL("curl", "curl", "--version"),
   JQ("jq", "jq", "--version"),
+  PROMTOOL("prometheus", "promtool", "--version"),
   RADCLIENT("freeradius-utils", "radclient", "-v"),
   OATHTOOL("oathtool", "oathtool", "--version"),
   HAPROXY("haproxy", "/usr/sbin/haproxy", "-v"),

@@ -32,6 +32,8 @@ public final class ApiServer implements AutoCloseable {
     var endpoints = new ArrayList<Endpoint>(changes.all());
     endpoints.addAll(new EnrolmentEndpoints(broker).all());
     endpoints.addAll(new CredentialEndpoints(broker).all());
+    endpoints.addAll(new LoginEndpoints(broker).all());
+    endpoints.addAll(new PolicyEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());
     return new ApiServer(
         changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));

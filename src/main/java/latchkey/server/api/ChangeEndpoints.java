@@ -204,7 +204,7 @@ final class ChangeEndpoints implements AutoCloseable {
     }
   }
 
-  private static <T> T read(InputStream body, Class<T> shape) {
+  static <T> T read(InputStream body, Class<T> shape) {
     try {
       return Specs.required(Json.readRequest(body, shape), "the body");
     } catch (JacksonException e) {

@@ -1,7 +1,6 @@
 package latchkey.server.api;
 
 import java.util.ArrayList;
-import java.util.List;
 import latchkey.api.ClusterReply;
 import latchkey.api.ClusterReply.Node;
 import latchkey.consensus.MemberStatus;
@@ -14,20 +13,16 @@ import latchkey.store.RegionReport;
 record ClusterPicture(Layout layout, Settings settings, Survey survey) {
   private static final String UNREACHABLE = "unreachable";
 
-  /** Several times the longest that a live server goes without polling its witness. */
-  private static final long SILENT_SERVER_MS = 3000;
-
   ClusterReply seenFrom(String processId) {
     return new ClusterReply(
         processId, layout.regions().stream().map(region -> region(region.name())).toList());
   }
 
   private ClusterReply.Region region(String name) {
-    var nodes = new ArrayList<Node>(List.of(member(Layout.directoryMember(name), "directory")));
-    layout.shards().stream()
-        .filter(shard -> shard.region() == layout.indexOf(name))
-        .flatMap(shard -> layout.members(shard).stream())
-        .forEach(id -> nodes.add(member(id, "store")));
+    var nodes = new ArrayList<Node>();
+    for (String id : layout.membersIn(name)) {
+      nodes.add(member(id, id.equals(Layout.directoryMember(name)) ? "directory" : "store"));
+    }
     RegionReport report = survey.regions().get(name);
     if (report == null) {
       return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes);
@@ -49,14 +44,11 @@ record ClusterPicture(Layout layout, Settings settings, Survey survey) {
     if (status == null) {
       return new Node(id, role, UNREACHABLE, null, null);
     }
-    String state =
-        status.leader() ? "leader" : status.waitingFor().isPresent() ? "waiting" : "follower";
-    return new Node(id, role, state, status.markIndex(), status.waitingFor().orElse(null));
+    return new Node(id, role, status.state(), status.markIndex(), status.waitingFor().orElse(null));
   }
 
   private static Node server(RegionReport.Server server) {
-    String state =
-        server.silentForMs() > SILENT_SERVER_MS ? UNREACHABLE : server.standing().label();
+    String state = server.isSilent() ? UNREACHABLE : server.standing().label();
     return new Node(server.id(), "server", state, server.markIndex(), null);
   }
 }

@@ -19,6 +19,7 @@ import latchkey.api.MarkSpec;
 import latchkey.api.PrincipalSpec;
 import latchkey.api.RoleSpec;
 import latchkey.api.SubjectKind;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
@@ -32,6 +33,7 @@ import latchkey.model.Names;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
@@ -102,6 +104,15 @@ final class Specs {
         choice(Mark.Kind.values(), spec.kind()),
         subject(named.getFirst(), requireNonNull(spec.named(named.getFirst()))),
         requireNonNullElse(spec.lock(), 0L));
+  }
+
+  static Device knownDevice(View view, @Nullable String name) {
+    String folded = Names.device(required(name, "device"));
+    Device device = view.estate().devices().get(folded);
+    if (device == null) {
+      throw new Refused(Refusal.UNKNOWN_SUBJECT, "There is no device " + folded + ".");
+    }
+    return device;
   }
 
   static Subject subject(SubjectKind kind, String name) {

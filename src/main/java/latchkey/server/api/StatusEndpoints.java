@@ -24,26 +24,6 @@ final class StatusEndpoints {
     this.broker = broker;
     this.processId = processId;
     this.metrics = metrics;
-    for (Standing state : Standing.values()) {
-      metrics.gauge(
-          "latchkey_state",
-          "1 for the state that this server is in.",
-          () -> broker.status().standing() == state ? 1 : 0,
-          "state",
-          state.label());
-    }
-    metrics.gauge(
-        "latchkey_mark_index",
-        "The directory index that this server enforces.",
-        () -> broker.status().markIndex());
-    metrics.gauge(
-        "latchkey_confirmation_age_seconds",
-        "Time since this region last heard a directory majority.",
-        () -> broker.status().confirmationAgeMs() / 1000.0);
-    metrics.gauge(
-        "latchkey_staleness_ceiling_seconds",
-        "The confirmation age at which this region refuses.",
-        () -> broker.settings().stalenessCeiling().toSeconds());
   }
 
   List<Endpoint> all() {

@@ -15,6 +15,7 @@ import java.util.Set;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
+import latchkey.lab.demo.TestFleet;
 import latchkey.link.Pem;
 import latchkey.model.Totp;
 import latchkey.server.api.http.Trust;
@@ -77,10 +78,31 @@ class ApiIT {
     assertThat(call(200, "/v1/cluster", job, null).findValuesAsString("state"))
         .contains("leader", "follower", "current");
     enrol(lab.file().engineers().getLast().name());
+    try (var fleet = new TestFleet(lab.file())) {
+      fleet.logIn("job-0", fleet.device(device()), "tty1");
+    }
+    JsonNode line = call(200, "/v1/logins?principal=job-0", admin, null).at("/logins/0/line");
+    assertThat(call(200, "/v1/closed-lines", admin, "{'line': " + line + "}")).isEqualTo(line);
+    String question = "{'user': 'job-0', 'device': '" + device() + "', 'command': 'reload'}";
+    assertThat(call(200, "/v1/explanations", admin, question).get("rule").asInt()).isEqualTo(1);
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
       call(200, path, null, null);
     }
     assertThat(answered).containsExactlyInAnyOrderElementsOf(OpenApi.paths());
+  }
+
+  @Test
+  void loginsAndExplanationsAreForAdminsWithWellFormedRequests() throws Exception {
+    String job = signIn(lab.file().jobs().get(0).key());
+    assertThat(code(403, "/v1/logins", job, null)).isEqualTo("not_admin");
+    for (String path : List.of("/v1/closed-lines", "/v1/explanations")) {
+      assertThat(code(403, path, job, "{}")).isEqualTo("not_admin");
+      assertThat(code(400, path, admin, "{}")).isEqualTo("invalid");
+    }
+    for (String query :
+        List.of("limit=0", "limit=1001", "after=99.1", "after=x", "user=a", "unstoppable=1")) {
+      assertThat(code(400, "/v1/logins?" + query, admin, null)).isEqualTo("invalid");
+    }
   }
 
   @Test

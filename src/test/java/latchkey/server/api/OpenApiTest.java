@@ -8,11 +8,15 @@ import java.util.ArrayList;
 import java.util.Locale;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
+import latchkey.api.CloseRequest;
 import latchkey.api.ClusterReply;
 import latchkey.api.EnrolmentRequest;
+import latchkey.api.ExplainReply;
+import latchkey.api.ExplainRequest;
 import latchkey.api.InvitationReply;
 import latchkey.api.InvitationRequest;
 import latchkey.api.LocksReply;
+import latchkey.api.LoginsReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Problem;
 import latchkey.api.ResealRequest;
@@ -40,6 +44,10 @@ class OpenApiTest {
         ResealRequest.class,
         ChangeReply.class,
         LocksReply.class,
+        LoginsReply.class,
+        CloseRequest.class,
+        ExplainRequest.class,
+        ExplainReply.class,
         StatusReply.class,
         ClusterReply.class,
         Problem.class

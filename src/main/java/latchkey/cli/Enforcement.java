@@ -1,0 +1,140 @@
+package latchkey.cli;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import latchkey.api.ClusterReply;
+import latchkey.api.LoginsQuery;
+import latchkey.api.LoginsReply;
+import latchkey.api.MarkSpec;
+import latchkey.client.Client;
+import latchkey.client.ProblemException;
+import latchkey.model.Names;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far saved marks have come, and what they leave running.
+ *
+ * @param unstoppable absent if the caller is no admin, and so may not list logins
+ */
+record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
+  /**
+   * @param state {@code enforced}, {@code pending} or {@code cut}
+   * @param behind servers that are not known to have the marks
+   */
+  record Reach(String region, String state, List<String> behind) {
+    static Reach of(ClusterReply.Region region, long index) {
+      List<ClusterReply.Node> behind =
+          region.processes().stream()
+              .filter(node -> node.role().equals("server") && lacks(node.markIndex(), index))
+              .toList();
+      List<String> ids = behind.stream().map(ClusterReply.Node::id).toList();
+      if (lacks(region.markIndex(), index)) {
+        return new Reach(region.name(), region.state().equals("current") ? "pending" : "cut", ids);
+      }
+      boolean serving = behind.stream().anyMatch(node -> !node.state().equals("unreachable"));
+      return new Reach(region.name(), serving ? "pending" : "enforced", ids);
+    }
+
+    private static boolean lacks(@Nullable Long held, long index) {
+      return held == null || held < index;
+    }
+
+    String describe() {
+      String names = String.join(", ", behind);
+      return switch (state) {
+        case "enforced" ->
+            behind.isEmpty()
+                ? "enforced"
+                : "enforced. Silent, and refusing once their leases end: " + names;
+        case "pending" -> "not yet enforced" + (behind.isEmpty() ? "" : " by " + names);
+        default ->
+            "cut off or down. It may serve without the mark until it heals or reaches the ceiling";
+      };
+    }
+  }
+
+  /** A connected region has a mark within 2 s (P6). */
+  private static final long PATIENCE_NS = SECONDS.toNanos(3);
+
+  private static final long POLL_NS = MILLISECONDS.toNanos(100);
+  private static final int MAX_LOGINS = 200;
+
+  static Enforcement of(Client client, String credential, List<MarkSpec> marks, long index) {
+    long startNs = System.nanoTime();
+    BooleanSupplier patient = () -> System.nanoTime() - startNs < PATIENCE_NS;
+    var logins =
+        CompletableFuture.supplyAsync(() -> unstoppable(client, credential, marks, index, patient));
+    List<Reach> regions = reach(client, credential, index);
+    while (regions.stream().anyMatch(reach -> reach.state().equals("pending"))
+        && patient.getAsBoolean()) {
+      LockSupport.parkNanos(POLL_NS);
+      regions = reach(client, credential, index);
+    }
+    return new Enforcement(regions, Connection.await(logins).orElse(null));
+  }
+
+  String describe() {
+    var lines = new ArrayList<String>();
+    regions.forEach(reach -> lines.add(reach.region() + ": " + reach.describe() + "."));
+    if (unstoppable != null) {
+      if (!unstoppable.logins().isEmpty()) {
+        lines.add("These devices never ask about a command. End the shells there:");
+        lines.addAll(LoginTable.of(unstoppable.logins(), List.of()));
+      }
+      if (!unstoppable.unanswered().isEmpty()) {
+        lines.add("Logins in " + String.join(" and ", unstoppable.unanswered()) + " are unknown.");
+      }
+      if (unstoppable.next() != null) {
+        lines.add("There may be more. See: latchkey logins --unstoppable");
+      }
+    }
+    return String.join("\n", lines);
+  }
+
+  private static List<Reach> reach(Client client, String credential, long index) {
+    return Connection.await(client.cluster(credential)).regions().stream()
+        .map(region -> Reach.of(region, index))
+        .toList();
+  }
+
+  private static Optional<LoginsReply> unstoppable(
+      Client client, String credential, List<MarkSpec> marks, long index, BooleanSupplier patient) {
+    LoginsQuery query =
+        marks.size() == 1
+            ? new LoginsQuery(marks.getFirst().principal(), marks.getFirst().device(), true, index)
+            : new LoginsQuery(null, null, true, index);
+    try {
+      return Optional.of(
+          new LoginPages(client, credential, query)
+              .read(
+                  null,
+                  MAX_LOGINS,
+                  login -> marks.stream().anyMatch(it -> hits(it, login)),
+                  patient));
+    } catch (ProblemException e) {
+      if (e.problem().code().equals("not_admin")) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private static boolean hits(MarkSpec mark, LoginsReply.Login login) {
+    return same(mark.principal(), login.line().user())
+        || same(mark.device(), login.line().device())
+        || same(mark.signIn(), login.signIn())
+        || same(mark.key(), login.key())
+        || same(mark.token(), login.token());
+  }
+
+  private static boolean same(@Nullable String typed, @Nullable String listed) {
+    return typed != null && Names.fold(typed).equals(listed);
+  }
+}

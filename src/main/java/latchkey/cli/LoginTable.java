@@ -1,0 +1,74 @@
+package latchkey.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.api.LineSpec;
+import latchkey.api.LoginsReply;
+import org.jspecify.annotations.Nullable;
+
+/** Logins and bars as lines of text. */
+final class LoginTable {
+  private static final List<String> HEADINGS =
+      List.of("USER", "DEVICE", "PROTOCOL", "FROM", "PORT", "STATE", "OPENED", "TOKEN");
+
+  private LoginTable() {}
+
+  static List<String> of(List<LoginsReply.Login> logins, List<LineSpec> bars) {
+    var rows = new ArrayList<List<String>>(List.of(HEADINGS));
+    for (LoginsReply.Login login : logins) {
+      boolean disconnecting = login.disconnect() && login.state().equals("unstoppable");
+      Instant opened = Instant.parse(login.openedAt()).truncatedTo(ChronoUnit.SECONDS);
+      String state = disconnecting ? "unstoppable*" : login.state();
+      rows.add(row(login.line(), state, opened.toString(), login.token()));
+    }
+    bars.forEach(line -> rows.add(row(line, "barred", "-", "-")));
+    var lines = new ArrayList<>(aligned(rows));
+    if (rows.stream().anyMatch(row -> row.get(HEADINGS.indexOf("STATE")).endsWith("*"))) {
+      lines.add("* The device is sent a Disconnect-Request. The login goes once it acknowledges.");
+    }
+    return lines;
+  }
+
+  static String describe(LineSpec line) {
+    return "%s on %s over %s%s%s"
+        .formatted(
+            line.user(),
+            line.device(),
+            line.protocol(),
+            line.remoteAddress() == null ? "" : " from " + printable(line.remoteAddress()),
+            line.port() == null ? "" : " at port " + printable(line.port()));
+  }
+
+  private static List<String> row(LineSpec line, String state, String opened, String token) {
+    return List.of(
+        line.user(),
+        line.device(),
+        line.protocol(),
+        printable(line.remoteAddress()),
+        printable(line.port()),
+        state,
+        opened,
+        token);
+  }
+
+  /** A device sends any text that it likes, and none of it may steer the terminal. */
+  private static String printable(@Nullable String text) {
+    return requireNonNullElse(text, "-").replaceAll("[^ -~]", "?");
+  }
+
+  private static List<String> aligned(List<List<String>> rows) {
+    var format = new StringBuilder();
+    for (int i = 0; i < HEADINGS.size(); i++) {
+      int column = i;
+      int width = rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow();
+      format.append("%-").append(width + 2).append('s');
+    }
+    return rows.stream()
+        .map(row -> String.format(format.toString(), row.toArray()).stripTrailing())
+        .toList();
+  }
+}

@@ -1,0 +1,37 @@
+package latchkey.server;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import latchkey.model.Refused;
+
+/**
+ * Where a listing of logins goes on. Any server can take it up.
+ *
+ * @param after for each unfinished shard, by its place in the layout, the last login looked at
+ */
+record LoginCursor(SortedMap<Integer, Long> after) {
+  private static final Pattern PLACE = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,18})");
+
+  static LoginCursor parse(String text, int shards) {
+    var after = new TreeMap<Integer, Long>();
+    for (String place : text.split("-", -1)) {
+      Matcher parts = PLACE.matcher(place);
+      if (!parts.matches() || Integer.parseInt(parts.group(1)) >= shards) {
+        throw Refused.invalid("'after' takes the 'next' of an earlier page.");
+      }
+      after.put(Integer.valueOf(parts.group(1)), Long.valueOf(parts.group(2)));
+    }
+    return new LoginCursor(after);
+  }
+
+  /** Empty once every shard is finished. */
+  String text() {
+    return after.entrySet().stream()
+        .map(place -> place.getKey() + "." + place.getValue())
+        .collect(joining("-"));
+  }
+}

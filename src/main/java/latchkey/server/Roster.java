@@ -1,0 +1,180 @@
+package latchkey.server;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import latchkey.consensus.Done;
+import latchkey.model.Device;
+import latchkey.model.Layout;
+import latchkey.model.Line;
+import latchkey.model.SignIn;
+import latchkey.store.LoginPage;
+import latchkey.store.LoginQuery;
+import latchkey.store.StoreClient;
+import latchkey.store.StoreCommand;
+
+/** Lists the cluster's logins and closes lines. Any thread may call it. */
+public final class Roster {
+  /** What one shard of this region gave. */
+  public record Part(String region, LoginPage page) {}
+
+  /**
+   * One page from the whole cluster.
+   *
+   * @param unanswered regions with a shard that did not answer, which later pages leave out
+   * @param next empty on the last page
+   */
+  public record Page(List<Part> parts, SortedSet<String> unanswered, String next) {}
+
+  private static final long CLOSE_TIMEOUT_MS = 3000;
+
+  private final Core core;
+  private final SignIns signIns;
+  private final LineCache cache;
+  private final List<Layout.Shard> shards;
+
+  Roster(Core core, SignIns signIns, LineCache cache) {
+    this.core = core;
+    this.signIns = signIns;
+    this.cache = cache;
+    this.shards = core.around.layout().shards();
+  }
+
+  /**
+   * For an admin, at most {@code limit} logins.
+   *
+   * @param markIndex a shard that lacks the marks up to here does not answer
+   * @param after empty, or the {@code next} of the page before
+   */
+  public CompletableFuture<Page> list(
+      String credential, LoginQuery query, long markIndex, String after, int limit, String source) {
+    return asAdmin(
+        credential,
+        "list_logins",
+        () -> ask(query, markIndex, cursor(query, after), limit),
+        "user",
+        core.loggable(query.principal()),
+        "device",
+        query.device(),
+        "source",
+        source);
+  }
+
+  /**
+   * An admin vouches that no shell is left on the line: its logins end, and its bar lifts.
+   *
+   * @param asker the line, as the device's requests name it
+   */
+  public CompletableFuture<Done> close(
+      String credential, Asker asker, String reason, String source) {
+    return asAdmin(
+        credential,
+        "close_line",
+        () -> close(core.around.layout().homeOf(asker.device()), asker.line()),
+        "device",
+        asker.device().name(),
+        "user",
+        asker.user(),
+        "port",
+        asker.port(),
+        "remote_address",
+        asker.remoteAddress(),
+        "protocol",
+        asker.overRadius() ? "radius" : "tacacs",
+        "reason",
+        reason,
+        "source",
+        source);
+  }
+
+  /** One shard's page, for this server's own use. */
+  public CompletableFuture<LoginPage> list(
+      Layout.Shard shard, LoginQuery query, long markIndex, long after, int limit) {
+    return core.loop.call(
+        () -> client(shard).logins(Math.max(markIndex, core.mirror.index()), query, after, limit));
+  }
+
+  /** Closes a line whose shells this server knows to be gone. */
+  public CompletableFuture<Done> close(Layout.Shard shard, Line line) {
+    return core.loop.call(
+        () ->
+            client(shard)
+                .decide(0, () -> new StoreCommand.Close(line), Done.class, CLOSE_TIMEOUT_MS)
+                .whenComplete((_, _) -> cache.forget(line)));
+  }
+
+  /** The sign-in is judged under a lease, so that a revoked admin cannot lift its own bars. */
+  private <T> CompletableFuture<T> asAdmin(
+      String credential, String event, Supplier<CompletableFuture<T>> work, String... fields) {
+    SignIn by = core.signInOf(credential);
+    CompletableFuture<T> result =
+        core.loop
+            .call(() -> core.lease.require(Core.HOLD_MS))
+            .thenApply(_ -> signIns.authenticateAdmin(credential))
+            .thenComposeAsync(_ -> work.get(), core.loop);
+    var all = new ArrayList<>(List.of("sign_in", by.subject().id()));
+    all.addAll(List.of(fields));
+    return core.audited(result, event, _ -> List.of(), all.toArray(String[]::new));
+  }
+
+  private LoginCursor cursor(LoginQuery query, String after) {
+    if (!after.isEmpty()) {
+      return LoginCursor.parse(after, shards.size());
+    }
+    Device device = core.view().estate().devices().get(query.device());
+    var start = new TreeMap<Integer, Long>();
+    for (int place = 0; place < shards.size(); place++) {
+      if (device == null || core.around.layout().homeOf(device).equals(shards.get(place))) {
+        start.put(place, 0L);
+      }
+    }
+    return new LoginCursor(start);
+  }
+
+  /** The shards share the limit and are asked together, so a cut costs one time-out. */
+  private CompletableFuture<Page> ask(
+      LoginQuery query, long markIndex, LoginCursor cursor, int limit) {
+    List<Integer> places = cursor.after().keySet().stream().limit(limit).toList();
+    var parts = new TreeMap<Integer, Part>();
+    var unanswered = new TreeSet<String>();
+    var asked = new ArrayList<CompletableFuture<?>>();
+    for (Integer place : places) {
+      Layout.Shard shard = shards.get(place);
+      String region = core.around.layout().regions().get(shard.region()).name();
+      asked.add(
+          list(
+                  shard,
+                  query,
+                  markIndex,
+                  requireNonNull(cursor.after().remove(place)),
+                  limit / places.size())
+              .handleAsync(
+                  (page, failure) ->
+                      failure == null
+                          ? parts.put(place, new Part(region, page))
+                          : unanswered.add(region),
+                  core.loop));
+    }
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              parts.forEach(
+                  (place, part) -> {
+                    if (part.page().next() != 0) {
+                      cursor.after().put(place, part.page().next());
+                    }
+                  });
+              return new Page(List.copyOf(parts.values()), unanswered, cursor.text());
+            });
+  }
+
+  private StoreClient client(Layout.Shard shard) {
+    return requireNonNull(core.shards.get(shard));
+  }
+}

@@ -1,0 +1,62 @@
+package latchkey.server.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.api.ExplainReply;
+import latchkey.feed.View;
+import latchkey.model.Device;
+import latchkey.model.Grant;
+import latchkey.model.LineKind;
+import latchkey.model.Policy;
+import latchkey.model.Principal;
+import latchkey.model.Rights;
+import latchkey.model.Role;
+import latchkey.model.Subject;
+
+/** Traces a ruling, by the code that rules on real commands, back to its rule and grants. */
+record Explanation(View view, Principal principal, Device device) {
+  ExplainReply of(String command) {
+    Policy policy = view.estate().policy();
+    Rights rights = policy.rights(principal, device);
+    List<String> notes = notes();
+    if (rights == null) {
+      return new ExplainReply(false, null, List.of(), null, null, null, notes);
+    }
+    Rights.Ruling ruling = rights.explain(command);
+    if (!ruling.permit() && rights.roles().size() > 1) {
+      List<String> others = rights.roles().stream().skip(1).map(Role::name).toList();
+      notes.addFirst("The user's other roles deny it too: " + String.join(", ", others) + ".");
+    }
+    List<String> grants =
+        policy.grants().values().stream()
+            .filter(grant -> grant.role().equals(ruling.role()) && grant.covers(principal, device))
+            .map(Grant::name)
+            .toList();
+    List<Role.Rule> rules = requireNonNull(policy.roles().get(ruling.role())).rules();
+    boolean matched = ruling.rule() != 0;
+    return new ExplainReply(
+        ruling.permit(),
+        ruling.role(),
+        grants,
+        matched ? ruling.rule() : null,
+        matched ? rules.get(ruling.rule() - 1).pattern() : null,
+        ruling.part().isEmpty() ? null : ruling.part(),
+        notes);
+  }
+
+  private List<String> notes() {
+    var notes = new ArrayList<String>();
+    if (view.marks().lockOn(Subject.principal(principal.name())) != 0) {
+      notes.add("The user is locked, and can run nothing until an unlock.");
+    }
+    if (view.marks().lockOn(Subject.device(device.name())) != 0) {
+      notes.add("The device is locked, and nobody can run anything there until an unlock.");
+    }
+    if (device.platform().lineKind() == LineKind.UNASKED) {
+      notes.add("This device never asks about a command. It applies the patterns sent at login.");
+    }
+    return notes;
+  }
+}

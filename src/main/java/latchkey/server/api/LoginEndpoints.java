@@ -1,0 +1,102 @@
+package latchkey.server.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import latchkey.api.CloseRequest;
+import latchkey.api.Json;
+import latchkey.api.LineSpec;
+import latchkey.api.LoginsQuery;
+import latchkey.model.Names;
+import latchkey.model.Refused;
+import latchkey.server.Asker;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Reply;
+import latchkey.store.LoginQuery;
+
+/** Lists logins and closes lines, for admins. JSON is bound off the loop and the connections. */
+record LoginEndpoints(Broker broker) {
+  private static final int BODY_BYTES = 8 << 10;
+  private static final int DEFAULT_LIMIT = 100;
+  private static final Set<String> PARAMETERS =
+      Set.of("principal", "device", "unstoppable", "index", "after", "limit");
+
+  List<Endpoint> all() {
+    return List.of(
+        Endpoint.get("/v1/logins", this::list),
+        new Endpoint(
+            "POST",
+            "/v1/closed-lines",
+            this::admit,
+            call -> CompletableFuture.completedFuture(call).thenComposeAsync(this::close)));
+  }
+
+  /** Only an admin learns whether a device exists. */
+  private int admit(Call call) {
+    broker.signIns().authenticateAdmin(call.bearer());
+    return BODY_BYTES;
+  }
+
+  private CompletableFuture<Reply> list(Call call) {
+    String credential = call.bearer();
+    Map<String, List<String>> given = call.query();
+    if (!PARAMETERS.containsAll(given.keySet())
+        || given.values().stream().anyMatch(values -> values.size() > 1)) {
+      throw Refused.invalid(
+          "The parameters are principal, device, unstoppable, index, after and limit, once each.");
+    }
+    var query =
+        new LoginQuery(
+            given.containsKey("principal") ? Names.principal(text(given, "principal", "")) : "",
+            given.containsKey("device") ? Names.device(text(given, "device", "")) : "",
+            either(text(given, "unstoppable", "false"), "unstoppable", "true", "false"));
+    long index = number(text(given, "index", "0"), "index", 0, Long.MAX_VALUE);
+    long limit =
+        number(text(given, "limit", "" + DEFAULT_LIMIT), "limit", 1, LoginsQuery.MAX_LIMIT);
+    return broker
+        .roster()
+        .list(credential, query, index, text(given, "after", ""), (int) limit, call.source())
+        .thenApplyAsync(
+            page -> Reply.json(Json.write(new LoginPicture(broker.view().estate()).of(page))));
+  }
+
+  private CompletableFuture<Reply> close(Call call) {
+    CloseRequest request = ChangeEndpoints.read(call.body(), CloseRequest.class);
+    LineSpec line = Specs.required(request.line(), "line");
+    var asker =
+        new Asker(
+            Specs.knownDevice(broker.view(), line.device()),
+            Names.principal(Specs.required(line.user(), "user")),
+            requireNonNullElse(line.port(), ""),
+            requireNonNullElse(line.remoteAddress(), ""),
+            either(Specs.required(line.protocol(), "protocol"), "protocol", "radius", "tacacs"));
+    return broker
+        .roster()
+        .close(call.bearer(), asker, requireNonNullElse(request.reason(), ""), call.source())
+        .thenApplyAsync(_ -> Reply.json(Json.write(LoginPicture.of(asker.line()))));
+  }
+
+  private static String text(Map<String, List<String>> given, String name, String otherwise) {
+    return given.getOrDefault(name, List.of(otherwise)).getFirst();
+  }
+
+  private static boolean either(String text, String name, String yes, String no) {
+    if (!text.equals(yes) && !text.equals(no)) {
+      throw Refused.invalid("'%s' is %s or %s.".formatted(name, yes, no));
+    }
+    return text.equals(yes);
+  }
+
+  private static long number(String text, String name, long least, long most) {
+    long number = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
+    if (number < least || number > most) {
+      throw Refused.invalid("'%s' is a number from %d to %d.".formatted(name, least, most));
+    }
+    return number;
+  }
+}

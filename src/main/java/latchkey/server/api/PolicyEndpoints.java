@@ -1,0 +1,48 @@
+package latchkey.server.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.api.ExplainRequest;
+import latchkey.api.Json;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Names;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Reply;
+
+/** Tells admins what the policy says of a command. */
+record PolicyEndpoints(Broker broker) {
+  /** Holds the longest command that can be permitted, with every character escaped. */
+  private static final int BODY_BYTES = 64 << 10;
+
+  List<Endpoint> all() {
+    return List.of(
+        new Endpoint(
+            "POST",
+            "/v1/explanations",
+            this::admit,
+            call -> CompletableFuture.supplyAsync(() -> explain(call))));
+  }
+
+  private int admit(Call call) {
+    broker.signIns().authenticateAdmin(call.bearer());
+    return BODY_BYTES;
+  }
+
+  private Reply explain(Call call) {
+    ExplainRequest request = ChangeEndpoints.read(call.body(), ExplainRequest.class);
+    View view = broker.view();
+    String user = Names.principal(Specs.required(request.user(), "user"));
+    Account account = view.estate().accounts().get(user);
+    if (account == null) {
+      throw new Refused(Refusal.UNKNOWN_SUBJECT, "There is no principal " + user + ".");
+    }
+    var explanation =
+        new Explanation(view, account.principal(), Specs.knownDevice(view, request.device()));
+    return Reply.json(Json.write(explanation.of(Specs.required(request.command(), "command"))));
+  }
+}

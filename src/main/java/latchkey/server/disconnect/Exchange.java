@@ -1,0 +1,115 @@
+package latchkey.server.disconnect;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.PortUnreachableException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import latchkey.model.Line;
+import latchkey.radius.Attribute;
+import latchkey.radius.Code;
+import latchkey.radius.MalformedPacketException;
+import latchkey.radius.Packet;
+import latchkey.radius.Secret;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Disconnect-Request with its resends, on a socket of its own. It blocks.
+ *
+ * @param waits how long to wait after each copy, and so also how many are sent
+ */
+record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<Duration> waits) {
+  /** How it ended, in the audit log's words. */
+  record Result(String outcome, String details) {
+    static final Result ACKNOWLEDGED = new Result("ok", "");
+    static final Result SILENCE = new Result("no_answer", "");
+  }
+
+  private record Signed(Secret secret, Packet request) {}
+
+  /** During a rotation the device may hold either secret, so each copy goes out under both. */
+  Result disconnect(Line line) {
+    if (line.devicePort().indexOf('\uFFFD') >= 0) {
+      return new Result("unsupported", "the port's name was not UTF-8, and cannot be repeated");
+    }
+    List<Attribute> attributes = identify(line);
+    var requests = new ArrayList<Signed>();
+    int identifier = ThreadLocalRandom.current().nextInt(256);
+    for (byte[] key : keys) {
+      var secret = new Secret(key);
+      requests.add(new Signed(secret, secret.disconnectRequest(identifier++ & 0xff, attributes)));
+    }
+    try (var socket = new DatagramSocket(new InetSocketAddress(from, 0))) {
+      socket.connect(to);
+      for (Duration wait : waits) {
+        Result result = attempt(socket, requests, System.nanoTime() + wait.toNanos());
+        if (result != null) {
+          return result;
+        }
+      }
+      return Result.SILENCE;
+    } catch (PortUnreachableException e) {
+      return new Result("unreachable", "nothing listens on port " + to.getPort());
+    } catch (IOException e) {
+      return new Result("unreachable", e.toString());
+    }
+  }
+
+  /** Only what the login itself said: one attribute that does not match fails all (§3). */
+  private static List<Attribute> identify(Line line) {
+    var attributes = new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, line.user())));
+    String port = line.devicePort();
+    if (port.matches("0|[1-9][0-9]{0,9}") && Long.parseLong(port) >>> Integer.SIZE == 0) {
+      attributes.add(Attribute.integer(Attribute.NAS_PORT, Integer.parseUnsignedInt(port)));
+    } else if (!port.isEmpty()) {
+      attributes.add(Attribute.text(Attribute.NAS_PORT_ID, port));
+    }
+    int nowSeconds = (int) (System.currentTimeMillis() / 1000);
+    attributes.add(Attribute.integer(Attribute.EVENT_TIMESTAMP, nowSeconds));
+    return attributes;
+  }
+
+  private static @Nullable Result attempt(DatagramSocket socket, List<Signed> requests, long endNs)
+      throws IOException {
+    for (Signed signed : requests) {
+      byte[] bytes = signed.request().toBytes();
+      socket.send(new DatagramPacket(bytes, bytes.length));
+    }
+    Result result = null;
+    while (result == null && endNs - System.nanoTime() > 0) {
+      var datagram = new DatagramPacket(new byte[Packet.MAX_BYTES], Packet.MAX_BYTES);
+      socket.setSoTimeout((int) Math.max(1, NANOSECONDS.toMillis(endNs - System.nanoTime())));
+      try {
+        socket.receive(datagram);
+        result =
+            read(
+                Packet.read(ByteBuffer.wrap(datagram.getData(), 0, datagram.getLength())),
+                requests);
+      } catch (SocketTimeoutException | MalformedPacketException _) {
+        // Neither is an answer. The deadline decides whether to go on waiting.
+      }
+    }
+    return result;
+  }
+
+  private static @Nullable Result read(Packet reply, List<Signed> requests) {
+    if (requests.stream().noneMatch(sent -> sent.secret().verifiesReply(reply, sent.request()))) {
+      return null;
+    }
+    if (reply.code() == Code.DISCONNECT_ACK) {
+      return Result.ACKNOWLEDGED;
+    }
+    OptionalLong cause = reply.integer(Attribute.ERROR_CAUSE);
+    return new Result("nak", cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
+  }
+}

@@ -1,0 +1,217 @@
+package latchkey.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.api.LoginsQuery;
+import latchkey.client.Client;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import latchkey.lab.Patience;
+import latchkey.lab.demo.TestFleet;
+import latchkey.radius.Attribute;
+import latchkey.radius.Code;
+import latchkey.server.disconnect.DisconnectPort;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Logins, revocation reports, disconnects and explanations, by the packaged commands on a lab. */
+class OperatorCommandsIT {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  @TempDir static Path dir;
+  private static Lab lab;
+  private static TestFleet fleet;
+
+  @BeforeAll
+  static void start() throws IOException {
+    lab = Lab.up(dir.resolve("lab"), new LabOptions().brief().servers(1, 2, 1));
+    fleet = new TestFleet(lab.file());
+  }
+
+  @AfterAll
+  static void stop() {
+    fleet.close();
+    lab.close();
+  }
+
+  @Test
+  void loginsAreListedInPagesAndByDevice() throws Exception {
+    for (String region : Lab.REGIONS) {
+      for (String port : List.of("tty1", "tty\u001b[2J")) {
+        assertThat(fleet.logIn("job-0", fleet.device(region + "-ios-0"), port)).isEqualTo("yes");
+      }
+    }
+
+    JsonNode first = json("logins --user JOB-0 --limit 4");
+    JsonNode rest = json("logins --user job-0 --after " + first.get("next").asString());
+
+    var tokens = new ArrayList<>(first.findValuesAsString("token"));
+    assertThat(tokens).hasSize(4);
+    tokens.addAll(rest.findValuesAsString("token"));
+    assertThat(tokens).hasSize(6).doesNotHaveDuplicates();
+    assertThat(rest.has("next")).isFalse();
+    assertThat(run(0, "logins --user job-0 --device east-ios-0"))
+        .containsPattern("job-0 +east-ios-0 +tacacs +192.0.2.10 +tty1 +live")
+        .contains("tty?[2J")
+        .doesNotContain("west");
+
+    assertThat(run(1, "logins close job-0 east-ios-0")).contains("several lines match");
+    run(0, "logins close job-0 east-ios-0 --port tty1 --region east");
+    assertThat(fleet.run("job-0", fleet.device("east-ios-0"), "tty1", "show version"))
+        .isEqualTo("no (no_login)");
+    assertThat(json("logins --user job-0 --device east-ios-0").get("logins")).hasSize(1);
+  }
+
+  @Test
+  void onlyAnAdminLiftsABarAndThatIsAudited() throws Exception {
+    LabFile.Device device = fleet.device("west-nxos-0");
+    assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("yes");
+    assertThat(run(0, "revoke job-2")).contains("west: enforced").doesNotContain("west-nxos-0");
+    assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("no (barred)");
+    assertThat(run(0, "logins --user job-2")).containsPattern("west-nxos-0 .* revoked");
+
+    Path key = Files.writeString(dir.resolve("key"), lab.file().jobs().get(2).key());
+    assertThat(run(1, "logins close job-2 west-nxos-0 --key-file " + key))
+        .contains("Only an admin");
+    assertThat(run(0, "logins close job-2 west-nxos-0 --reason checked --region west"))
+        .contains("Closed the line of job-2 on west-nxos-0");
+
+    assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("yes");
+    awaitAudit("west", "\"close_line\",\"outcome\":\"ok\"", ":admin", "west-nxos-0", "checked");
+    awaitAudit("west", "\"list_logins\",\"outcome\":\"not_admin\"", ":job-2");
+  }
+
+  @Test
+  void aRevocationListsWhatItCannotStop() throws Exception {
+    fleet.logIn("job-3", fleet.device("east-junos-0"), "");
+    fleet.logIn("job-3", fleet.device("east-ios-0"), "tty9");
+    fleet.logInOverRadius("job-3", fleet.device("central-eos-0"), 3);
+    fleet.logIn("job-4", fleet.device("east-junos-0"), "");
+
+    assertThat(run(0, "revoke job-3"))
+        .startsWith("Saved at index")
+        .contains("west: enforced.", "central: enforced.", "east: enforced.")
+        .containsPattern("job-3 +east-junos-0 +tacacs .* unstoppable ")
+        .containsPattern("job-3 +central-eos-0 +radius +- +3 +unstoppable ")
+        .doesNotContain("east-ios-0", "job-4");
+
+    String token = json("logins --user job-4").at("/logins/0/token").asString();
+    JsonNode report = json("revoke --report " + token).get("enforcement");
+    assertThat(report.findValuesAsString("token")).containsExactly(token);
+    assertThat(json("revoke " + token).has("enforcement")).isFalse();
+  }
+
+  @Test
+  void aCutRegionIsReportedAndDisconnectsOnceItHeals() throws Exception {
+    LabFile.Device device = fleet.device("east-linux-0");
+    try (var port = new DisconnectPort(device.address(), device.secret())) {
+      fleet.setDisconnectPort(device, port.address().getPort());
+      fleet.logInOverRadius("job-5", device, 11);
+      fleet.logInOverRadius("job-6", device, 12);
+
+      lab.cut("east");
+      try {
+        assertThat(run(0, "revoke job-5 --region west"))
+            .contains("central: enforced.", "east: cut off", "Logins in east are unknown.");
+        assertThat(run(4, "logins --region west")).contains("east did not answer");
+        assertThat(run(4, "logins --user job-5 --region east")).containsPattern("11 +live");
+        assertThat(port.isQuiet()).isTrue();
+      } finally {
+        lab.heal("east");
+      }
+
+      port.take();
+      DisconnectPort.Request resend = port.take();
+      port.answer(resend, Code.DISCONNECT_ACK);
+
+      assertThat(resend.packet().text(Attribute.USER_NAME)).isEqualTo("job-5");
+      assertThat(resend.packet().integer(Attribute.NAS_PORT)).hasValue(11);
+      awaitAudit("east", "\"disconnect\",\"outcome\":\"ok\"", "job-5", "east-linux-0");
+      Client client = fleet.client(device);
+      String admin = TestFleet.signIn(client, lab.file().adminKey());
+      var pages = new LoginPages(client, admin, new LoginsQuery(null, device.name(), false, 0));
+      Patience.await(
+          TestFleet.PATIENCE, () -> pages.read(null, 9).logins().size() == 1, () -> "still listed");
+      assertThat(pages.read(null, 9).logins().getFirst().line().user()).isEqualTo("job-6");
+    }
+  }
+
+  @Test
+  void anotherServerDisconnectsWhenTheFirstIsDownAndARefusalStaysListed() throws Exception {
+    LabFile.Device device = fleet.device("central-linux-0");
+    List<String> first = List.of(lab.file().region("central").servers().getFirst().id());
+    try (var port = new DisconnectPort(device.address(), device.secret())) {
+      fleet.setDisconnectPort(device, port.address().getPort());
+      fleet.logInOverRadius("job-7", device, 21);
+      lab.kill(first, false);
+
+      run(0, "revoke job-7 --no-report");
+      port.answer(port.take(), Code.DISCONNECT_NAK, Attribute.integer(Attribute.ERROR_CAUSE, 503));
+
+      awaitAudit("central", "\"disconnect\",\"outcome\":\"nak\"", "job-7", "Error-Cause 503");
+      assertThat(run(0, "logins --unstoppable --user job-7")).containsPattern("21 +unstoppable\\*");
+    } finally {
+      lab.start(first);
+      lab.awaitServing(first, TestFleet.PATIENCE);
+    }
+  }
+
+  @Test
+  void anExplanationNamesTheGrantRoleAndRule() throws Exception {
+    assertThat(run(3, "policy explain job-0 west-ios-0 show clock ; do RELOAD in 5"))
+        .isEqualToIgnoringNewLines(
+            """
+            Denied.
+              grant    operator
+              role     operator
+              rule     1: deny (reload|erase)( .*)?
+              command  reload in 5
+            """);
+    assertThat(run(0, "policy explain job-0 west-junos-0 configure"))
+        .contains("2: permit .*", "never asks");
+    assertThat(run(3, "policy explain job-1 west-ios-0 configure"))
+        .contains("read-only", "none matches");
+    assertThat(run(3, "policy explain admin west-ios-0 exit")).contains("no grant gives admin");
+    assertThat(run(1, "policy explain job-0 nowhere exit")).contains("no device nowhere");
+  }
+
+  private static void awaitAudit(String region, String... words) {
+    Patience.await(
+        TestFleet.PATIENCE,
+        () ->
+            lab.file().region(region).servers().stream()
+                .flatMap(server -> audit(server).stream())
+                .anyMatch(line -> List.of(words).stream().allMatch(line::contains)),
+        () -> "no audit record has " + List.of(words));
+  }
+
+  private static List<String> audit(LabFile.Server server) {
+    try {
+      return Files.readAllLines(Path.of(server.auditDir(), "audit.jsonl"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static JsonNode json(String line) throws Exception {
+    return JSON.readTree(run(0, line + " --json"));
+  }
+
+  private static String run(int exit, String line) throws Exception {
+    Object[] words = (line + " --lab " + dir.resolve("lab")).split(" ", -1);
+    Launcher.Result result = Launcher.run(dir, words);
+    assertThat(result.status()).as("%s: %s", line, result.output()).isEqualTo(exit);
+    return result.output();
+  }
+}

@@ -1,0 +1,81 @@
+package latchkey.server.disconnect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.radius.Attribute;
+import latchkey.radius.Code;
+import latchkey.radius.Packet;
+import latchkey.radius.Secret;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ExchangeTest {
+  private static final Duration BRIEF = Duration.ofMillis(20);
+  private static final List<Duration> PATIENT = List.of(Duration.ofMinutes(1));
+
+  @AutoClose private final DisconnectPort device = new DisconnectPort("127.0.0.1", "held");
+
+  ExchangeTest() throws IOException {}
+
+  @Test
+  void aSilentDeviceGetsABoundedNumberOfIdenticalCopies() throws Exception {
+    assertThat(start("7", List.of(BRIEF, BRIEF, BRIEF), "held").join())
+        .isEqualTo(Exchange.Result.SILENCE);
+
+    byte[] first = device.take().packet().toBytes();
+    assertThat(device.take().packet().toBytes()).isEqualTo(first);
+    assertThat(device.take().packet().toBytes()).isEqualTo(first);
+    assertThat(device.isQuiet()).isTrue();
+  }
+
+  @Test
+  void eitherSecretOfARotationWillDo() throws Exception {
+    var result = start("4294967295", PATIENT, "next", "held");
+
+    DisconnectPort.Request request = device.take();
+    device.answer(request, Code.DISCONNECT_ACK);
+
+    assertThat(request.packet().integer(Attribute.NAS_PORT)).hasValue(4294967295L);
+    assertThat(result.join()).isEqualTo(Exchange.Result.ACKNOWLEDGED);
+  }
+
+  @Test
+  void onlyAReplyUnderTheSecretCounts() throws Exception {
+    var result = start("tty2", PATIENT, "held");
+
+    DisconnectPort.Request request = device.take();
+    Packet wrong =
+        new Secret("other".getBytes(UTF_8)).reply(request.packet(), Code.DISCONNECT_ACK, List.of());
+    device.send(request, wrong.toBytes());
+    device.send(request, new byte[3]);
+    device.answer(request, Code.DISCONNECT_NAK, Attribute.integer(Attribute.ERROR_CAUSE, 503));
+
+    assertThat(request.packet().text(Attribute.NAS_PORT_ID)).isEqualTo("tty2");
+    assertThat(result.join()).isEqualTo(new Exchange.Result("nak", "Error-Cause 503"));
+  }
+
+  @Test
+  void aPortThatCannotBeRepeatedIsNotLeftOut() throws Exception {
+    assertThat(start("\uFFFD".repeat(253), PATIENT, "held").join().outcome())
+        .isEqualTo("unsupported");
+    assertThat(device.isQuiet()).isTrue();
+  }
+
+  private CompletableFuture<Exchange.Result> start(
+      String port, List<Duration> waits, String... secrets) {
+    List<byte[]> keys = Stream.of(secrets).map(secret -> secret.getBytes(UTF_8)).toList();
+    var exchange = new Exchange(InetAddress.getLoopbackAddress(), device.address(), keys, waits);
+    var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED);
+    return CompletableFuture.supplyAsync(
+        () -> exchange.disconnect(line), Thread::startVirtualThread);
+  }
+}
