@@ -15,19 +15,6 @@ import java.util.List;
 /** HAProxy on loopback, in front of one TACACS+ port, as the manual configures it. */
 final class Haproxy implements AutoCloseable {
   private static final InetAddress HOST = InetAddress.getLoopbackAddress();
-  private static final String CONFIG =
-      """
-      global
-        nbthread 1
-        maxconn 100
-      listen tacacs
-        bind %s
-        mode tcp
-        timeout connect 1s
-        timeout client 11m
-        timeout server 11m
-        server latchkey %s send-proxy-v2 check inter 500ms
-      """;
 
   private final int port;
   private final Process process;
@@ -36,8 +23,7 @@ final class Haproxy implements AutoCloseable {
     try (var free = new ServerSocket(0, 1, HOST)) {
       port = free.getLocalPort();
     }
-    Path config =
-        Files.writeString(dir.resolve("haproxy.cfg"), CONFIG.formatted(address(), server));
+    Path config = Files.writeString(dir.resolve("haproxy.cfg"), config(server));
     process = Tool.HAPROXY.start(List.of("-db", "-f", config.toString()));
     while (!listens()) {
       if (!process.isAlive()) {
@@ -54,6 +40,22 @@ final class Haproxy implements AutoCloseable {
   @Override
   public void close() {
     process.destroy();
+  }
+
+  private String config(String server) {
+    return """
+      global
+        nbthread 1
+        maxconn 100
+      listen tacacs
+        bind %s
+        mode tcp
+        timeout connect 1s
+        timeout client 11m
+        timeout server 11m
+        server latchkey %s send-proxy-v2 check inter 500ms
+      """
+        .formatted(address(), server);
   }
 
   private boolean listens() throws IOException {
