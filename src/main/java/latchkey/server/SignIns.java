@@ -97,6 +97,10 @@ public final class SignIns {
   private SignIn trade(Optional<JobKey> parsed) {
     JobKey key = parsed.orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS));
     View view = core.view();
+    if (view.index() == 0) {
+      // A new cluster's leases can come before its first admin does.
+      throw new Refused(Refusal.NO_LEASE);
+    }
     Account account = view.estate().accounts().get(key.subject().principal());
     if (account == null || !account.keys().contains(key.stored())) {
       throw new Refused(Refusal.BAD_CREDENTIALS);
