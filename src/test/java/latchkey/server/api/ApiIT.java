@@ -75,6 +75,10 @@ class ApiIT {
                 .at("/diff/added")
                 .asInt())
         .isEqualTo(1);
+    JsonNode resealed = call(200, "/v1/reseals", admin, "{'request_id': 's'}").get("diff");
+    assertThat(resealed.get("changed").asInt()).isZero();
+    assertThat(resealed.get("unchanged").asInt()).isPositive();
+    assertThat(code(403, "/v1/reseals", job, "{'request_id': 's'}")).isEqualTo("not_admin");
     assertThat(call(200, "/v1/cluster", job, null).findValuesAsString("state"))
         .contains("leader", "follower", "current");
     enrol(lab.file().engineers().getLast().name());

@@ -1,0 +1,65 @@
+package latchkey.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the deployment page's own commands on the release archive, as a user other than root. */
+@Timeout(300)
+class DeployingIT {
+  private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
+  private static final Pattern UNPACK = Pattern.compile("tar -xzf (\\S+)\ncd \\S+\n");
+  private static final String CLEAN_UP =
+      """
+      trap 'kill $(jobs -p) 2>/dev/null || true; wait
+        sed -n "s/^run_dir: //p" ~/trial/cluster/*/config.yaml | xargs rm -rf' EXIT
+      """;
+
+  @TempDir Path home;
+
+  @Test
+  void theTrialClusterAcceptsATokenOnce() throws Exception {
+    Tool.RADCLIENT.require();
+    String page = Files.readString(Path.of("docs/deploying.md"));
+    var unpack = UNPACK.matcher(page).results().findFirst().orElseThrow();
+    Files.copy(Path.of("target", unpack.group(1)), home.resolve(unpack.group(1)));
+    var script = new StringBuilder(CLEAN_UP);
+    script.append(unpack.group());
+    SHELL_BLOCK
+        .matcher(page.substring(page.indexOf("## 2."), page.indexOf("## 3.")))
+        .results()
+        .forEach(block -> script.append(block.group(1)));
+
+    String output = run(script.toString());
+
+    assertThat(output)
+        .containsSubsequence("Access-Accept", "Access-Reject", "The second try was refused.")
+        .doesNotContain("The first try was refused.");
+  }
+
+  private String run(String script) throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of("bash", "-ec", script));
+    if (new UnixSystem().getUid() == 0) {
+      Files.setPosixFilePermissions(home, PosixFilePermissions.fromString("rwxrwxrwx"));
+      command.addAll(0, List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"));
+    }
+    Path output = home.resolve("output");
+    var builder = new ProcessBuilder(command).directory(home.toFile());
+    builder.environment().put("HOME", home.toString());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    int status =
+        builder.redirectErrorStream(true).redirectOutput(output.toFile()).start().waitFor();
+    assertThat(status).as(Files.readString(output)).isZero();
+    return Files.readString(output);
+  }
+}
