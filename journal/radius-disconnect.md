@@ -30,6 +30,10 @@ A pass reads every login of the region's shards, 5,000 to a request, at most onc
 change. An inventory with no disconnect port causes no pass at all. The cost of a pass under a heal flood is
 not measured.
 
+On a lab with two shards and two servers in the region and an 80 ms round trip, one revocation hit 300 logins on
+four mock devices. Exactly 300 requests came, all from one server, the first 0.5 s after "saved" and the last at
+6.8 s. That is one run.
+
 ## What changed on the way
 
 - The first listing returned all matches among 5,000 logins. At 50 requests a second, the last of such a page
