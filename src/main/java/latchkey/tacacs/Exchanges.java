@@ -25,6 +25,9 @@ final class Exchanges {
   static final int MAX_OPEN_PER_TYPE = 4096;
   static final long PROMPT_MS = 120_000;
 
+  /** A reply to this one would wrap to 0, which RFC 8907 §4.1 forbids. */
+  private static final int LAST_SEQUENCE = 255;
+
   private record Prompt(Dialogue.Asking asking, int nextSequence, byte[] key, long expiresMs) {}
 
   private final Transport transport;
@@ -80,7 +83,9 @@ final class Exchanges {
   /** Takes the answer to a prompt. One that comes too late or out of turn fails its login only. */
   void resume(Packet packet, Client client) throws MalformedPacketException {
     Header header = packet.header();
-    if (header.type() != Header.AUTHENTICATION || !header.fromClient()) {
+    if (header.type() != Header.AUTHENTICATION
+        || !header.fromClient()
+        || header.sequence() == LAST_SEQUENCE) {
       throw new MalformedPacketException("a packet is out of sequence");
     }
     Prompt prompt = prompts.remove(header.sessionId());

@@ -45,7 +45,7 @@ public final class ConnectionFuzzer implements Target {
         .containsExactlyElementsOf(trickled.replies);
     for (byte[] bytes : whole.replies) {
       Packet reply = Packet.read(ByteBuffer.wrap(bytes));
-      assertThat(reply.header().fromClient()).as("a reply's sequence number is odd").isFalse();
+      assertThat(reply.header().sequence()).isEven().isPositive();
       if (reply.obfuscated().length > 0) {
         assertThat(reply.open(KEY).toString()).doesNotContain("Internal error");
       }

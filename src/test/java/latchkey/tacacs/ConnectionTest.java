@@ -92,6 +92,14 @@ class ConnectionTest {
   }
 
   @Test
+  void aSequenceNumberNeverWraps() {
+    var last = new Header(Header.VERSION_DEFAULT, Header.AUTHENTICATION, 255, 0, 1);
+    wire.feed(Packet.seal(last, new AuthenticationContinue("right", false), KEY).toBytes());
+    assertThat(wire.replies).isEmpty();
+    assertThat(wire.closed).isTrue();
+  }
+
+  @Test
   void anOversizedPacketIsDroppedAtItsHeader() {
     byte[] header = new Packet(Header.opening(SHOW, 1, false), new byte[0]).toBytes();
     ByteBuffer.wrap(header).putInt(8, Packet.MAX_BYTES - Header.BYTES + 1);
