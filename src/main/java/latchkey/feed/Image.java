@@ -24,7 +24,13 @@ public final class Image {
 
     record Standings(List<Marks.Standing> standings) implements Content {}
 
-    record Credentials(List<long[]> buckets) implements Content {}
+    record Credentials(List<long[]> buckets) implements Content {
+      public Credentials {
+        if (buckets.stream().anyMatch(bucket -> bucket.length == 0 || bucket.length % 2 != 0)) {
+          throw new IllegalArgumentException("a bucket holds one or more pairs");
+        }
+      }
+    }
 
     record Chunk(long bulk, List<Edit> edits) implements Content {}
   }

@@ -21,6 +21,7 @@ public final class SnapshotFuzzer implements Target {
   private static final Seal SEAL = new Seal(Sample.KEYRING, "cluster", "west");
   private static final Span BASE = Span.base(3);
   private static final Span INCREMENT = Span.increment(3, 4);
+  private static final byte[] AN_EMPTY_BUCKET_OF_MARKS = {6, 2, 0};
   private static final List<byte[]> DELTAS =
       List.of(
           Delta.CODEC.encode(new Delta.Edited(Sample.EDITS)),
@@ -42,6 +43,7 @@ public final class SnapshotFuzzer implements Target {
     var seeds = new ArrayList<>(DELTAS);
     image.forEach(part -> seeds.add(part.bytes()));
     seeds.add(base);
+    seeds.add(AN_EMPTY_BUCKET_OF_MARKS);
     return seeds;
   }
 
