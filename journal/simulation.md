@@ -58,6 +58,10 @@ assumption, and the random faults set such a clock right while two members of it
 
 The last is the reason to plant bugs: that check had been "tested" 2,001 times in 200 seeds.
 
+Checked by someone who did not write them: P8 is stricter, and P7 gives up only a member that was dead before a cut and restarts in it.
+P2's pair was allowed at any time; it now is only once the first use is 60 s old. Setting clocks right is narrower, not as strict:
+it stands on the stated assumption alone, and nothing now checks the other promises in that state.
+
 ## Cost
 
 A seed takes 0.2 CPU-s: 10,000 took 2,070. The profile is flat: encoding about a fifth, snapshots an

@@ -49,3 +49,6 @@ wake-ups, but would add up to 1 ms to every measured wait.
 A Linux host that is given `do show clock` as `/usr/bin/do show clock` is rightly denied: that is
 another program. The first drill with such a line reported 24 wrong denials, and the fault was the
 simulated device's (da5c8f2).
+
+Checked by someone who did not write them: 9740a7d, 34671c6, da5c8f2 and a529707 excuse no wrong answer, and `cut-and-storm.json` only
+gained a cut. A request that never gets a connection still counts as unexplained. One thing is no longer tried: thousands of clients opening TLS to a cold server at once.

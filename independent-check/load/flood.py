@@ -36,6 +36,7 @@ def _open_logins(stage, rng, region):
 
 def _flood(stage, rng, region, live_ids):
     ids = live_ids + [_lookalike(rng.choice(live_ids)) for _ in range(MARKS - len(live_ids))]
+    rng.shuffle(ids)
     marks = [("revoke", "token", each) for each in ids]
     connected = [server for server in stage.fleet.servers if server.region != region]
     batches = [(marks[at::BATCHES], own) for at, own in enumerate(_forks(rng, BATCHES))]

@@ -41,6 +41,7 @@ def override_a_store_then_a_directory_member(scene):
 def _directory_member(scene):
     """With no record and one peer gone. Marks may be lost, so every earlier sign-in must end."""
     member, west, login = scene.fleet.directories["west"], scene.server("west"), scene.login("west")
+    sign_in = scene.sign_in("west")
     scene.lab.kill(scene.fleet.directories["east"])
     scene.lab.start(member)
     waits_for = _stays_waiting(scene, member)
@@ -49,6 +50,8 @@ def _directory_member(scene):
         ended = poll(lambda: scene.devices.command(west, login).says_revoked, RECOVERY_S)
         expect(ended, "the override to end earlier logins")
         seconds = time.time() - began
+        call, _ = scene.api.mint(west, sign_in, login.device)
+        expect(call.says_revoked, "the override to end earlier sign-ins", call)
         scene.sign_in_as_admin()
         scene.seconds_to_save("west")
         scene.seconds_to_serve("west")

@@ -77,6 +77,7 @@ class RightsTest {
   @Test
   void onlySystemDirectoriesAreTakenOffAProgramsPath() {
     assertThat(rights(true, READER).permits("/usr/local/bin/show version")).isTrue();
+    assertThat(rights(true, READER).permits("/usr/bin/do show version")).isFalse();
     assertThat(rights(true, READER).permits("/tmp/show version")).isFalse();
     assertThat(rights(true, READER).permits("/usr/bin/../../tmp/show version")).isFalse();
   }

@@ -49,7 +49,14 @@ record RedemptionCheck(Judge judge, History history, Revocations revocations, Ta
       if (copy != first && copy.outcome().isDecided()) {
         boolean late = copy.endedMs() > shell.firstSentMs() + RECEIPT_MS;
         // A second use leaves no receipt. It stays refused, in other words once the token is gone.
-        boolean forgotten = first.outcome() == ALREADY_USED && copy.outcome() == UNKNOWN_TOKEN;
+        boolean forgotten =
+            first.outcome() == ALREADY_USED
+                && copy.outcome() == UNKNOWN_TOKEN
+                && rivalsOf(shell).stream()
+                    .anyMatch(
+                        rival ->
+                            !rival.copies.isEmpty()
+                                && copy.endedMs() > rival.firstSentMs() + RECEIPT_MS);
         tally.check(
             P2_A_RESEND_GETS_THE_SAME_ANSWER,
             copy.outcome() == first.outcome() || forgotten || (late && !copy.outcome().isYes()),
