@@ -52,3 +52,10 @@ simulated device's (da5c8f2).
 
 Checked by someone who did not write them: 9740a7d, 34671c6, da5c8f2 and a529707 excuse no wrong answer, and `cut-and-storm.json` only
 gained a cut. A request that never gets a connection still counts as unexplained. One thing is no longer tried: thousands of clients opening TLS to a cold server at once.
+
+## The window held back sign-ins in a cut
+
+A full-scale `restart-storm` (seed 20817038) had no violation and still failed: 14 of 1,031
+revocations were never sent. A killed server halves the window to two connections, and in a cut each
+refusal rightly takes 3 s, so the load throttled itself and gave up on its own queue. Sign-ins and
+marks now always have 48. The drill sends more than before, and no check changed.

@@ -74,7 +74,7 @@ public final class LoadProcess implements AutoCloseable {
     var admin = new Client(transport, servers).signIn(SignInRequest.withKey(plan.lab().adminKey()));
     adminCredential = await(admin).credential();
     Stage stage = stage("prepare", preparing, PREPARATION_LIMIT_US);
-    var api = new Api(stage, transport);
+    var api = Api.forSessions(stage, transport);
     var preparation =
         new Preparation(
             new Admin(stage, api, adminCredential),
@@ -102,7 +102,7 @@ public final class LoadProcess implements AutoCloseable {
       var part = plan.part().slice(thread, threads);
       building.add(
           CompletableFuture.supplyAsync(
-              () -> new Site(stage, part, new Api(stage, transport), accounts, proxied),
+              () -> new Site(stage, part, Api.forSessions(stage, transport), accounts, proxied),
               stage.reactor()));
     }
     List<Site> sites = building.stream().map(LoadProcess::await).toList();
@@ -112,7 +112,7 @@ public final class LoadProcess implements AutoCloseable {
     }
     sites.forEach(Site::start);
     Stage stage = stage("operations", clock, plan.closingUs());
-    var api = new Api(stage, transport);
+    var api = Api.forOperations(stage, transport);
     var operations =
         new Operations(
             new Admin(stage, api, adminCredential),

@@ -46,11 +46,21 @@ public final class Api {
   private final List<URI> servers;
   private final List<Connections> connections;
 
-  public Api(Stage stage, Transport transport) {
+  /** For mints and the preparation, whose requests are many and quick. */
+  public static Api forSessions(Stage stage, Transport transport) {
+    return new Api(stage, transport, 2);
+  }
+
+  /** For sign-ins and marks, which are few, and in a cut rightly take seconds to be refused. */
+  public static Api forOperations(Stage stage, Transport transport) {
+    return new Api(stage, transport, Connections.MOST);
+  }
+
+  private Api(Stage stage, Transport transport, int leastConnections) {
     this.stage = stage;
     this.transport = transport;
     this.servers = stage.plan().lab().servers().stream().map(it -> URI.create(it.api())).toList();
-    this.connections = servers.stream().map(_ -> new Connections()).toList();
+    this.connections = servers.stream().map(_ -> new Connections(leastConnections)).toList();
   }
 
   /** A token that a lost reply held is never used, so a mint in doubt is simply given up. */

@@ -9,8 +9,7 @@ import java.util.Queue;
  * number grows only as answers come, and halves when one is lost.
  */
 final class Connections {
-  private static final int LEAST = 2;
-  private static final int MOST = 48;
+  static final int MOST = 48;
 
   /** A request that is waiting its turn. */
   interface Waiter {
@@ -19,8 +18,14 @@ final class Connections {
   }
 
   private final Queue<Waiter> waiting = new ArrayDeque<>();
-  private int allowed = LEAST;
+  private final int least;
+  private int allowed;
   private int busy;
+
+  Connections(int least) {
+    this.least = least;
+    this.allowed = least;
+  }
 
   void use(Waiter waiter) {
     waiting.add(waiter);
@@ -28,7 +33,7 @@ final class Connections {
   }
 
   void free(boolean answered) {
-    allowed = Math.clamp(answered ? allowed + 1 : allowed / 2, LEAST, MOST);
+    allowed = Math.clamp(answered ? allowed + 1 : allowed / 2, least, MOST);
     busy--;
     sendWaiting();
   }
