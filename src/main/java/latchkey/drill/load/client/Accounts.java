@@ -51,8 +51,9 @@ public final class Accounts {
 
   /** Any sign-in, however little it is used. */
   public @Nullable Holder drawAny(RandomGenerator random) {
-    return IntStream.range(0, MOST_DRAWS)
-        .mapToObj(_ -> held.get(random.nextInt(held.length())))
+    // Few may be signed in, so when the draws all miss, every principal is tried in turn.
+    return IntStream.range(-MOST_DRAWS, held.length())
+        .mapToObj(turn -> held.get(turn < 0 ? random.nextInt(held.length()) : turn))
         .filter(holder -> holder != null)
         .findFirst()
         .orElse(null);
