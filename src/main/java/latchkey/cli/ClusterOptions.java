@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import latchkey.client.HttpsTransport;
 import latchkey.lab.LabFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -16,7 +18,6 @@ final class ClusterOptions {
       names = "--server",
       split = ",",
       paramLabel = "URL",
-      defaultValue = "${env:LATCHKEY_SERVERS}",
       description =
           "Servers to try, in order (default: LATCHKEY_SERVERS, or those of the last login).")
   private @Nullable List<URI> servers;
@@ -24,7 +25,6 @@ final class ClusterOptions {
   @Option(
       names = "--ca",
       paramLabel = "FILE",
-      defaultValue = "${env:LATCHKEY_CA}",
       description =
           "The PEM that signs their certificates (default: LATCHKEY_CA, or as at the last login).")
   private @Nullable Path ca;
@@ -54,11 +54,7 @@ final class ClusterOptions {
 
   /** The job key that the caller gave, if any. */
   Optional<String> key() throws IOException {
-    return keyFile != null
-        ? Optional.of(Secrets.inFile(keyFile))
-        : Optional.ofNullable(System.getenv("LATCHKEY_KEY"))
-            .map(String::strip)
-            .filter(key -> !key.isEmpty());
+    return keyFile != null ? Optional.of(Secrets.inFile(keyFile)) : variable("LATCHKEY_KEY");
   }
 
   /** Connects as the given key, or else as the lab's admin, or else as the last login. */
@@ -67,6 +63,7 @@ final class ClusterOptions {
   }
 
   Connection connect(Function<LabFile, String> labKey) throws IOException {
+    HttpsTransport.warmUp();
     Optional<LabFile> lab = lab();
     if (lab.isPresent()) {
       List<LabFile.Server> known =
@@ -78,13 +75,37 @@ final class ClusterOptions {
     if (labRegion != null) {
       throw new IllegalArgumentException("--region needs --lab");
     }
-    List<URI> urls = servers != null ? servers : lastLogin().servers();
+    List<URI> urls = servers();
     for (URI url : urls) {
       if (!"https".equals(url.getScheme()) || url.getHost() == null) {
         throw new IllegalArgumentException("a server is written https://HOST:PORT, not " + url);
       }
     }
-    return new Connection(urls, ca != null ? ca : Path.of(lastLogin().ca()), key().orElse(null));
+    return new Connection(urls, ca(), key().orElse(null));
+  }
+
+  private List<URI> servers() throws IOException {
+    if (servers != null) {
+      return servers;
+    }
+    Optional<String> listed = variable("LATCHKEY_SERVERS");
+    return listed.isPresent()
+        ? Stream.of(listed.get().split(",")).map(String::strip).map(URI::create).toList()
+        : lastLogin().servers();
+  }
+
+  private Path ca() throws IOException {
+    if (ca != null) {
+      return ca;
+    }
+    Optional<String> named = variable("LATCHKEY_CA");
+    return Path.of(named.isPresent() ? named.get() : lastLogin().ca());
+  }
+
+  private static Optional<String> variable(String name) {
+    return Optional.ofNullable(System.getenv(name))
+        .map(String::strip)
+        .filter(value -> !value.isEmpty());
   }
 
   private static SavedSignIn lastLogin() throws IOException {

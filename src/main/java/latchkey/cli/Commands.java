@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import latchkey.client.NoAnswerException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -102,6 +103,9 @@ final class Commands {
           describe(wrapper.getCause());
       case CompletionException wrapper when wrapper.getCause() instanceof Exception cause ->
           describe(cause);
+      case NoAnswerException silence ->
+          "no server answered. Check the network, --server and --ca. The last one tried was "
+              + silence.getMessage();
       case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
       case AccessDeniedException denied -> denied.getFile() + ": permission denied";
       default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());

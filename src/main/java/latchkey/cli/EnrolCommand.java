@@ -1,5 +1,7 @@
 package latchkey.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.Callable;
@@ -62,7 +64,8 @@ final class EnrolCommand implements Callable<Integer> {
 
   private static void show(String link) {
     if (Secrets.areTyped()) {
-      System.out.print(QrCode.forTerminal(link));
+      // Terminals speak UTF-8 even where the locale does not say so.
+      System.out.writeBytes(QrCode.forTerminal(link).getBytes(UTF_8));
     }
     System.out.println("Add this to your authenticator app, then type the code that it shows.");
     System.out.println(link);

@@ -28,6 +28,14 @@ final class TokenCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** The command with no options. */
+  static int printFor(String device) throws IOException {
+    try (Connection connection = new ClusterOptions().connect()) {
+      System.out.println(connection.mint(device).token());
+    }
+    return 0;
+  }
+
   static String firstJobKey(LabFile lab) {
     return lab.jobs().isEmpty() ? lab.adminKey() : lab.jobs().getFirst().key();
   }

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import latchkey.client.Transport.Request;
@@ -112,6 +113,9 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
   }
 
   static String describe(Throwable failure) {
+    if (failure.getCause() instanceof CertificateException) {
+      return "its certificate is not trusted (" + failure.getMessage() + ")";
+    }
     return requireNonNullElse(failure.getMessage(), "the connection closed");
   }
 }

@@ -9,12 +9,18 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 
 /**
  * HTTP/1.1 over TLS, with kept connections. Futures complete on this transport's threads: do not
@@ -39,6 +45,26 @@ public final class HttpsTransport implements Transport, AutoCloseable {
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("api-client", true), NioIoHandler.newFactory());
+  }
+
+  /** Loads TLS on another thread, while a short-lived caller reads its settings. */
+  public static void warmUp() {
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                SSLContext context = SSLContext.getInstance("TLS");
+                context.init(null, new TrustManager[0], null);
+                SSLEngine engine = context.createSSLEngine();
+                engine.setUseClientMode(true);
+                engine.wrap(
+                    ByteBuffer.allocate(0),
+                    ByteBuffer.allocate(engine.getSession().getPacketBufferSize()));
+              } catch (GeneralSecurityException | SSLException _) {
+                // The real connection meets the same failure, and reports it.
+              }
+            });
   }
 
   @Override

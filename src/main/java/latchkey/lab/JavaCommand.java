@@ -15,25 +15,37 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The command for another JVM that runs this same code, with the flags that the launcher gives. */
-final class JavaCommand {
+public final class JavaCommand {
   private JavaCommand() {}
 
   /** All of the command that comes before the main class. The role names a file under jvm/. */
-  static List<String> forRole(String role) throws IOException {
+  public static List<String> forRole(String role) throws IOException {
+    List<String> command = withFlags(role);
+    command.addAll(classes());
+    return command;
+  }
+
+  /** The same for a command that leaves what it has loaded in a cache of this name, by the jar. */
+  public static List<String> recording(String cacheName) throws IOException {
+    List<String> command = withFlags("command");
+    command.addAll(
+        List.of("-XX:AOTCacheOutput=" + jar().resolveSibling(cacheName), "-cp", jar().toString()));
+    return command;
+  }
+
+  private static List<String> withFlags(String role) throws IOException {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags("common"));
     command.addAll(flags(role));
     String extra = System.getenv().getOrDefault("LATCHKEY_JAVA_OPTIONS", "");
     Stream.of(extra.split(" ")).filter(flag -> !flag.isEmpty()).forEach(command::add);
-    command.addAll(classes());
     return command;
   }
 
   /** The jar names its libraries itself, and the cache beside it fits no other class path. */
   private static List<String> classes() {
-    var source = JavaCommand.class.getProtectionDomain().getCodeSource().getLocation();
-    Path jar = Path.of(URI.create(source.toString()));
+    Path jar = jar();
     if (Files.isRegularFile(jar)) {
       return List.of("-XX:AOTCache=" + jar.resolveSibling("latchkey.aot"), "-cp", jar.toString());
     }
@@ -42,6 +54,11 @@ final class JavaCommand {
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator)));
+  }
+
+  private static Path jar() {
+    var source = JavaCommand.class.getProtectionDomain().getCodeSource().getLocation();
+    return Path.of(URI.create(source.toString()));
   }
 
   private static List<String> flags(String role) throws IOException {

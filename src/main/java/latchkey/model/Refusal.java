@@ -5,14 +5,18 @@ import java.util.Locale;
 /** Why the answer was no. {@link #code} is stable, and appears in the API and the audit log. */
 public enum Refusal {
   INVALID(400, "The request is not valid."),
-  BAD_CREDENTIALS(401, "The user, password, code or key is wrong, or the code was used already."),
+  BAD_CREDENTIALS(
+      401,
+      "The user, password, code or key is wrong, or the code was used already. Check them; each try needs a new code."),
   CODE_LOCKED(401, "Too many wrong codes. Wait, or ask an admin for an unlock."),
   BAD_SIGN_IN(401, "This is not a sign-in of this cluster. Sign in again."),
-  SIGN_IN_EXPIRED(401, "The sign-in has expired. Sign in again."),
+  SIGN_IN_EXPIRED(401, "The sign-in has expired. Sign in again with: latchkey login USER"),
   REVOKED(401, "Access was revoked. Sign in again."),
   LOCKED(401, "The principal or key is locked. Ask an admin."),
   DEVICE_LOCKED(403, "The device is locked. Ask an admin."),
-  NO_ROLE(403, "There is no such device, or no grant gives you a role on it."),
+  NO_ROLE(
+      403,
+      "There is no such device, or no grant gives you a role on it. Check the name, or ask an admin."),
   NOT_ADMIN(403, "Only an admin may do this."),
   UNKNOWN_SUBJECT(404, "There is no such principal or device."),
   CONFLICT(409, "The request does not fit the directory as it stands."),

@@ -99,14 +99,13 @@ class SshIT {
     assertThat(device.passwords()).hasSize(1);
     String token = device.passwords().getFirst();
 
-    long reusesBefore = reuses();
+    long reuses = audited("already_used");
     Result second = sshWithPassword(token);
 
     assertThat(second.exit()).isEqualTo(255);
     assertThat(second.output()).contains("Permission denied");
-    while (reuses() == reusesBefore) {
-      Thread.sleep(20);
-    }
+    // PAM does not show why it refuses.
+    awaitAudited("already_used", reuses + 1);
     assertThat(device.passwords()).containsExactly(token, token);
     assertThat(home).isDirectoryNotContaining("glob:**/latchkey-ssh*");
   }
@@ -147,6 +146,19 @@ class SshIT {
       assertThat(device.passwords()).hasSize(1);
       assertThat(screen).doesNotContain(device.passwords().getFirst(), "host's own");
     }
+  }
+
+  @Test
+  void aLateAskerGetsANewToken() throws Exception {
+    Files.delete(home.resolve(".ssh/known_hosts"));
+    Path slowUser = Sshd.script(home.resolve("slow-user"), "sleep 6; echo yes");
+    String mint = "\"event\":\"mint\"";
+    long mints = audited(mint);
+
+    Result result = run("SSH_ASKPASS=" + slowUser + " " + SSH + "switch -- show clock");
+
+    assertThat(result.output()).contains("the clock of job-0");
+    awaitAudited(mint, mints + 2);
   }
 
   @Test
@@ -216,11 +228,16 @@ class SshIT {
     return lab.file().region("west").servers().getFirst();
   }
 
-  /** PAM does not show why it refuses, but the audit log soon does. */
-  private static long reuses() throws IOException {
+  private static long audited(String text) throws IOException {
     return Files.readAllLines(Path.of(server().auditDir(), "audit.jsonl")).stream()
-        .filter(record -> record.contains("already_used"))
+        .filter(record -> record.contains(text))
         .count();
+  }
+
+  private static void awaitAudited(String text, long records) throws Exception {
+    while (audited(text) < records) {
+      Thread.sleep(20);
+    }
   }
 
   private Result sshWithPassword(String password) throws Exception {
