@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Joins one socket to a {@link Connection}.
  *
- * <p>What the connection asks for is done later, in {@link #settle}. So replies share a system
+ * <p>What the connection asks for in one step is done when the step ends. So replies share a system
  * call, and the last one shares a packet with the close.
  */
 final class DeviceSocket implements Transport, Poller.Watcher {
@@ -27,10 +27,10 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   private final ByteQueue unread = new ByteQueue();
   private final ByteQueue unsent = new ByteQueue();
   private boolean inputEnded;
-  private boolean unsettled;
-
-  /** No step runs after this, so the descriptor is closed once, and never used afterwards. */
   private boolean closing;
+
+  /** From here on the descriptor's number may be another socket's. */
+  private boolean closed;
 
   DeviceSocket(Worker worker, int fd, InetAddress sender) {
     this.worker = worker;
@@ -77,33 +77,24 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     return Worker.monotonicMs();
   }
 
-  /** Sends what is owed, and then closes or waits. */
-  void settle() {
-    unsettled = false;
-    guarded(this::flush);
-    if (closing) {
-      worker.admission.release(sender);
-      worker.poller.close(fd);
-    }
-  }
-
   private void step(Runnable work) {
-    if (closing) {
+    if (closed) {
       return;
     }
-    guarded(work);
-    if (!unsettled) {
-      unsettled = true;
-      worker.settleSoon(this);
-    }
-  }
-
-  private void guarded(Runnable work) {
     try {
       work.run();
+      flush();
+      if (!closing) {
+        worker.poller.watch(fd, this, !inputEnded && connection.awaitsInput(), !unsent.isEmpty());
+      }
     } catch (RuntimeException e) {
       LOG.error("Closing the TACACS+ connection from {}", sender.getHostAddress(), e);
-      close();
+      closing = true;
+    }
+    if (closing) {
+      closed = true;
+      worker.admission.release(sender);
+      worker.poller.close(fd);
     }
   }
 
@@ -137,8 +128,6 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     } else if (unsent.size() > MAX_UNSENT_BYTES) {
       worker.clients.complain(sender, "it does not read its replies");
       close();
-    } else if (!closing) {
-      worker.poller.watch(fd, this, !inputEnded && connection.awaitsInput(), !unsent.isEmpty());
     }
   }
 }

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
 import latchkey.linux.Sockets;
@@ -20,12 +18,6 @@ final class Worker {
   /** As many as one poll serves, so that new and held connections get equal turns. */
   private static final int ACCEPTS_PER_TURN = 256;
 
-  /**
-   * Requests are decided in a run, and then their replies are sent in a run. Sending is most of the
-   * work, and would push the deciding code out of the CPU's caches each time.
-   */
-  private static final int RUN_LENGTH = 32;
-
   /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
 
@@ -37,7 +29,6 @@ final class Worker {
   final Admission admission;
   private final int listening;
   private final Thread thread;
-  private final List<DeviceSocket> unsettled = new ArrayList<>();
   private boolean moreToAccept;
   private boolean stopping;
 
@@ -52,13 +43,6 @@ final class Worker {
 
   static long monotonicMs() {
     return NANOSECONDS.toMillis(System.nanoTime());
-  }
-
-  void settleSoon(DeviceSocket socket) {
-    unsettled.add(socket);
-    if (unsettled.size() == RUN_LENGTH) {
-      settle();
-    }
   }
 
   void stop() {
@@ -82,14 +66,8 @@ final class Worker {
           sweepAtMs = monotonicMs() + SWEEP_MS;
           sweep();
         }
-        settle();
       }
     }
-  }
-
-  private void settle() {
-    unsettled.forEach(DeviceSocket::settle);
-    unsettled.clear();
   }
 
   private void acceptSome() {
