@@ -21,10 +21,12 @@ import policy
 
 LATCHKEY = Path(__file__).resolve().parent.parent / "latchkey"
 SERVER = "west-server-0"
+# The generator's mode, connections and most threads. More threads would sleep more, and on
+# loopback the server pays for waking them.
 SHAPES = {
-    "per-request": ["--mode", "per-request", "--conns", "256"],
-    "held-15000": ["--mode", "single", "--conns", "15000"],
-    "held-256": ["--mode", "single", "--conns", "256"],
+    "per-request": ("per-request", 256, 20),
+    "held-15000": ("single", 15000, 8),
+    "held-256": ("single", 256, 8),
 }
 SHOWN = "per_second p99_us wrong errors timeouts server_cpu_us_per_request client_cores".split()
 
@@ -69,14 +71,17 @@ def server_pid(folder):
 def generate(args, shape, address, pid):
     """One run of the generator, with a fresh seed. Returns its report."""
     _, own_cpus, _ = cpus()
-    command = ["taskset", "-c", ",".join(own_cpus), args.generator, *SHAPES[shape]]
+    command = ["taskset", "-c", ",".join(own_cpus), args.generator] + ["--spin"] * args.spin
+    mode, connections, threads = SHAPES[shape]
     options = {
+        "mode": mode,
+        "conns": connections,
         "target": address,
         "pid": pid,
         "key": (args.dir / "key").read_text(),
         "sessions": args.dir / "sessions.tsv",
         "commands": args.dir / "commands.tsv",
-        "threads": len(own_cpus),
+        "threads": min(threads, len(own_cpus)),
         "warmup": args.warmup,
         "duration": args.seconds,
         "seed": secrets.randbits(48),
@@ -118,6 +123,7 @@ def main():
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("generator", help="the checking load generator; see docs/performance.md")
     load.add_argument("--shape", action="append", choices=SHAPES, help="default: each")
+    load.add_argument("--spin", action="store_true", help="the generator never sleeps")
     load.add_argument("--rounds", type=int, default=3)
     load.add_argument("--warmup", type=float, default=3, help="unmeasured seconds of each run")
     load.add_argument("--seconds", type=float, default=5, help="measured seconds of each run")
