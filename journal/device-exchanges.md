@@ -9,8 +9,8 @@ rules (prompts, two keys, single-connection mode, time limits) must not be writt
 ## Choice
 
 `tacacs.Connection` takes a `ByteBuffer` and calls a `Transport` of four methods. It holds no buffer,
-timer or thread. `TacacsChannel` and `TacacsListener` are all the Netty there is. The tests of limits
-move a fake clock, so they take no time. Netty is the baseline; no other listener was measured yet.
+timer or thread. `TacacsChannel` and `TacacsListener` were all the Netty there was. The tests of limits
+move a fake clock, so they take no time. [The listener](device-listener.md) was later replaced, with one method added here.
 
 ## Smaller decisions
 
