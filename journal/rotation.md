@@ -41,7 +41,7 @@ anyway. Nothing checks that every process has a step before the next is taken; t
 `MaintenanceIT` does three rolling restarts of 18 processes, replaces two members, and takes every step of each rotation, at 20
 sessions a second. All three runs had 7 CPUs, shared with other builds, and no start-up cache.
 
-| Run | Load | The work took | Commands checked | Violations |
+| Run | Load | The work took | Permits and denials checked | Violations |
 |---|---|---|---|---|
 | 1 | 90 s | 128 s, so its end had no load | 30,491 | 0 |
 | 2 | 170 s | about 115 s | 60,187 | 1 wrong denial, `no_lease` |
