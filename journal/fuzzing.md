@@ -22,5 +22,8 @@ coverage too. Replaying a stored corpus would be quicker, but would find nothing
 
 Only a writer with the key could make that image. It is now malformed, so the snapshot is skipped.
 
+A second run, 75 s a target with seed 4417, found nothing in 27 million inputs. Only 44,781 of them
+were snapshots, which cost over a millisecond each, so that target is the least searched.
+
 **What it missed.** A TACACS+ packet numbered 255 got a reply numbered 0. The target asked only that
 replies be even, and reading RFC 8907 §4.1 found it. The target now asks for more.

@@ -1,28 +1,34 @@
 package latchkey.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Random;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
+import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.JobKey;
 import latchkey.model.Keyring;
 import latchkey.model.Mark;
-import latchkey.model.Passwords;
+import latchkey.model.Marks;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
+import latchkey.model.Refusal;
 import latchkey.model.Role;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 
 /** One record of each kind. Stored samples hold these values, so they never change. */
 public final class Sample {
   public static final Keyring KEYRING = Keyring.parse("v1:" + "5a".repeat(32));
   public static final String DEVICE_SECRET = "the secret of core-1";
-  public static final JobKey KEY = JobKey.generate("backup", new Random(1));
+  public static final String PASSWORD_HASH =
+      "$argon2id$v=19$m=19456,t=2,p=1$" + "A".repeat(22) + "$" + "A".repeat(43);
+  public static final JobKey KEY =
+      JobKey.parse("lk_00000000000000b1_" + "c3".repeat(20) + "_backup").orElseThrow();
 
   public static final Device DEVICE =
       new Device(
@@ -35,7 +41,7 @@ public final class Sample {
           true,
           3799);
 
-  public static final Enrolment ENROLMENT = Enrolment.of(Passwords.DECOY, new byte[20], KEYRING);
+  public static final Enrolment ENROLMENT = Enrolment.of(PASSWORD_HASH, new byte[20], KEYRING);
 
   public static final List<Edit> EDITS =
       List.of(
@@ -58,4 +64,27 @@ public final class Sample {
   public static final Mark LOCK = new Mark(Mark.Kind.LOCK, LOCKED_JOB, 0);
 
   private Sample() {}
+
+  /** The page that has just this delta, at this index. */
+  public static Page page(long index, Delta delta) {
+    return new Page.Deltas(index - 1, List.of(Delta.CODEC.encode(delta)));
+  }
+
+  /** The view has these records, with secrets that open, and both marks. The lock came last. */
+  public static void checkHeldBy(View view) {
+    Estate estate = view.estate();
+    assertThat(EDITS).noneMatch(estate::differs);
+    Device device = estate.deviceAt(Prefix.parse("192.0.2.3"));
+    assertThat(KEYRING.open(Keyring.Purpose.DEVICE_SECRET, device.sealedSecrets().getFirst()))
+        .contains(DEVICE_SECRET.getBytes(UTF_8));
+    assertThat(estate.privilege("alice", "core-1")).isEqualTo(7);
+    assertThat(estate.rights("alice", "core-1").permits("show clock")).isTrue();
+    assertThat(estate.rights("alice", "core-1").permits("show running-config")).isFalse();
+
+    Marks marks = view.marks();
+    long serial = REVOKED_SIGN_IN.serial();
+    assertThat(marks.against(new SignIn("alice", serial, 0, 1, 0))).isEqualTo(Refusal.REVOKED);
+    assertThat(marks.against(new SignIn("alice", serial + 1, 0, 1, 0))).isNull();
+    assertThat(marks.lockOn(LOCKED_JOB)).isEqualTo(view.index());
+  }
 }

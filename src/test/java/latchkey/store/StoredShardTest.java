@@ -1,0 +1,116 @@
+package latchkey.store;
+
+import static latchkey.consensus.StoredMember.NOW_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import latchkey.consensus.Position;
+import latchkey.consensus.Promise;
+import latchkey.consensus.StoredMember;
+import latchkey.feed.Delta;
+import latchkey.feed.Sample;
+import latchkey.formats.Samples;
+import latchkey.model.Digest;
+import latchkey.model.Line;
+import latchkey.model.Refusal;
+import latchkey.model.SignIn;
+import latchkey.model.Standing;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class StoredShardTest {
+  private static final long LIFETIME_MS = 60_000;
+  private static final Promise PROMISE = new Promise(5, new Position(4, 99));
+  private static final long LIVE_SIGN_IN = 1;
+
+  // Each token is used from an address of its own, and so has a line of its own.
+  private static final int SPENT = 1;
+  private static final int UNSPENT = 2;
+  private static final int REVOKED = 3;
+  private static final int LOGGED_OUT = 4;
+  private static final int SPENT_AFTER_THE_SNAPSHOT = 5;
+
+  static List<Path> samples() throws IOException {
+    return Samples.of("store", StoredShardTest::write);
+  }
+
+  @ParameterizedTest
+  @MethodSource("samples")
+  void everyReleasesDataOpensWhole(Path sample, @TempDir Path scratch) throws IOException {
+    for (boolean fromSnapshot : List.of(true, false)) {
+      var state = new StoreState();
+      new StoredMember<>(state, StoreCommand.CODEC).open(sample, scratch, fromSnapshot);
+
+      Sample.checkHeldBy(state.mirror.view());
+      assertThat(state.confirmedAtMs()).isEqualTo(NOW_MS - 7);
+      for (int token : List.of(SPENT, SPENT_AFTER_THE_SNAPSHOT)) {
+        assertThat(refusalOf(state, redeem(token, "first"))).as("a resend").isEmpty();
+        assertThat(refusalOf(state, redeem(token, "second"))).contains(Refusal.ALREADY_USED);
+        assertThat(state.lines.summary(line(token), NOW_MS).liveForMs()).isEqualTo(LIFETIME_MS);
+      }
+      assertThat(refusalOf(state, redeem(UNSPENT, "first"))).isEmpty();
+      assertThat(state.lines.summary(line(REVOKED), NOW_MS).refusal()).contains(Refusal.REVOKED);
+      assertThat(state.lines.isBarred(line(REVOKED))).isTrue();
+      assertThat(state.lines.summary(line(LOGGED_OUT), NOW_MS).refusal())
+          .contains(Refusal.NO_LOGIN);
+      assertThat(((PromiseKeeper.Run) state.apply(new StoreCommand.BeginRun())).promise())
+          .contains(PROMISE);
+    }
+  }
+
+  private static void write(Path folder) throws IOException {
+    new StoredMember<>(new StoreState(), StoreCommand.CODEC)
+        .write(
+            folder,
+            List.of(
+                accept(1, new Delta.Edited(Sample.EDITS)),
+                new StoreCommand.Confirm(NOW_MS - 7),
+                mint(SPENT, LIVE_SIGN_IN),
+                redeem(SPENT, "first"),
+                new StoreCommand.Start(line(SPENT), "task"),
+                mint(UNSPENT, LIVE_SIGN_IN),
+                mint(REVOKED, Sample.REVOKED_SIGN_IN.serial()),
+                redeem(REVOKED, "first"),
+                accept(2, new Delta.Marked(List.of(Sample.REVOCATION))),
+                new StoreCommand.Inspect(line(REVOKED)),
+                mint(LOGGED_OUT, LIVE_SIGN_IN),
+                redeem(LOGGED_OUT, "first"),
+                new StoreCommand.Stop(line(LOGGED_OUT), "task", Digest.of("stop"), 0),
+                new StoreCommand.BeginRun(),
+                new StoreCommand.KeepPromise(NOW_MS, 1, PROMISE)),
+            List.of(
+                mint(SPENT_AFTER_THE_SNAPSHOT, LIVE_SIGN_IN),
+                redeem(SPENT_AFTER_THE_SNAPSHOT, "first"),
+                accept(3, new Delta.Marked(List.of(Sample.LOCK)))));
+  }
+
+  private static Optional<Refusal> refusalOf(StoreState state, StoreCommand redeem) {
+    return ((Redemption) state.apply(redeem)).refusal();
+  }
+
+  private static StoreCommand accept(long index, Delta delta) {
+    return new StoreCommand.Accept(Sample.page(index, delta));
+  }
+
+  private static StoreCommand mint(int token, long signInSerial) {
+    var signIn = new SignIn("alice", signInSerial, 0, 1, NOW_MS + LIFETIME_MS);
+    return new StoreCommand.Mint(Digest.of("token " + token), token, signIn, "core-1", LIFETIME_MS);
+  }
+
+  private static StoreCommand redeem(int token, String request) {
+    return new StoreCommand.Redeem(
+        Digest.of("token " + token),
+        Digest.of(request),
+        line(token),
+        Standing.CURRENT,
+        LIFETIME_MS);
+  }
+
+  private static Line line(int token) {
+    return Line.of(Sample.DEVICE, "alice", "198.51.100." + token, "0");
+  }
+}
