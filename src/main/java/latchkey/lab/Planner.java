@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes everything that a new lab needs on disk, as {@code init} would, and launches nothing. */
 final class Planner {
+  /** With a server's usual flags, 300 that take in a million marks need 145 GB. */
+  private static final int CROWD = 60;
+
   private Planner() {}
 
   static void prepare(LabFolder lab, LabOptions options, Ports ports, @Nullable Pid owner)
@@ -39,19 +42,19 @@ final class Planner {
     Init.write(topology, folder);
     lab.createControls();
 
-    int cpusEach = cpusEach(cluster.size());
     var processes = new LinkedHashMap<String, Plan.Launch>();
     List<String> keeper =
         command(
             options.pins(),
             Keeper.ID,
             "keeper",
-            cpusEach,
+            cpusEach(cluster.size()),
             Keeper.class.getName(),
             lab.dir().toString());
     processes.put(Keeper.ID, new Plan.Launch(keeper, null));
     for (Identity process : cluster) {
-      processes.put(process.id(), launch(process, folder.config(process.id()), options, cpusEach));
+      processes.put(
+          process.id(), launch(process, folder.config(process.id()), options, cluster.size()));
     }
     new Plan(processes, LabTopology.routes(topology), roundTripMs, ports.guards(), owner)
         .write(lab);
@@ -66,9 +69,10 @@ final class Planner {
     return Math.clamp(Math.ceilDiv(2 * cpus, processes), 1, cpus);
   }
 
-  private static Plan.Launch launch(Identity process, Path config, LabOptions options, int cpusEach)
-      throws IOException {
-    String usual = process.kind() == Kind.SERVER ? "server" : "member";
+  private static Plan.Launch launch(
+      Identity process, Path config, LabOptions options, int processes) throws IOException {
+    String server = processes > CROWD ? "crowded" : "server";
+    String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
     String role = ProcessConfig.role(process.kind());
     return new Plan.Launch(
@@ -76,7 +80,7 @@ final class Planner {
             options.pins(),
             process.id(),
             flags,
-            cpusEach,
+            cpusEach(processes),
             "latchkey.cli.Main",
             role,
             "--config",
