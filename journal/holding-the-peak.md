@@ -1,0 +1,39 @@
+# Holding the peak on one machine
+
+## The problem
+
+The first full-scale drills gave right answers and 20-second waits. The machine had 32 CPUs for 18
+cluster processes, the relay and the load, and other work besides, so none of these figures is a
+clean comparison. They are single runs, good for finding a bottleneck and no more.
+
+## What we found, in order
+
+| Step | How we knew | Effect |
+|---|---|---|
+| The ahead-of-time cache replayed its rehearsal's compiler choices, and the rehearsal ran without C2 | A flat profile full of un-inlined getters, and `Compiler.codelist` showing 6,208 methods at tier 1 | 8464a2a. Servers went from 13 cores at half the load to 12.5 at all of it that was sent |
+| A Netty channel for each connection | 9.4 cores in the device threads | The [listener](device-listener.md): 5.4 |
+| A shard wrote an entry for almost every command | 270,000 context switches a second; the stores' profile was wake-ups | b90b767 leaves 2 ms between entries. The Raft and log threads went from 2.5 cores to 1.2 to 1.6, while carrying more. A mint or redemption waits 1 ms longer on average. We did not try other spacings |
+| The generator requeued overdue arrivals at the back | Lateness of seconds while its threads were 60% busy | a529707 |
+| Every JVM sized its threads for 32 CPUs | About 15 cores of compiler threads for the first 15 s, and a backlog that took 40 s to clear | 6d4e0a4 tells each its share. The p99 to authorize fell from 5.8 s to 0.23 s in a 45-second run, and the drill passed |
+
+## Wrong guesses
+
+We took the generator's lateness for a scheduler effect, since its threads stopped at 60% of a core
+with CPUs idle, and tried more threads. The queue order was the main cause. The scheduler effect is
+real too: threads spent two to four times as long runnable as running.
+
+## What is left
+
+The waits in a one-machine drill are still mostly the generator's own lateness. With the load on
+other machines, and a 3 ms round trip to it, half the peak had a p99 of 22 ms through member faults.
+
+A cold start is the weak point. A step from nothing to the peak, on cold JVMs with little CPU to
+spare, still leaves some mints unsent in the first ten seconds. A rehearsal that runs C2 under real
+load, so that its profiles are worth replaying, is the next thing to try.
+
+## 300 servers
+
+With the usual flags, 300 servers taking in a million marks as deltas grew to 480 MB each, a store
+leader to 9.9 GB, and the machine ran out of memory. Each mark copies a 4 KB bucket, and G1 answers
+garbage by growing. 814adc4 caps the members' young generation, and gives servers in a crowded lab a
+small serial heap without C2. Sorting a batch into its buckets once would remove most of the garbage.
