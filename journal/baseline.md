@@ -1,19 +1,25 @@
 # The baseline
 
-Tag `baseline` is commit 24790b1. It has the whole main job, the floor and snapshots, a Netty channel
-for each device connection, and an entry for almost every store command.
+Tag `baseline` is commit 6d4e0a4, the first at which `peak.json` passes at full scale. One run, seed
+280675646, on a 32-CPU machine with other work on it, 80 ms between regions and six servers. It checked
+7.1 million answers and found no violation.
 
-It gave no wrong answer at peak, and did not hold the peak. Both runs were on one 32-CPU machine with
-80 ms between regions and six servers.
+| | A second | p50 ms | p99 ms | p99.9 ms |
+|---|---|---|---|---|
+| Authorize | 64,277 | 36 | 303 | 455 |
+| Mint | 2,848 | 44 | 309 | 457 |
+| Redeem | 2,997 | 18 | 100 | 172 |
 
-| `peak.json` | Violations | Answers checked | Authorizations a second | CPU-s: server, store, directory | PSS MB |
-|---|---|---|---|---|---|
-| Scale 1, seed 14877 | 0 | 4.7 million | 38,750 of about 64,000 due | 1,349, 558, 32 | 15,363, 4,897, 1,034 |
-| Scale 0.5, seed 17281 | 0 | 2.2 million | 16,838 | 912, 410, 26 | 9,871, 3,482, 944 |
+The load generator's own lateness had a p99 of 360 ms, and the waits include it. Servers used 991
+CPU-s and 9.5 GB, stores 437 and 6.8 GB, and the directory 31 and 1.0 GB.
 
-Both drills failed on requests that were never sent, and their waits, of tens of seconds, are not the
-broker's. That commit's load generator put overdue arrivals at the back of its queue (fixed in
-a529707). We never found the largest scale that the baseline holds. To time it fairly, start its lab
-and drive it from a later drill with `--cluster` and `--source-addresses`.
+## It is not the slowest version
 
-The first commit that holds the full peak is 6d4e0a4; see [holding the peak](holding-the-peak.md).
+The baseline already has the foreign-function listener and the store's 2 ms spacing, so later gains
+will look smaller than they would against the first working code. That is 24790b1, with a Netty
+channel for each connection. We meant to tag it, but could not measure it: its load generator put
+overdue arrivals at the back of its queue (fixed in a529707). At full scale it gave no wrong answer in
+4.7 million, answered 38,750 authorizations a second, and failed on requests that were never sent. To
+time it, start its lab and drive it from a later drill with `--cluster` and `--source-addresses`.
+
+[Holding the peak](holding-the-peak.md) has the steps between the two.

@@ -37,3 +37,19 @@ With the usual flags, 300 servers taking in a million marks as deltas grew to 48
 leader to 9.9 GB, and the machine ran out of memory. Each mark copies a 4 KB bucket, and G1 answers
 garbage by growing. 814adc4 caps the members' young generation, and gives servers in a crowded lab a
 small serial heap without C2. Sorting a batch into its buckets once would remove most of the garbage.
+
+The storm then fitted in 82 GB, and showed that 32 CPUs cannot carry it (seed 484963496, 200 sessions
+a second). No revocation was lifted in 28,710 cases. But the machine was starved before the first
+fault: 20 good commands were denied, requests timed out, and one server took 110 s to answer again.
+
+## Drills that failed without a wrong answer
+
+| Drill, commit | Why it failed | Since |
+|---|---|---|
+| `retransmit-storm`, 6d4e0a4, seed 161102547 | 2.3% of mints unanswered; the examples were in the cold first ten seconds, on a shared machine | Not fixed, and not run again |
+| `restart-storm`, 6d4e0a4, seed 20817038 | The generator held back 14 revocations | [Fixed](the-load-generator.md), and not run again at full scale |
+| `heal-flood`, three of six runs in a sandbox | 1.5 to 7% of mints unanswered, in just the runs where the host withheld 156 to 888 CPU-s | |
+
+Those six runs alternated 6d4e0a4 and 8359586. The healed region's p99 to redeem during the flood was
+247, 295 and 111 ms against 193, 197 and 146, which shows no gain. The servers' memory fell from 7 to
+14 GB to 4 to 6 GB.
