@@ -48,7 +48,7 @@ fault: 20 good commands were denied, requests timed out, and one server took 110
 |---|---|---|
 | `retransmit-storm`, 6d4e0a4, seed 161102547 | 2.3% of mints unanswered; the examples were in the cold first ten seconds, on a shared machine | Not fixed, and not run again |
 | `restart-storm`, 6d4e0a4, seed 20817038 | The generator held back 14 revocations | [Fixed](the-load-generator.md), and not run again at full scale |
-| `heal-flood`, three of six runs in a sandbox | 1.5 to 7% of mints unanswered, in just the runs where the host withheld 156 to 888 CPU-s | |
+| `heal-flood`, three of six runs on a second VM | 1.5 to 7% of mints unanswered, in just the runs where the host withheld 156 to 888 CPU-s | |
 
 Those six runs alternated 6d4e0a4 and 8359586. The healed region's p99 to redeem during the flood was
 247, 295 and 111 ms against 193, 197 and 146, which shows no gain. The servers' memory fell from 7 to
