@@ -53,3 +53,7 @@ fault: 20 good commands were denied, requests timed out, and one server took 110
 Those six runs alternated 6d4e0a4 and 8359586. The healed region's p99 to redeem during the flood was
 247, 295 and 111 ms against 193, 197 and 146, which shows no gain. The servers' memory fell from 7 to
 14 GB to 4 to 6 GB.
+
+The same two commits on `peak-in-one-region` gave a p99 to authorize of 73, 21,496 and 158 ms against
+217, 520 and 367. The host withheld CPU in all six, so this may be a regression from the capped heap,
+or noise. The starved run (seed 909630842) had 5,238 wrong denials, which we did not look into.
