@@ -68,3 +68,11 @@ A seed takes 0.2 CPU-s: 10,000 took 2,070. The profile is flat: encoding about a
 eighth, and the rest spread over polls, rounds and heartbeats, which run whether or not a client asks
 anything. Skipping idle time would have meant changing the logic under test, so the six-hour cut takes
 about 20 s.
+
+## Two seeds that fail, and are not yet understood
+
+Seeds 20,001 to 30,000 at 7525d96 had two failures. In 21751 a code sign-in succeeded while the
+checker held its region to be cut off (P4). In 22778 a change in a cut was unknown instead of refused
+(P8). Both requests took seconds. The checker calls a region cut off when it has no round trip at any
+one instant, so one-way cuts that alternate could carry a request out and its answer back. That is a
+guess: we have not traced either seed, and have changed neither the checks nor the logic.
