@@ -69,10 +69,35 @@ eighth, and the rest spread over polls, rounds and heartbeats, which run whether
 anything. Skipping idle time would have meant changing the logic under test, so the six-hour cut takes
 about 20 s.
 
-## Two seeds that fail, and are not yet understood
+## A cut that was open in turns
 
 Seeds 20,001 to 30,000 at 7525d96 had two failures. In 21751 a code sign-in succeeded while the
 checker held its region to be cut off (P4). In 22778 a change in a cut was unknown instead of refused
-(P8). Both requests took seconds. The checker calls a region cut off when it has no round trip at any
-one instant, so one-way cuts that alternate could carry a request out and its answer back. That is a
-guess: we have not traced either seed, and have changed neither the checks nor the logic.
+(P8). We logged each path's state and each call from the server, at 57fb24d. Both requests went to
+central, which held the directory's leader.
+
+| Seed | ms | What happened |
+|---|--:|---|
+| 21751 | 16,584 | The majority check starts. Central to east is open, and nothing else |
+| | 18,171 | East to central opens for 34 ms, and releases a buffered acknowledgement. The check passes at 18,356 |
+| | 18,357 | The code is proposed, with central to east open again |
+| | 19,906 | East to central opens. The step is committed at 20,322 |
+| 22778 | 33,686 | The majority check starts. Central to west is open until 35,985 |
+| | 36,419 | West to central opens. The check passes at 36,477, and the change is proposed, with no way out |
+
+The broker was right both times. The step was spent on two members, and the change was in the leader's
+log, where it could still commit. The checker called a region cut off when no path was open both ways
+at any one instant, and a round trip needs no such instant.
+
+**Asking for a cut in both directions** would have passed both seeds, and left every one-way cut
+unchecked. Not built.
+
+**Following the messages.** Chosen. Each message between regions carries the latest moment of each
+region that its sender had heard of. A request was in a cut if nothing that its region sent after it
+began had been answered when it ended. That gives up only the requests in which a round trip really
+happened, and adds those where paths were open but too slow, or the far ends were down. Over seeds
+1 to 400, P4 is now tested 6,158 times against 5,860, and P8 3,754 times against 3,634.
+`CutsInTurnTest` scripts both runs, and fails under the old check.
+
+P4 had no planted bug, so nothing had shown that its check could fail. It now has two, both caught at
+seed 2.

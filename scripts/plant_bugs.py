@@ -36,6 +36,25 @@ BUGS = {
         ("directory/CodeSteps", "step <= lastStep &&", "step < lastStep &&"),
         ("directory/CodeSteps", "matched <= lastStep", "matched < lastStep"),
     ],
+    "a-server-signs-in-alone-in-a-cut": [
+        (
+            "server/SignIns",
+            "core.directory.propose(spend, SignIn.class)),",
+            "core.directory.propose(spend, SignIn.class)).exceptionallyCompose(failure ->"
+            " Refused.reasonOf(failure) != Refusal.NO_MAJORITY ? failedFuture(failure)"
+            " : CompletableFuture.completedFuture(new SignIn(name, terms.serial(), 0,"
+            " core.view().index(), core.lease.timeMs() + settings.signInLifetime().toMillis()))),",
+        )
+    ],
+    "a-server-judges-wrong-codes-itself": [
+        (
+            "server/SignIns",
+            "Settings settings = core.settings;",
+            "Settings settings = core.settings;"
+            "if (CodeSteps.matches(secret, code, core.lease.timeMs()).length == 0)"
+            " throw new Refused(Refusal.BAD_CREDENTIALS);",
+        )
+    ],
     "saved-before-a-majority-applied": [
         ("directory/DirectoryMember", "? appliedByAPeer(saved)", "? completedFuture(result)")
     ],

@@ -4,7 +4,6 @@ import static latchkey.simulation.Invariant.P5_SAVED_IS_NEVER_LOST;
 import static latchkey.simulation.Invariant.P5_SAVED_IS_ON_A_MAJORITY;
 import static latchkey.simulation.Invariant.P8_A_CHANGE_IN_A_CUT_FAILS_VISIBLY;
 import static latchkey.simulation.Invariant.P8_A_CHANGE_IS_ALL_OR_NOTHING;
-import static latchkey.simulation.world.Outcome.NO_ANSWER;
 import static latchkey.simulation.world.Outcome.NO_MAJORITY;
 import static latchkey.simulation.world.Outcome.UNKNOWN_OUTCOME;
 
@@ -55,8 +54,7 @@ record ChangeCheck(World world, Truth truth, Tally tally) {
       boolean once = attempt.value().index() == change.index() && !change.isRefused();
       tally.check(P8_A_CHANGE_IS_ALL_OR_NOTHING, once, () -> "two outcomes for " + change);
     }
-    if (attempt.outcome() != NO_ANSWER
-        && truth.around(attempt).cutOff.heldThroughout(attempt.beganMs(), attempt.endedMs())) {
+    if (truth.endedInACut(attempt)) {
       boolean isRetry = change.attempts.indexOf(attempt) > 0;
       tally.check(
           P8_A_CHANGE_IN_A_CUT_FAILS_VISIBLY,

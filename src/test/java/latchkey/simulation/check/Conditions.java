@@ -20,9 +20,6 @@ final class Conditions {
   /** Its witness can ask two directory members that answer, over paths of normal speed. */
   final Timeline connected = new Timeline();
 
-  /** No round trip to either other region can complete. */
-  final Timeline cutOff = new Timeline();
-
   /** All its store members and servers are ready. */
   final Timeline calm = new Timeline();
 
@@ -60,7 +57,6 @@ final class Conditions {
     Network network = world.network();
     int here = region.number();
     int reachedNow = 0;
-    boolean anyRoundTrip = false;
     boolean anySlow = false;
     for (int there = 0; there < Layout.REGIONS; there++) {
       Member member = world.directory().get(there);
@@ -70,7 +66,6 @@ final class Conditions {
       askableMs[there] = out ? nowMs : askableMs[there];
       runningMs[there] = member.process().isRunning() ? nowMs : runningMs[there];
       audibleMs[there] = back ? nowMs : audibleMs[there];
-      anyRoundTrip |= there != here && out && back;
       anySlow |= slow || !member.machine().isWellConnected();
       reachedNow |= out && back && !slow && member.isReady() ? 1 << there : 0;
     }
@@ -82,7 +77,6 @@ final class Conditions {
     boolean isCalm = nodes.stream().allMatch(Node::isReady);
     long ceilingMs = world.settings().stalenessCeiling().toMillis();
     connected.set(nowMs, isConnected);
-    cutOff.set(nowMs, !anyRoundTrip);
     calm.set(nowMs, isCalm);
     confirming.set(nowMs, isCalm && isConnected);
     pastCeiling.set(nowMs, nowMs - lastPossibleConfirmationMs() > ceilingMs + CLOCK_SLACK_MS);

@@ -6,7 +6,6 @@ import static latchkey.simulation.Invariant.P4_NO_CODE_SIGN_IN_WITHOUT_A_MAJORIT
 import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.LOCKED;
-import static latchkey.simulation.world.Outcome.NO_ANSWER;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.STALE;
 
@@ -57,12 +56,7 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
     var attempt = signIn.attempt();
     History.Code code = signIn.code();
     judge.servedInPeace(attempt, code);
-    if (attempt.outcome() != NO_ANSWER
-        && judge
-            .truth()
-            .around(attempt)
-            .cutOff
-            .heldThroughout(attempt.beganMs(), attempt.endedMs())) {
+    if (judge.truth().endedInACut(attempt)) {
       tally.check(
           P4_NO_CODE_SIGN_IN_WITHOUT_A_MAJORITY,
           !attempt.outcome().isDecided() || attempt.outcome() == STALE,

@@ -1,5 +1,7 @@
 package latchkey.simulation.check;
 
+import static latchkey.simulation.world.Outcome.NO_ANSWER;
+
 import java.util.List;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Change;
@@ -33,6 +35,13 @@ final class Truth {
 
   Conditions around(Attempt<?> attempt) {
     return of(attempt.server().region());
+  }
+
+  /** It was answered, though nothing that its region sent meanwhile can have been. */
+  boolean endedInACut(Attempt<?> attempt) {
+    int region = attempt.server().region().number();
+    return attempt.outcome() != NO_ANSWER
+        && !world.network().madeARoundTrip(region, attempt.beganMs(), attempt.endedMs());
   }
 
   /** The index that a server of the region must have reached to say yes at any of these times. */

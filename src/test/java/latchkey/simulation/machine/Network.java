@@ -31,11 +31,13 @@ public final class Network {
   private final Map<String, Machine> machines = new HashMap<>();
   private final Path[][] paths = new Path[Layout.REGIONS][Layout.REGIONS];
   private final long[][] lastOrderedArrivalMs = new long[MAX_MACHINES][MAX_MACHINES];
+  private final RoundTrips roundTrips;
   private Runnable onChange = () -> {};
 
   public Network(Scheduler scheduler, long wanRoundTripMs) {
     this.scheduler = scheduler;
     wanOneWayMs = wanRoundTripMs / 2;
+    roundTrips = new RoundTrips(scheduler);
     for (Path[] from : paths) {
       for (int to = 0; to < from.length; to++) {
         from[to] = new Path();
@@ -86,6 +88,11 @@ public final class Network {
     return paths[from][to].extraMs > 0;
   }
 
+  /** Whether anything that left the region between these times could be answered by their end. */
+  public boolean madeARoundTrip(int region, long fromMs, long toMs) {
+    return roundTrips.anyWithin(region, fromMs, toMs);
+  }
+
   /** Runs the message on the receiver's loop, after the sender's earlier ordered messages. */
   public void sendInOrder(Machine from, SimulatedProcess to, int bytes, Runnable message) {
     Machine target = to.machine();
@@ -108,11 +115,13 @@ public final class Network {
     carry(from, to, delayMs(from, to, bytes), arrival);
   }
 
-  private void carry(Machine from, Machine to, long delayMs, Runnable arrival) {
+  private void carry(Machine from, Machine to, long delayMs, Runnable message) {
     scheduler.note(from.number * (long) MAX_MACHINES + to.number);
     if (from.number != to.number && (from.isUnplugged() || to.isUnplugged())) {
       return;
     }
+    Runnable arrival =
+        from.region == to.region ? message : roundTrips.track(from.region, to.region, message);
     Path path = paths[from.region][to.region];
     if (path.cuts == 0) {
       scheduler.after(delayMs, arrival);
