@@ -77,6 +77,7 @@ public final class Checker {
           session -> {
             if (current == 0) {
               cluster.servers.learn(session);
+              cluster.powerLosses.learn(session);
             }
             if (session.device() % shares == current && !session.exchanges().isEmpty()) {
               lines.of(session).add(Login.of(session, credentials.ofToken(session)));

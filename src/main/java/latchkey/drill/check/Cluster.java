@@ -16,6 +16,7 @@ final class Cluster {
   final Run run;
   final Faults faults;
   final Servers servers;
+  final PowerLosses powerLosses;
   private final List<Region> regions;
   private final long[] directoryFaultsUs;
 
@@ -23,6 +24,7 @@ final class Cluster {
     this.run = run;
     faults = new Faults(run, spans);
     servers = new Servers(faults);
+    powerLosses = new PowerLosses(faults);
     regions =
         IntStream.range(0, run.regions().size())
             .mapToObj(region -> new Region(region, faults))
@@ -93,7 +95,7 @@ final class Cluster {
   /** Whether a fault can have left this request with neither a yes nor a no. */
   boolean explainsSilence(Request request) {
     var when = Span.of(request.timed());
-    if (servers.mayBeAway(request.timed().server(), when)) {
+    if (servers.mayBeAway(request.timed().server(), when) || powerLosses.explain(request)) {
       return true;
     }
     if (!Answers.mayHaveArrived(request.timed())) {

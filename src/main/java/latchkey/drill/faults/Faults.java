@@ -124,6 +124,7 @@ public final class Faults {
       case KILL, PAUSE, WIPE, ROLLBACK -> hit(fault, targets.takeOne(fault, random), random);
       case RESTART_STORM -> hit(fault, targets.takeAll(targets.candidates(fault)), random);
       case MARK_FLOOD -> {}
+      case POWER_LOSS -> throw new IllegalArgumentException("a lab cannot cut the power");
     }
   }
 

@@ -21,6 +21,9 @@ public record Exchange(
     String reason)
     implements Timed {
 
+  /** The reason of a {@link Answer#BROKEN} exchange on the one connection that its device keeps. */
+  public static final String KEPT_CONNECTION = "kept connection";
+
   /** What the device asked. */
   public enum Kind {
     /** The exec authorization with which Linux looks a user up before the login. */

@@ -29,7 +29,9 @@ public record Fault(
     WIPE,
     ROLLBACK,
     RESTART_STORM,
-    MARK_FLOOD
+    MARK_FLOOD,
+    /** A kill that closes no connection. A lab cannot cause one, so only a fault log names it. */
+    POWER_LOSS
   }
 
   /** The kind of process that a fault hits. */

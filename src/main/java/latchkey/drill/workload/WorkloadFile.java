@@ -105,6 +105,7 @@ public final class WorkloadFile {
     double at = json.get("at_s").number(0, MAX_SECONDS);
     json.get("at_s").require(at < duration, "must be below duration_s");
     Action action = json.get("do").oneOf(Action.class);
+    json.get("do").require(action != Action.POWER_LOSS, "is a fault that a lab cannot cause");
     boolean link = action == Action.CUT_LINK;
     boolean storm = action == Action.RESTART_STORM;
     boolean disk = action == Action.WIPE || action == Action.ROLLBACK;

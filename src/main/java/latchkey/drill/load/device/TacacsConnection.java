@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import latchkey.drill.history.Answer;
+import latchkey.drill.history.Exchange;
 import latchkey.drill.load.net.Socket;
 import latchkey.linux.Sockets;
 import latchkey.tacacs.Body;
@@ -92,7 +93,7 @@ final class TacacsConnection implements Socket.Listener {
 
   @Override
   public void failed(Answer answer) {
-    abandon(answer, "");
+    abandon(answer, singleConnect && answer == Answer.BROKEN ? Exchange.KEPT_CONNECTION : "");
   }
 
   private void hear(Packet packet) throws MalformedPacketException {
