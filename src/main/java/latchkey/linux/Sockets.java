@@ -35,6 +35,13 @@ public final class Sockets {
     /** IP_BIND_ADDRESS_NO_PORT: only the whole four-tuple has to be free. */
     PICK_PORT_ON_CONNECT(0, 24, 1),
     NO_DELAY(6, 1, 1),
+    /** The kernel lowers this to net.core.rmem_max. */
+    LARGE_RECEIVE_BUFFER(1, 8, 4 << 20),
+    /**
+     * IP_PKTINFO and IPV6_RECVPKTINFO: each datagram comes with the address that it was sent to.
+     */
+    TELL_IPV4_DESTINATION(0, 8, 1),
+    TELL_IPV6_DESTINATION(41, 49, 1),
     /** IPV6_V6ONLY, switched off. */
     IPV4_TOO(41, 26, 0);
 
@@ -49,6 +56,7 @@ public final class Sockets {
     }
   }
 
+  private static final InetAddress EVERY_ADDRESS = InetAddress.ofLiteral("::");
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int MSG_NOSIGNAL = 0x4000;
   private static final int MSG_MORE = 0x8000;
@@ -68,6 +76,16 @@ public final class Sockets {
     return linux.call(Call.SOCKET, Addresses.family(host), type.number | Linux.NONBLOCK_CLOEXEC, 0);
   }
 
+  /** What to bind for this address. Either wildcard takes IPv4, and IPv6 if the machine has it. */
+  public InetAddress widened(InetAddress host) {
+    int probe = host.isAnyLocalAddress() ? open(Type.TCP, EVERY_ADDRESS) : -1;
+    if (probe < 0) {
+      return host;
+    }
+    close(probe);
+    return EVERY_ADDRESS;
+  }
+
   /** Throws if it fails. */
   public void set(int fd, Option option) {
     integers.set(JAVA_INT, 0, option.value);
@@ -84,6 +102,9 @@ public final class Sockets {
 
   /** Throws if it fails. */
   public void bind(int fd, InetSocketAddress local) {
+    if (local.getAddress().equals(EVERY_ADDRESS)) {
+      set(fd, Option.IPV4_TOO);
+    }
     Addresses.write(local, addressBytes);
     Linux.checked("bind", linux.call(Call.BIND, fd, address.address(), Addresses.BYTES));
   }

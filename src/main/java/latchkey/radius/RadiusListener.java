@@ -1,55 +1,85 @@
 package latchkey.radius;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.DatagramPacket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import latchkey.linux.Poller;
+import latchkey.linux.UdpPort;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Joins a Netty UDP socket to a {@link Responder}. */
-public final class RadiusListener extends SimpleChannelInboundHandler<DatagramPacket> {
+/** A UDP port, and the thread that joins it to a {@link Responder}. */
+public final class RadiusListener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RadiusListener.class);
 
-  /** The kernel lowers this to net.core.rmem_max. */
-  private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
+  /** After this many, the replies that are ready get their turn. */
+  private static final int DATAGRAMS_PER_TURN = 64;
 
-  private static final int DATAGRAMS_PER_READ = 64;
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(1);
 
+  private final Poller poller = new Poller();
+  private final UdpPort socket;
   private final Responder responder;
+  private final Thread thread;
+  private boolean stopping;
 
-  private RadiusListener(Responder responder) {
+  private RadiusListener(UdpPort socket, Responder responder) {
+    this.socket = socket;
     this.responder = responder;
+    poller.watch(socket.fd(), this::receiveSome, true, false);
+    thread = Thread.ofPlatform().name("radius-" + socket.port()).daemon().unstarted(this::run);
+    thread.start();
   }
 
-  /** Starts to listen. The bootstrap brings the threads and the kind of channel. */
-  public static ChannelFuture bind(
-      Bootstrap bootstrap, InetSocketAddress address, Responder responder) {
-    return bootstrap
-        .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(Packet.MAX_BYTES).maxMessagesPerRead(DATAGRAMS_PER_READ))
-        .handler(new RadiusListener(responder))
-        .bind(address);
+  /** Starts to listen. Either wildcard address takes both IPv4 and IPv6. */
+  public static RadiusListener open(InetSocketAddress address, Responder responder)
+      throws IOException {
+    try {
+      return new RadiusListener(new UdpPort(address, Packet.MAX_BYTES), responder);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
+  public int port() {
+    return socket.port();
+  }
+
+  /** Returns once the port is closed. */
   @Override
-  protected void channelRead0(ChannelHandlerContext context, DatagramPacket datagram) {
-    InetSocketAddress sender = datagram.sender();
-    responder.receive(
-        sender,
-        datagram.content().nioBuffer(),
-        reply -> context.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(reply), sender)));
+  public void close() {
+    poller.execute(() -> stopping = true);
+    try {
+      thread.join(STOP_PATIENCE);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.error("Dropped a RADIUS datagram", cause);
+  private void run() {
+    try (poller) {
+      while (!stopping) {
+        poller.poll(TimeUnit.MINUTES.toMicros(1));
+      }
+    }
+  }
+
+  private void receiveSome() {
+    for (int i = 0; i < DATAGRAMS_PER_TURN; i++) {
+      UdpPort.Envelope envelope = socket.receive();
+      if (envelope == null) {
+        return;
+      }
+      try {
+        responder.receive(
+            envelope.sender(),
+            socket.received(),
+            reply -> poller.execute(() -> socket.reply(envelope, reply)));
+      } catch (RuntimeException e) {
+        LOG.error("Dropped a RADIUS datagram", e);
+      }
+    }
   }
 }

@@ -17,8 +17,6 @@ import latchkey.linux.Sockets.Option;
  * threads share no queue, and their queues add up when every device reconnects at once.
  */
 public final class TacacsListener implements AutoCloseable {
-  private static final InetAddress EVERY_ADDRESS = InetAddress.ofLiteral("::");
-
   private final Sockets sockets = new Sockets();
   private final List<Worker> workers = new ArrayList<>();
   private int port;
@@ -34,7 +32,7 @@ public final class TacacsListener implements AutoCloseable {
     var admission = new Admission(clients, maxConnections);
     var listener = new TacacsListener(address.getPort());
     try {
-      InetAddress host = listener.widened(address.getAddress());
+      InetAddress host = listener.sockets.widened(address.getAddress());
       for (int i = 0; i < threads; i++) {
         listener.workers.add(new Worker("tacacs-" + i, listener.listen(host), clients, admission));
       }
@@ -55,23 +53,11 @@ public final class TacacsListener implements AutoCloseable {
     workers.forEach(Worker::stop);
   }
 
-  private InetAddress widened(InetAddress host) {
-    int probe = host.isAnyLocalAddress() ? sockets.open(Sockets.Type.TCP, EVERY_ADDRESS) : -1;
-    if (probe < 0) {
-      return host;
-    }
-    sockets.close(probe);
-    return EVERY_ADDRESS;
-  }
-
   private int listen(InetAddress host) {
     int fd = Linux.checked("socket", sockets.open(Sockets.Type.TCP, host));
     try {
       sockets.set(fd, Option.REUSE_ADDRESS);
       sockets.set(fd, Option.NO_DELAY); // accepted sockets inherit it
-      if (host.equals(EVERY_ADDRESS)) {
-        sockets.set(fd, Option.IPV4_TOO);
-      }
       // The first socket binds before it agrees to share. Otherwise a second server that was given
       // the same port would start, and quietly take half of the devices.
       if (!workers.isEmpty()) {

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.radius.Attribute.MESSAGE_AUTHENTICATOR;
 import static latchkey.radius.Attribute.PROXY_STATE;
+import static latchkey.radius.FakeDevice.ACCEPT;
+import static latchkey.radius.FakeDevice.BALANCER;
+import static latchkey.radius.FakeDevice.OLD_KEY;
+import static latchkey.radius.FakeDevice.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -17,21 +21,12 @@ import org.junit.jupiter.api.Test;
 
 class ResponderTest {
   private static final InetAddress DEVICE = InetAddress.ofLiteral("192.0.2.1");
-  private static final InetAddress BALANCER = InetAddress.ofLiteral("192.0.2.2");
   private static final InetAddress STRANGER = InetAddress.ofLiteral("192.0.2.3");
-  private static final byte[] OLD_KEY = "the old key".getBytes(UTF_8);
-  private static final byte[] NEW_KEY = "the new key".getBytes(UTF_8);
-  private static final byte[] RANDOM = "sixteen bytes...".getBytes(UTF_8);
-  private static final Reply ACCEPT = Reply.accept(List.of());
 
+  private final FakeDevice device = new FakeDevice(DEVICE);
   private final Secret secret = new Secret(OLD_KEY);
-  private final List<String> complaints = new ArrayList<>();
-  private final List<String> passwords = new ArrayList<>();
   private final List<byte[]> replies = new ArrayList<>();
-  private CompletableFuture<Reply> decision = completedFuture(ACCEPT);
-  private boolean strict = true;
-  private Responder responder =
-      new Responder(new Inventory(), Responder.Port.AUTHENTICATION_AND_ACCOUNTING);
+  private Responder responder = new Responder(device, Responder.Port.AUTHENTICATION_AND_ACCOUNTING);
 
   @Test
   void aReplyHasMessageAuthenticatorFirstAndProxyStateInOrder() throws Exception {
@@ -43,7 +38,7 @@ class ResponderTest {
         .extracting(Attribute::type)
         .containsExactly(MESSAGE_AUTHENTICATOR, PROXY_STATE, PROXY_STATE);
     assertThat(reply.text(PROXY_STATE)).isEqualTo("one");
-    assertThat(passwords).containsExactly("the password");
+    assertThat(device.passwords).containsExactly("the password");
   }
 
   @Test
@@ -51,14 +46,14 @@ class ResponderTest {
     send(DEVICE, unsigned(login()));
     assertDropped("no Message-Authenticator");
 
-    strict = false;
+    device.strict = false;
     assertThat(ask(DEVICE, unsigned(login())).code()).isEqualTo(Code.ACCESS_ACCEPT);
-    assertThat(passwords).containsExactly("the password");
+    assertThat(device.passwords).containsExactly("the password");
   }
 
   @Test
   void anUnsignedStatusServerIsAlwaysDropped() {
-    strict = false;
+    device.strict = false;
     send(DEVICE, unsigned(secret.statusServer(1, RANDOM)));
     assertDropped("no Message-Authenticator");
   }
@@ -72,7 +67,7 @@ class ResponderTest {
   @Test
   void statusServerIsAnsweredAsBefitsThePort() throws Exception {
     assertThat(ask(DEVICE, secret.statusServer(1, RANDOM)).code()).isEqualTo(Code.ACCESS_ACCEPT);
-    responder = new Responder(new Inventory(), Responder.Port.ACCOUNTING);
+    responder = new Responder(device, Responder.Port.ACCOUNTING);
     assertThat(ask(DEVICE, secret.statusServer(1, RANDOM)).code())
         .isEqualTo(Code.ACCOUNTING_RESPONSE);
   }
@@ -87,20 +82,20 @@ class ResponderTest {
 
   @Test
   void aDuplicateIsDroppedWhileTheFirstIsOpenAndAskedAgainAfterSilence() throws Exception {
-    decision = new CompletableFuture<>();
+    device.decision = new CompletableFuture<>();
     send(DEVICE, login());
     send(DEVICE, login());
-    decision.completeExceptionally(new IllegalStateException("undecided"));
-    assertThat(passwords).hasSize(1);
+    device.decision.completeExceptionally(new IllegalStateException("undecided"));
+    assertThat(device.passwords).hasSize(1);
     assertThat(replies).isEmpty();
 
-    decision = completedFuture(ACCEPT);
+    device.decision = completedFuture(ACCEPT);
     assertThat(ask(DEVICE, login()).code()).isEqualTo(Code.ACCESS_ACCEPT);
   }
 
   @Test
   void chapIsRejectedWithAReason() throws Exception {
-    strict = false;
+    device.strict = false;
     var chap = List.of(new Attribute(Attribute.CHAP_PASSWORD, new byte[17]));
     send(DEVICE, new Packet(Code.ACCESS_REQUEST, 1, RANDOM, chap));
 
@@ -122,7 +117,7 @@ class ResponderTest {
       responder.receive(new InetSocketAddress(BALANCER, 1), ByteBuffer.wrap(bytes), replies::add);
     }
     assertThat(replies).isEmpty();
-    assertThat(complaints).hasSize(5000);
+    assertThat(device.complaints).hasSize(5000);
   }
 
   private Packet login(Attribute... attributes) {
@@ -148,50 +143,6 @@ class ResponderTest {
 
   private void assertDropped(String complaint) {
     assertThat(replies).isEmpty();
-    assertThat(complaints).singleElement().asString().contains(complaint);
-  }
-
-  /** One device, in the middle of a rotation. */
-  private final class Inventory implements Clients, Client {
-    @Override
-    public Client at(InetAddress address) {
-      return address.equals(DEVICE) ? this : null;
-    }
-
-    @Override
-    public boolean isBalancer(InetAddress sender) {
-      return sender.equals(BALANCER);
-    }
-
-    @Override
-    public void complain(InetAddress sender, String problem) {
-      complaints.add(problem);
-    }
-
-    @Override
-    public List<byte[]> keys() {
-      return List.of(NEW_KEY, OLD_KEY);
-    }
-
-    @Override
-    public boolean requiresMessageAuthenticator() {
-      return strict;
-    }
-
-    @Override
-    public CompletableFuture<Reply> logIn(Packet request, String password) {
-      passwords.add(password);
-      return decision;
-    }
-
-    @Override
-    public void refusedMethod(Packet request, String reason) {
-      complaints.add(reason);
-    }
-
-    @Override
-    public CompletableFuture<?> account(Packet request) {
-      return completedFuture(null);
-    }
+    assertThat(device.complaints).singleElement().asString().contains(complaint);
   }
 }

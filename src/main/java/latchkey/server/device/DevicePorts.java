@@ -1,22 +1,11 @@
 package latchkey.server.device;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollDatagramChannel;
-import io.netty.channel.socket.DatagramChannel;
-import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
-import latchkey.link.Transport;
 import latchkey.linux.Linux;
 import latchkey.radius.RadiusListener;
 import latchkey.radius.Responder;
@@ -42,7 +31,7 @@ public final class DevicePorts implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 65_536;
 
   private final TacacsListener tacacs;
-  private final EventLoopGroup radiusThreads;
+  private final List<RadiusListener> radius = new ArrayList<>();
 
   private DevicePorts(Options options, Broker broker) throws IOException {
     var clients = new Inventory.OverTacacs(broker, options.balancers());
@@ -51,11 +40,6 @@ public final class DevicePorts implements AutoCloseable {
     } catch (IOException e) {
       throw cannotListen("TACACS+", options.tacacs(), e);
     }
-    radiusThreads =
-        new MultiThreadIoEventLoopGroup(
-            options.radiusAccounting() == null ? 1 : 2,
-            new DefaultThreadFactory("radius", true),
-            Transport.ioHandlers());
   }
 
   /** Listens from now on, so call it after {@link Broker#whenOpen}. It blocks while it binds. */
@@ -80,23 +64,21 @@ public final class DevicePorts implements AutoCloseable {
   @Override
   public void close() {
     tacacs.close();
-    radiusThreads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    radius.forEach(RadiusListener::close);
   }
 
   private void bindRadius(InetSocketAddress address, Responder responder) throws IOException {
-    ChannelFactory<DatagramChannel> sockets =
-        Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
-    var bootstrap = new Bootstrap().group(radiusThreads).channelFactory(sockets);
-    ChannelFuture bound = RadiusListener.bind(bootstrap, address, responder).awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw cannotListen("RADIUS", address, bound.cause());
+    try {
+      radius.add(RadiusListener.open(address, responder));
+    } catch (IOException e) {
+      throw cannotListen("RADIUS", address, e);
     }
   }
 
   private static IOException cannotListen(
-      String protocol, InetSocketAddress address, Throwable cause) {
+      String protocol, InetSocketAddress address, IOException cause) {
     return new IOException(
-        "cannot listen for " + protocol + " on " + address + ": " + cause, cause);
+        "cannot listen for " + protocol + " on " + address + ": " + cause.getMessage(), cause);
   }
 
   /** Devices may not use up the files that the links, the API and the audit log need. */

@@ -1,0 +1,93 @@
+package latchkey.radius;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RadiusListenerTest {
+  private static final InetAddress DEVICE = InetAddress.ofLiteral("127.0.0.1");
+
+  private final FakeDevice device = new FakeDevice(DEVICE);
+  private final Secret secret = new Secret(FakeDevice.OLD_KEY);
+  @AutoClose private final DatagramSocket socket = new DatagramSocket(0, DEVICE);
+
+  RadiusListenerTest() throws IOException {
+    socket.setSoTimeout(60_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.0.0.0", "::"})
+  void eachReplyLeavesFromTheAddressThatWasAsked(String wildcard) throws Exception {
+    device.decision = new CompletableFuture<>();
+    try (RadiusListener listener = open(wildcard, 0)) {
+      var first = new InetSocketAddress("127.0.0.2", listener.port());
+      var second = new InetSocketAddress("127.0.0.3", listener.port());
+      Packet login = secret.accessRequest(1, FakeDevice.RANDOM, "a token", List.of());
+      Packet probe = secret.statusServer(2, FakeDevice.RANDOM);
+
+      send(login, first);
+      send(probe, second);
+      assertAnswered(probe, second);
+      device.decision.complete(FakeDevice.ACCEPT);
+      assertAnswered(login, first);
+    }
+  }
+
+  @Test
+  void aPortOnOneAddressAnswersAfterAnEmptyAndAnOversizedDatagram() throws Exception {
+    try (RadiusListener listener = open("127.0.0.2", 0)) {
+      var server = new InetSocketAddress("127.0.0.2", listener.port());
+      Packet probe = secret.statusServer(1, FakeDevice.RANDOM);
+
+      socket.send(new DatagramPacket(new byte[0], 0, server));
+      socket.send(new DatagramPacket(new byte[9000], 9000, server));
+      send(probe, server);
+
+      assertAnswered(probe, server);
+      assertThat(device.complaints).hasSize(2);
+    }
+  }
+
+  @Test
+  void aPortIsOneListenersUntilItCloses() throws Exception {
+    int port;
+    try (RadiusListener listener = open("127.0.0.2", 0)) {
+      port = listener.port();
+      assertThatIOException()
+          .isThrownBy(() -> open("127.0.0.2", port))
+          .withMessageContaining("already in use");
+    }
+    open("127.0.0.2", port).close();
+  }
+
+  private RadiusListener open(String host, int port) throws IOException {
+    return RadiusListener.open(
+        new InetSocketAddress(host, port),
+        new Responder(device, Responder.Port.AUTHENTICATION_AND_ACCOUNTING));
+  }
+
+  private void send(Packet request, InetSocketAddress server) throws IOException {
+    byte[] bytes = request.toBytes();
+    socket.send(new DatagramPacket(bytes, bytes.length, server));
+  }
+
+  private void assertAnswered(Packet request, InetSocketAddress server) throws Exception {
+    var datagram = new DatagramPacket(new byte[Packet.MAX_BYTES], Packet.MAX_BYTES);
+    socket.receive(datagram);
+    Packet reply = Packet.read(ByteBuffer.wrap(datagram.getData(), 0, datagram.getLength()));
+    assertThat(datagram.getSocketAddress()).isEqualTo(server);
+    assertThat(secret.verifiesReply(reply, request)).isTrue();
+  }
+}
