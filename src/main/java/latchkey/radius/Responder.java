@@ -87,10 +87,13 @@ public final class Responder {
       return completedFuture(alive);
     }
     String password = secret.password(request);
-    if (password != null) {
+    if (password != null && looksTyped(password)) {
       return client.logIn(request, password);
     }
-    String reason = "Only PAP can work, because only hashes of tokens are kept.";
+    String reason =
+        password == null
+            ? "Only PAP can work, because only hashes of tokens are kept."
+            : "The password is not text, or the shared secret is wrong.";
     client.refusedMethod(request, reason);
     return completedFuture(Reply.reject(reason));
   }
@@ -112,21 +115,34 @@ public final class Responder {
     if (mustBeSigned && !signed) {
       throw new MalformedPacketException("a request has no Message-Authenticator");
     }
-    boolean provesKey = signed || request.code() == Code.ACCOUNTING_REQUEST;
-    for (byte[] key : client.keys()) {
-      var secret = new Secret(key);
-      if (provesKey ? secret.verifiesRequest(request) : looksTyped(secret, request)) {
+    List<Secret> secrets = client.keys().stream().map(Secret::new).toList();
+    if (!signed && request.code() == Code.ACCESS_REQUEST) {
+      return likeliest(secrets, request);
+    }
+    for (Secret secret : secrets) {
+      if (secret.verifiesRequest(request)) {
         return secret;
       }
     }
     throw new MalformedPacketException("wrong key");
   }
 
-  /** All that shows the key of an unsigned login: under a wrong one, the password is noise. */
-  private static boolean looksTyped(Secret secret, Packet request) {
-    String password = secret.password(request);
-    return password == null
-        || password.chars().noneMatch(c -> Character.isISOControl(c) || c == '\ufffd');
+  /**
+   * An unsigned login proves no key, and is owed a reply all the same (RFC 2865 §4.1). Under a
+   * wrong key its password is noise.
+   */
+  private static Secret likeliest(List<Secret> secrets, Packet request) {
+    for (Secret secret : secrets) {
+      String password = secret.password(request);
+      if (password != null && looksTyped(password)) {
+        return secret;
+      }
+    }
+    return secrets.getFirst();
+  }
+
+  private static boolean looksTyped(String password) {
+    return password.chars().noneMatch(c -> Character.isISOControl(c) || c == '\ufffd');
   }
 
   /** Proxy-State goes back unchanged and in order (RFC 2865 §5.33). */

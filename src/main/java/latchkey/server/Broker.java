@@ -100,6 +100,11 @@ public final class Broker {
     return core.audit;
   }
 
+  /** The user's name if it may go in a log, and else nothing. */
+  public String loggable(String user) {
+    return core.loggable(user);
+  }
+
   public Settings settings() {
     return core.settings;
   }

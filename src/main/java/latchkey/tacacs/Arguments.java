@@ -1,7 +1,7 @@
 package latchkey.tacacs;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 
 /** Arguments in their order, each {@code name=value} or, if optional, {@code name*value} (§6.1). */
 public record Arguments(List<String> all) {
@@ -22,17 +22,21 @@ public record Arguments(List<String> all) {
   }
 
   /**
-   * Every cmd and cmd-arg that has a value, joined by spaces. Empty means the shell itself (§8.2).
+   * The cmd, wherever it stands, and then every other word as sent, joined by spaces. Empty means
+   * the shell itself (§8.2).
    */
   public String command() {
-    var words = new StringJoiner(" ");
+    var words = new ArrayList<String>();
+    boolean named = false;
     for (String argument : all) {
       int start = wordStart(argument);
       if (start > 0 && start < argument.length()) {
-        words.add(argument.substring(start));
+        boolean name = !named && isNamed(argument, "cmd");
+        words.add(name ? 0 : words.size(), argument.substring(start));
+        named |= name;
       }
     }
-    return words.toString();
+    return String.join(" ", words);
   }
 
   public List<String> withoutCommand() {

@@ -16,6 +16,9 @@ public final class Connection {
   /** Between packets in single-connection mode. */
   static final long IDLE_MS = 600_000;
 
+  /** A reply to this one would wrap to 0, which RFC 8907 §4.1 forbids. */
+  private static final int LAST_SEQUENCE = 255;
+
   private enum Phase {
     /** A PROXY header may come. */
     OPENED,
@@ -126,6 +129,13 @@ public final class Connection {
     Client client = clients.at(address);
     if (client == null) {
       throw new MalformedPacketException("no device has this address");
+    }
+    if (!header.fromClient() || header.sequence() == LAST_SEQUENCE) {
+      throw new MalformedPacketException("a packet is out of sequence");
+    }
+    if (header.type() < Header.AUTHENTICATION || header.type() > Header.ACCOUNTING) {
+      transport.send(new Packet(header.echo(), new byte[0]).toBytes());
+      throw new MalformedPacketException("unknown packet type");
     }
     boolean first = phase == Phase.AWAITING_FIRST_PACKET;
     if (first) {

@@ -3,11 +3,11 @@ package latchkey.tacacs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import latchkey.tacacs.AuthenticationReply.Status;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,10 +25,9 @@ final class Exchanges {
   static final int MAX_OPEN_PER_TYPE = 4096;
   static final long PROMPT_MS = 120_000;
 
-  /** A reply to this one would wrap to 0, which RFC 8907 §4.1 forbids. */
-  private static final int LAST_SEQUENCE = 255;
-
   private record Prompt(Dialogue.Asking asking, int nextSequence, byte[] key, long expiresMs) {}
+
+  private record Opened(Body body, byte[] key) {}
 
   private final Transport transport;
   private final Runnable afterReply;
@@ -63,43 +62,43 @@ final class Exchanges {
    */
   void open(Packet packet, Client client) throws MalformedPacketException {
     Header header = packet.header();
-    if (header.type() < Header.AUTHENTICATION || header.type() > Header.ACCOUNTING) {
-      transport.send(new Packet(header.next(), new byte[0]).toBytes()); // RFC 8907 §3.6
-      throw new MalformedPacketException("unknown packet type");
-    }
-    for (byte[] key : client.keys()) {
-      Body body = tryOpen(packet, key);
-      if (body != null) {
-        decide(
-            header,
-            key,
-            () -> isFull(header.type()) ? shed(header) : ask(header, key, body, client));
-        return;
-      }
-    }
-    throw wrongKey(header, client.keys().getFirst());
+    Opened request = openWithAny(packet, client.keys());
+    decide(
+        header,
+        request.key(),
+        () -> isFull(header.type()) ? shed(header) : ask(header, request, client));
   }
 
   /** Takes the answer to a prompt. One that comes too late or out of turn fails its login only. */
   void resume(Packet packet, Client client) throws MalformedPacketException {
     Header header = packet.header();
-    if (header.type() != Header.AUTHENTICATION
-        || !header.fromClient()
-        || header.sequence() == LAST_SEQUENCE) {
+    if (header.type() != Header.AUTHENTICATION) {
       throw new MalformedPacketException("a packet is out of sequence");
     }
     Prompt prompt = prompts.remove(header.sessionId());
-    if (prompt == null || prompt.nextSequence() != header.sequence()) {
-      reply(header, client.keys().getFirst(), undecided(header, "No prompt is open."));
+    Opened request = openWithAny(packet, prompt == null ? client.keys() : List.of(prompt.key()));
+    if (!(request.body() instanceof AuthenticationContinue answer) || answer.abort()) {
       return;
     }
-    if (!(tryOpen(packet, prompt.key()) instanceof AuthenticationContinue answer)) {
-      throw wrongKey(header, prompt.key());
+    if (prompt == null || prompt.nextSequence() != header.sequence()) {
+      reply(header, request.key(), undecided(header, "No prompt is open."));
+      return;
     }
-    if (!answer.abort()) {
-      Dialogue next = prompt.asking().answer(answer.typed());
-      decide(header, prompt.key(), () -> proceed(header, prompt.key(), next, client));
+    Dialogue next = prompt.asking().answer(answer.typed());
+    decide(header, request.key(), () -> proceed(header, request.key(), next, client));
+  }
+
+  /** If no key opens the packet, this tells the device and throws (RFC 8907 §4.5). */
+  private Opened openWithAny(Packet packet, List<byte[]> keys) throws MalformedPacketException {
+    for (byte[] key : keys) {
+      try {
+        return new Opened(packet.open(key), key);
+      } catch (MalformedPacketException _) {
+        // The next key may fit.
+      }
     }
+    reply(packet.header(), keys.getFirst(), undecided(packet.header(), "Wrong key."));
+    throw new MalformedPacketException("wrong key: the lengths in a packet do not add up");
   }
 
   private boolean isFull(int type) {
@@ -111,11 +110,14 @@ final class Exchanges {
     return completedFuture(undecided(header, "Too many open requests on this connection."));
   }
 
-  private CompletableFuture<? extends Body> ask(
-      Header header, byte[] key, Body request, Client client) {
-    return switch (request) {
+  private CompletableFuture<? extends Body> ask(Header header, Opened request, Client client) {
+    if (header.version() > Header.VERSION_ONE) {
+      return completedFuture(undecided(header, "This minor version is not supported."));
+    }
+    return switch (request.body()) {
       case AuthenticationStart start ->
-          proceed(header, key, Dialogue.begin(start, client.sendsPasswordInStart()), client);
+          proceed(
+              header, request.key(), Dialogue.begin(start, client.sendsPasswordInStart()), client);
       case AuthorizationRequest authorization -> client.authorize(authorization);
       case AccountingRequest record when record.hasValidFlags() -> client.account(record);
       default -> completedFuture(undecided(header, "The request is not valid."));
@@ -175,11 +177,6 @@ final class Exchanges {
     }
   }
 
-  private MalformedPacketException wrongKey(Header header, byte[] key) {
-    reply(header, key, undecided(header, "Wrong key."));
-    return new MalformedPacketException("wrong key: the lengths in a packet do not add up");
-  }
-
   private void reply(Header request, byte[] key, Body body) {
     transport.send(Packet.seal(request.next(), body, key).toBytes());
   }
@@ -191,13 +188,5 @@ final class Exchanges {
       case Header.AUTHORIZATION -> AuthorizationReply.fail(message);
       default -> new AccountingReply(AccountingReply.Status.ERROR, message);
     };
-  }
-
-  private static @Nullable Body tryOpen(Packet packet, byte[] key) {
-    try {
-      return packet.open(key);
-    } catch (MalformedPacketException e) {
-      return null;
-    }
   }
 }

@@ -34,6 +34,11 @@ public record Header(int version, int type, int sequence, int flags, int session
     return new Header(version, type, sequence + 1, flags & SINGLE_CONNECT, sessionId);
   }
 
+  /** With no body, this answers a packet of an unknown type (§3.6). */
+  Header echo() {
+    return new Header(version, type, sequence + 1, flags, sessionId);
+  }
+
   public boolean has(int flag) {
     return (flags & flag) != 0;
   }

@@ -188,6 +188,17 @@ class InteropIT {
   }
 
   @Test
+  void chapIsRejectedAndAuditedWithoutANameThatMayBeAPassword() throws Exception {
+    Tool.RADCLIENT.require();
+    String login = "User-Name=typed-too-soon,CHAP-Password=x,Message-Authenticator=0x00";
+
+    assertThat(radclient(device("ios"), "auth", login)).contains("Received Access-Reject");
+
+    radclient(device("ios"), "acct", "Acct-Status-Type=Start,Acct-Session-Id=syncs-the-log");
+    assertThat(audit()).contains("Only PAP").doesNotContain("typed-too-soon");
+  }
+
+  @Test
   void radclientSeesThatTheServerIsUp() throws Exception {
     Tool.RADCLIENT.require();
     assertThat(radclient(device("ios"), "status", "Message-Authenticator=0x00"))

@@ -52,6 +52,19 @@ class ResponderTest {
   }
 
   @Test
+  void anUnsignedLoginWhosePasswordIsNoTextIsRejected() throws Exception {
+    device.strict = false;
+    var preferred = new Secret(FakeDevice.NEW_KEY);
+    Packet request = unsigned(preferred.accessRequest(1, RANDOM, "\b\n\r\177", List.of()));
+    send(DEVICE, request);
+
+    Packet reply = Packet.read(ByteBuffer.wrap(replies.getFirst()));
+    assertThat(reply.code()).isEqualTo(Code.ACCESS_REJECT);
+    assertThat(preferred.verifiesReply(reply, request)).isTrue();
+    assertThat(device.passwords).isEmpty();
+  }
+
+  @Test
   void anUnsignedStatusServerIsAlwaysDropped() {
     device.strict = false;
     send(DEVICE, unsigned(secret.statusServer(1, RANDOM)));

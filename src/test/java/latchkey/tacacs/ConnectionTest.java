@@ -1,11 +1,11 @@
 package latchkey.tacacs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static latchkey.tacacs.FakeDevice.ADDRESS;
 import static latchkey.tacacs.FakeDevice.ALICE;
 import static latchkey.tacacs.FakeDevice.KEY;
+import static latchkey.tacacs.FakeDevice.OTHER_KEY;
 import static latchkey.tacacs.FakeDevice.PERMIT;
 import static latchkey.tacacs.FakeDevice.SHOW;
 import static latchkey.tacacs.FakeDevice.STOP;
@@ -17,11 +17,12 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionTest {
   private static final AccountingReply KEPT =
       new AccountingReply(AccountingReply.Status.SUCCESS, "");
-  private static final byte[] OTHER_KEY = "another key".getBytes(UTF_8);
   private static final byte[] PROXY = ProxyHeader.encode(new InetSocketAddress(ADDRESS, 1234));
 
   private final FakeDevice device = new FakeDevice();
@@ -89,6 +90,27 @@ class ConnectionTest {
     var header = new Header(Header.VERSION_DEFAULT, Header.AUTHORIZATION, 1, Header.UNENCRYPTED, 1);
     wire.feed(new Packet(header, SHOW.encode()).toBytes());
     assertDropped(wire, "unencrypted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anUnknownTypeGetsItsOwnHeaderBackWithNoBody(int sequence) {
+    var unknown = new Header(Header.VERSION_DEFAULT, 9, sequence, 0x10, 7);
+    wire.feed(new Packet(unknown, new byte[5]).toBytes());
+
+    var echo = new Header(Header.VERSION_DEFAULT, 9, sequence + 1, 0x10, 7);
+    assertThat(wire.replies).containsExactly(new Packet(echo, new byte[0]).toBytes());
+    assertThat(wire.closed).isTrue();
+  }
+
+  @Test
+  void anUnknownMinorVersionDecidesNothing() throws Exception {
+    var header = new Header(Header.VERSION_ONE + 1, Header.AUTHENTICATION, 1, 0, 7);
+    wire.feed(Packet.seal(header, AuthenticationStart.pap(ALICE, "right"), KEY).toBytes());
+
+    assertThat(((AuthenticationReply) wire.reply()).status())
+        .isEqualTo(AuthenticationReply.Status.ERROR);
+    assertThat(device.logins).isEmpty();
   }
 
   @Test

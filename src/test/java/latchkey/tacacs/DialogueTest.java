@@ -7,9 +7,11 @@ import static latchkey.tacacs.AuthenticationReply.Status.GET_USER;
 import static latchkey.tacacs.AuthenticationReply.Status.PASS;
 import static latchkey.tacacs.FakeDevice.ALICE;
 import static latchkey.tacacs.FakeDevice.KEY;
+import static latchkey.tacacs.FakeDevice.OTHER_KEY;
 import static latchkey.tacacs.Wire.opening;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,26 @@ class DialogueTest {
     assertThat(status()).isEqualTo(ERROR);
     assertThat(device.logins).isEmpty();
     assertThat(wire.closed).isFalse();
+  }
+
+  @Test
+  void aLateAnswerHearsOfItUnderItsOwnKey() throws Exception {
+    device.keys = List.of(OTHER_KEY, KEY);
+    wire.feed(opening(AuthenticationStart.ascii(ALICE, ""), 1, true)).reply();
+    wire.pass(Exchanges.PROMPT_MS);
+    wire.type("right");
+
+    assertThat(status()).isEqualTo(ERROR);
+  }
+
+  @Test
+  void anAnswerUnderAWrongKeyClosesTheConnectionThoughNoPromptIsOpen() {
+    var header =
+        new Header(Header.VERSION_DEFAULT, Header.AUTHENTICATION, 3, Header.SINGLE_CONNECT, 1);
+    wire.feed(Packet.seal(header, new AuthenticationContinue("right", false), OTHER_KEY).toBytes());
+
+    assertThat(wire.closed).isTrue();
+    assertThat(device.complaints).singleElement().asString().startsWith("wrong key");
   }
 
   private AuthenticationReply.Status status() throws MalformedPacketException {

@@ -15,6 +15,7 @@ final class FakeDevice implements Clients, Client {
   static final InetAddress BALANCER = InetAddress.ofLiteral("127.2.0.1");
   static final InetAddress STRANGER = InetAddress.ofLiteral("127.3.0.1");
   static final byte[] KEY = "the current key".getBytes(UTF_8);
+  static final byte[] OTHER_KEY = "another key".getBytes(UTF_8);
   static final Caller ALICE = new Caller("alice", "tty1", "192.0.2.9");
   static final AuthorizationRequest SHOW =
       new AuthorizationRequest(ALICE, Arguments.of("service=shell", "cmd=show"));

@@ -65,6 +65,12 @@ class PacketTest {
   }
 
   @Test
+  void theCommandsNameComesFirstWhereverItsArgumentStands() {
+    assertThat(Arguments.of("cmd-arg=show", "cmd=reload", "cmd-arg=", "cmd-arg*now").command())
+        .isEqualTo("reload show now");
+  }
+
+  @Test
   void aProxyHeaderCarriesAnIpv6Source() throws Exception {
     var source = InetAddress.ofLiteral("2001:db8::1");
     var bytes = ByteBuffer.wrap(ProxyHeader.encode(new InetSocketAddress(source, 49)));

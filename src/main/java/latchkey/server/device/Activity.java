@@ -28,6 +28,10 @@ record Activity(Kind kind, String command, String task, List<String> details, lo
   /** The flags alone do not tell: on IOS-XE and Junos a command's record is a STOP too. */
   static Activity of(AccountingRequest record, Profile profile) {
     Arguments arguments = record.arguments();
+    if (record.flags() == AccountingRequest.WATCHDOG) {
+      // It only says that a task still runs, so nothing is read from it (RFC 8907 §7.2).
+      return new Activity(Kind.OTHER, "", "", arguments.all(), 0);
+    }
     String command = arguments.command();
     boolean shell = profile.mayBeShellRecord(arguments.first("service"));
     Kind kind;

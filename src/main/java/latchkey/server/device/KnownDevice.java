@@ -50,7 +50,9 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
 
   /** Records a request of a kind that is always refused, so that the broker never saw it. */
   void auditUnsupported(String event, Asker asker, String details) {
-    audit(event, "outcome", "unsupported", asker, "", details);
+    String user = broker.loggable(asker.user());
+    var named = new Asker(device, user, asker.port(), asker.remoteAddress(), asker.overRadius());
+    audit(event, "outcome", "unsupported", named, "", details);
   }
 
   private CompletableFuture<Void> audit(

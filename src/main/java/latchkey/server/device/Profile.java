@@ -19,9 +19,11 @@ record Profile(
     Dialect dialect) {
   private static final String SHELL = "shell";
 
-  /** Those of RFC 8907 §8.2 that start and stop on a user's port while the shell goes on. */
+  /**
+   * These start and stop on a user's port while the shell goes on (RFC 8907 §8.2, and its draft).
+   */
   private static final Set<String> OTHER_SERVICES =
-      Set.of("connection", "system", "tty-daemon", "firewall", "ppp", "slip", "arap");
+      Set.of("connection", "system", "tty-server", "tty-daemon", "firewall", "ppp", "slip", "arap");
 
   private static final Profile IOS = new Profile(false, SHELL, "", "", Dialect.CISCO);
   private static final Profile IOSXR = new Profile(true, SHELL, "", "", Dialect.CISCO);

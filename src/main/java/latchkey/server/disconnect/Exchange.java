@@ -17,7 +17,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import latchkey.model.Line;
 import latchkey.radius.Attribute;
-import latchkey.radius.Code;
 import latchkey.radius.MalformedPacketException;
 import latchkey.radius.Packet;
 import latchkey.radius.Secret;
@@ -34,6 +33,9 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     static final Result ACKNOWLEDGED = new Result("ok", "");
     static final Result SILENCE = new Result("no_answer", "");
   }
+
+  /** How far from our clock a reply may be dated (§6.3). */
+  private static final long WINDOW_SECONDS = 300;
 
   private record Signed(Secret secret, Packet request) {}
 
@@ -52,7 +54,7 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     try (var socket = new DatagramSocket(new InetSocketAddress(from, 0))) {
       socket.connect(to);
       for (Duration wait : waits) {
-        Result result = attempt(socket, requests, System.nanoTime() + wait.toNanos());
+        Result result = attempt(socket, requests, System.nanoTime() + jitteredNs(wait));
         if (result != null) {
           return result;
         }
@@ -65,6 +67,11 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     }
   }
 
+  /** RFC 5080 §2.2.1. */
+  private static long jitteredNs(Duration wait) {
+    return (long) (wait.toNanos() * ThreadLocalRandom.current().nextDouble(0.9, 1.1));
+  }
+
   /** Only what the login itself said: one attribute that does not match fails all (§3). */
   private static List<Attribute> identify(Line line) {
     var attributes = new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, line.user())));
@@ -74,8 +81,7 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     } else if (!port.isEmpty()) {
       attributes.add(Attribute.text(Attribute.NAS_PORT_ID, port));
     }
-    int nowSeconds = (int) (System.currentTimeMillis() / 1000);
-    attributes.add(Attribute.integer(Attribute.EVENT_TIMESTAMP, nowSeconds));
+    attributes.add(Attribute.integer(Attribute.EVENT_TIMESTAMP, (int) nowSeconds()));
     return attributes;
   }
 
@@ -106,10 +112,20 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     if (requests.stream().noneMatch(sent -> sent.secret().verifiesReply(reply, sent.request()))) {
       return null;
     }
-    if (reply.code() == Code.DISCONNECT_ACK) {
-      return Result.ACKNOWLEDGED;
+    OptionalLong dated = reply.integer(Attribute.EVENT_TIMESTAMP);
+    if (dated.isPresent() && Math.abs(dated.getAsLong() - nowSeconds()) > WINDOW_SECONDS) {
+      return null;
     }
     OptionalLong cause = reply.integer(Attribute.ERROR_CAUSE);
-    return new Result("nak", cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
+    return switch (reply.code()) {
+      case DISCONNECT_ACK -> Result.ACKNOWLEDGED;
+      case DISCONNECT_NAK ->
+          new Result("nak", cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
+      default -> null;
+    };
+  }
+
+  private static long nowSeconds() {
+    return System.currentTimeMillis() / 1000;
   }
 }

@@ -64,6 +64,20 @@ class ExchangeTest {
   }
 
   @Test
+  void aStaleReplyOrOneOfAnotherKindIsNoAnswer() throws Exception {
+    var result = start("7", PATIENT, "held");
+
+    DisconnectPort.Request request = device.take();
+    int now = (int) request.packet().integer(Attribute.EVENT_TIMESTAMP).orElseThrow();
+    device.answer(request, Code.ACCESS_ACCEPT);
+    device.answer(
+        request, Code.DISCONNECT_NAK, Attribute.integer(Attribute.EVENT_TIMESTAMP, now - 301));
+    device.answer(request, Code.DISCONNECT_ACK, Attribute.integer(Attribute.EVENT_TIMESTAMP, now));
+
+    assertThat(result.join()).isEqualTo(Exchange.Result.ACKNOWLEDGED);
+  }
+
+  @Test
   void aPortThatCannotBeRepeatedIsNotLeftOut() throws Exception {
     assertThat(start("\uFFFD".repeat(253), PATIENT, "held").join().outcome())
         .isEqualTo("unsupported");
