@@ -1,5 +1,7 @@
 package latchkey.api;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,4 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param detail why it was refused, or is unknown
  */
 public record ChangeReply(
-    Outcome outcome, @Nullable Long index, @Nullable Diff diff, @Nullable String detail) {}
+    Outcome outcome, @Nullable Long index, @Nullable Diff diff, @Nullable String detail) {
+  public ChangeReply {
+    requireNonNull(outcome);
+  }
+}

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -46,8 +47,9 @@ import tools.jackson.core.JacksonException;
  * Calls the API of any of several servers. It keeps to one, and moves on when that one gives no
  * answer or a 5xx. A call tries each server at most once, so with one server it is one attempt.
  *
- * <p>A future fails with {@link ProblemException} or {@link NoAnswerException}. Safe for any
- * thread.
+ * <p>A future fails with {@link ProblemException} or {@link NoAnswerException}. That of a change
+ * completes with its outcome instead, unless the request itself is wrong or not allowed. Safe for
+ * any thread.
  */
 public final class Client {
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(5);
@@ -76,77 +78,80 @@ public final class Client {
   }
 
   public CompletableFuture<SignInReply> signIn(SignInRequest request) {
-    return call(new Request("/v1/sign-ins", null, Json.write(request), timeout), SignInReply.class);
+    return call(post("/v1/sign-ins", null, request), SignInReply.class);
   }
 
   public CompletableFuture<TokenReply> mint(String credential, String device) {
-    byte[] body = Json.write(new TokenRequest(device));
-    return call(new Request("/v1/tokens", credential, body, timeout), TokenReply.class);
+    return call(post("/v1/tokens", credential, new TokenRequest(device)), TokenReply.class);
   }
 
   public CompletableFuture<InvitationReply> invite(String credential, String user) {
-    byte[] body = Json.write(new InvitationRequest(user));
-    return call(new Request("/v1/invitations", credential, body, timeout), InvitationReply.class);
+    return call(
+        post("/v1/invitations", credential, new InvitationRequest(user)), InvitationReply.class);
   }
 
   /** Fails unless the invitation can be used now. */
   public CompletableFuture<InvitationReply> invitation(String invitation) {
-    return call(new Request("/v1/invitation", invitation, null, timeout), InvitationReply.class);
-  }
-
-  /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
-  public CompletableFuture<ChangeReply> enrol(String invitation, EnrolmentRequest request) {
-    return change(new Request("/v1/enrolments", invitation, Json.write(request), timeout));
+    return call(get("/v1/invitation", invitation), InvitationReply.class);
   }
 
   public CompletableFuture<StatusReply> status() {
-    return call(new Request("/v1/status", null, null, timeout), StatusReply.class);
+    return call(get("/v1/status", null), StatusReply.class);
   }
 
   public CompletableFuture<ClusterReply> cluster(String credential) {
-    return call(new Request("/v1/cluster", credential, null, timeout), ClusterReply.class);
+    return call(get("/v1/cluster", credential), ClusterReply.class);
   }
 
   public CompletableFuture<LocksReply> locks(String credential, SubjectKind subject, String name) {
     String path = "/v1/locks?" + subject.field() + "=" + URLEncoder.encode(name, UTF_8);
-    return call(new Request(path, credential, null, timeout), LocksReply.class);
+    return call(get(path, credential), LocksReply.class);
   }
 
   /** One page. {@code after} is null, or the {@code next} of the page before. */
   public CompletableFuture<LoginsReply> logins(
       String credential, LoginsQuery query, @Nullable String after, int limit) {
     String path =
-        "/v1/logins?limit=%d&index=%d&unstoppable=%b"
-                .formatted(limit, query.index(), query.unstoppable())
+        "/v1/logins?limit="
+            + limit
+            + parameter("index", query.index())
+            + parameter("unstoppable", query.unstoppable())
             + parameter("principal", query.principal())
             + parameter("device", query.device())
             + parameter("after", after);
-    return call(new Request(path, credential, null, timeout), LoginsReply.class);
+    return call(get(path, credential), LoginsReply.class);
   }
 
   public CompletableFuture<LineSpec> closeLine(String credential, CloseRequest request) {
-    byte[] body = Json.write(request);
-    return call(new Request("/v1/closed-lines", credential, body, timeout), LineSpec.class);
+    return call(post("/v1/closed-lines", credential, request), LineSpec.class);
   }
 
   public CompletableFuture<ExplainReply> explain(String credential, ExplainRequest request) {
-    byte[] body = Json.write(request);
-    return call(new Request("/v1/explanations", credential, body, timeout), ExplainReply.class);
+    return call(post("/v1/explanations", credential, request), ExplainReply.class);
   }
 
-  /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
+  public CompletableFuture<ChangeReply> enrol(String invitation, EnrolmentRequest request) {
+    return change(post("/v1/enrolments", invitation, request));
+  }
+
   public CompletableFuture<ChangeReply> mark(String credential, MarksRequest request) {
-    return change(new Request("/v1/marks", credential, Json.write(request), timeout));
+    return change(post("/v1/marks", credential, request));
   }
 
-  /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
   public CompletableFuture<ChangeReply> apply(String credential, ChangesRequest request) {
     return change(new Request("/v1/changes", credential, Json.write(request), BULK_TIMEOUT));
   }
 
-  /** Completes with the outcome, or fails if the request itself is wrong or not allowed. */
   public CompletableFuture<ChangeReply> reseal(String credential, ResealRequest request) {
     return change(new Request("/v1/reseals", credential, Json.write(request), BULK_TIMEOUT));
+  }
+
+  private Request get(String path, @Nullable String credential) {
+    return new Request(path, credential, null, timeout);
+  }
+
+  private Request post(String path, @Nullable String credential, Object body) {
+    return new Request(path, credential, Json.write(body), timeout);
   }
 
   /**
@@ -161,8 +166,7 @@ public final class Client {
             doubt.set(failure);
           }
         };
-    return attempt(request, preferred, servers.size(), noteDoubt)
-        .thenApply(body -> Json.readReply(body, ChangeReply.class))
+    return attempt(request, ChangeReply.class, preferred, servers.size(), noteDoubt)
         .exceptionallyCompose(
             thrown -> {
               RuntimeException failure = unwrap(thrown);
@@ -178,8 +182,8 @@ public final class Client {
             });
   }
 
-  private static String parameter(String name, @Nullable String value) {
-    return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value, UTF_8);
+  private static String parameter(String name, @Nullable Object value) {
+    return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value.toString(), UTF_8);
   }
 
   private static boolean mayStillApply(RuntimeException failure) {
@@ -197,15 +201,18 @@ public final class Client {
   }
 
   private <T> CompletableFuture<T> call(Request request, Class<T> reply) {
-    return attempt(request, preferred, servers.size(), failure -> {})
-        .thenApply(body -> Json.readReply(body, reply));
+    return attempt(request, reply, preferred, servers.size(), _ -> {});
   }
 
-  private CompletableFuture<byte[]> attempt(
-      Request request, int server, int serversLeft, Consumer<RuntimeException> onFailure) {
+  private <T> CompletableFuture<T> attempt(
+      Request request,
+      Class<T> reply,
+      int server,
+      int serversLeft,
+      Consumer<RuntimeException> onFailure) {
     return transport
         .send(servers.get(server), request)
-        .thenApply(Client::bodyOf)
+        .thenApply(response -> read(servers.get(server), response, reply))
         .exceptionallyCompose(
             thrown -> {
               RuntimeException failure = unwrap(thrown);
@@ -217,26 +224,38 @@ public final class Client {
               preferred = next;
               return serversLeft == 1
                   ? failedFuture(failure)
-                  : attempt(request, next, serversLeft - 1, onFailure);
+                  : attempt(request, reply, next, serversLeft - 1, onFailure)
+                      .exceptionallyCompose(
+                          later -> failedFuture(moreTelling(failure, unwrap(later))));
             });
   }
 
-  private static byte[] bodyOf(Response response) {
-    if (response.status() == 200) {
-      return response.body();
-    }
-    throw new ProblemException(problemIn(response));
+  /** One server's reason for refusing says more than the next one's silence. */
+  private static RuntimeException moreTelling(RuntimeException earlier, RuntimeException later) {
+    return earlier instanceof ProblemException && later instanceof NoAnswerException
+        ? earlier
+        : later;
   }
 
-  /** A proxy in front of the servers may answer with something that is no problem document. */
-  private static Problem problemIn(Response response) {
-    String title = "HTTP status " + response.status();
-    var foreign = new Problem(title, response.status(), "foreign_reply", title, null, null);
+  /** A proxy in front of the servers may answer in words of its own, whatever the status. */
+  private static <T> T read(URI server, Response response, Class<T> reply) {
+    int status = response.status();
+    if (status == 200) {
+      return parse(response, reply)
+          .orElseThrow(() -> new NoAnswerException(server, true, "the reply is not this API's"));
+    }
+    String title = "HTTP status " + status;
+    throw new ProblemException(
+        parse(response, Problem.class)
+            .filter(problem -> problem.status() == status)
+            .orElse(new Problem(title, status, "foreign_reply", title, null, null)));
+  }
+
+  private static <T> Optional<T> parse(Response response, Class<T> shape) {
     try {
-      Problem problem = Json.readReply(response.body(), Problem.class);
-      return problem != null && problem.status() == response.status() ? problem : foreign;
+      return Optional.ofNullable(Json.readReply(response.body(), shape));
     } catch (JacksonException e) {
-      return foreign;
+      return Optional.empty();
     }
   }
 

@@ -33,7 +33,9 @@ class ClientTest {
     IS_DOWN,
     HANGS,
     FORBIDS,
-    IS_A_BROKEN_PROXY
+    IS_A_BROKEN_PROXY,
+    SENDS_A_PAGE,
+    SENDS_OTHER_JSON
   }
 
   private final List<String> asked = new ArrayList<>();
@@ -50,7 +52,10 @@ class ClientTest {
     "HANGS REFUSES IS_DOWN, UNKNOWN",
     "REFUSES DOUBTS, UNKNOWN",
     "DOUBTS FORBIDS, UNKNOWN",
-    "IS_A_BROKEN_PROXY REFUSES, UNKNOWN"
+    "IS_A_BROKEN_PROXY REFUSES, UNKNOWN",
+    "SENDS_A_PAGE, UNKNOWN",
+    "SENDS_OTHER_JSON REFUSES, UNKNOWN",
+    "SENDS_A_PAGE SAVES, SAVED"
   })
   void aChangeIsRefusedOnlyIfNoAttemptCanApply(String servers, Outcome outcome) {
     assertThat(revoke(client(servers)).outcome()).isEqualTo(outcome);
@@ -63,6 +68,11 @@ class ClientTest {
     assertThatThrownBy(() -> revoke(client("FORBIDS SAVES")))
         .hasCauseInstanceOf(ProblemException.class);
     assertThat(asked).containsExactly("FORBIDS");
+  }
+
+  @Test
+  void aServersReasonIsNotHiddenByTheNextOnesSilence() {
+    assertThat(revoke(client("REFUSES IS_DOWN")).detail()).isEqualTo("detail");
   }
 
   @Test
@@ -95,6 +105,8 @@ class ClientTest {
       case IS_DOWN -> failedFuture(new NoAnswerException(server, false, "refused"));
       case HANGS -> failedFuture(new NoAnswerException(server, true, "no answer"));
       case IS_A_BROKEN_PROXY -> completedFuture(new Response(503, "<html>".getBytes(UTF_8)));
+      case SENDS_A_PAGE -> completedFuture(new Response(200, "<html>".getBytes(UTF_8)));
+      case SENDS_OTHER_JSON -> completedFuture(new Response(200, "{}".getBytes(UTF_8)));
     };
   }
 
