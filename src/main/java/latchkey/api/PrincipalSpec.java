@@ -1,6 +1,8 @@
 package latchkey.api;
 
+import java.util.HexFormat;
 import java.util.List;
+import latchkey.model.JobKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,11 @@ public record PrincipalSpec(
    * @param id {@code key:<16 hex digits>:<principal>}
    * @param hash the key's hash, in hex
    */
-  public record Key(String id, String hash) {}
+  public record Key(String id, String hash) {
+    public static Key of(JobKey key) {
+      return new Key(key.subject().id(), HexFormat.of().formatHex(key.stored().hash().array()));
+    }
+  }
 
   public static PrincipalSpec engineer(
       String name, List<String> groups, String passwordHash, String totpSecret) {

@@ -2,6 +2,7 @@ package latchkey.cli;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,7 @@ final class ClusterOptions {
       paramLabel = "URL",
       description =
           "Servers to try, in order (default: LATCHKEY_SERVERS, or those of the last login).")
-  private @Nullable List<URI> servers;
+  private @Nullable List<String> servers;
 
   @Option(
       names = "--ca",
@@ -49,7 +50,7 @@ final class ClusterOptions {
   private @Nullable String labRegion;
 
   Optional<LabFile> lab() {
-    return Optional.ofNullable(labDir).map(dir -> LabFile.read(dir.resolve("lab.json")));
+    return Optional.ofNullable(labDir).map(dir -> LabFile.read(LabFile.in(dir)));
   }
 
   /** The job key that the caller gave, if any. */
@@ -75,23 +76,27 @@ final class ClusterOptions {
     if (labRegion != null) {
       throw new IllegalArgumentException("--region needs --lab");
     }
-    List<URI> urls = servers();
-    for (URI url : urls) {
-      if (!"https".equals(url.getScheme()) || url.getHost() == null) {
-        throw new IllegalArgumentException("a server is written https://HOST:PORT, not " + url);
-      }
-    }
-    return new Connection(urls, ca(), key().orElse(null));
+    return new Connection(servers(), ca(), key().orElse(null));
   }
 
   private List<URI> servers() throws IOException {
-    if (servers != null) {
-      return servers;
-    }
-    Optional<String> listed = variable("LATCHKEY_SERVERS");
+    Optional<String> listed =
+        servers != null ? Optional.of(String.join(",", servers)) : variable("LATCHKEY_SERVERS");
     return listed.isPresent()
-        ? Stream.of(listed.get().split(",")).map(String::strip).map(URI::create).toList()
+        ? Stream.of(listed.get().split("[,\\s]+")).map(ClusterOptions::url).toList()
         : lastLogin().servers();
+  }
+
+  private static URI url(String text) {
+    try {
+      var url = new URI(text);
+      if ("https".equals(url.getScheme()) && url.getHost() != null) {
+        return url;
+      }
+    } catch (URISyntaxException _) {
+      // The message below helps more than the parser's.
+    }
+    throw new IllegalArgumentException("a server is written https://HOST:PORT, not " + text);
   }
 
   private Path ca() throws IOException {

@@ -2,6 +2,7 @@ package latchkey.cli;
 
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,6 +13,7 @@ import latchkey.client.NoAnswerException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -20,6 +22,7 @@ import picocli.CommandLine.ScopeType;
     name = "latchkey",
     description = "Short-lived, single-use logins for routers and switches.",
     synopsisSubcommandLabel = "COMMAND",
+    versionProvider = Commands.Version.class,
     footer = {
       "",
       "From a checkout, './latchkey test' runs the test suite.",
@@ -34,6 +37,16 @@ final class Commands {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Latchkey " + Commands.class.getPackage().getImplementationVersion()};
+    }
+  }
 
   private static Map<String, Supplier<Object>> all() {
     var all = new LinkedHashMap<String, Supplier<Object>>();
@@ -107,6 +120,7 @@ final class Commands {
           "no server answered. Check the network, --server and --ca. The last one tried was "
               + silence.getMessage();
       case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
+      case FileAlreadyExistsException taken -> taken.getFile() + " is already there";
       case AccessDeniedException denied -> denied.getFile() + ": permission denied";
       default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     };

@@ -5,13 +5,13 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import latchkey.api.Json;
 import latchkey.config.ClusterFolder;
 import latchkey.config.Init;
 import latchkey.config.ProcessConfig;
 import latchkey.config.Topology;
 import latchkey.link.Identity;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -30,8 +30,7 @@ final class InitCommand implements Callable<Integer> {
       description = "Where to write (default: ${DEFAULT-VALUE}).")
   private Path dir = Path.of("cluster");
 
-  @Option(names = "--json", description = "Report as JSON.")
-  private boolean json;
+  @Mixin private final Output output = new Output();
 
   record Report(String ca, String adminKey, Map<String, Placement> processes) {}
 
@@ -50,18 +49,15 @@ final class InitCommand implements Callable<Integer> {
       processes.put(server.identity().id(), place(out, server.identity(), server.api().host()));
     }
     var report = new Report(out.authority().toString(), out.adminKey().toString(), processes);
-    if (json) {
-      System.out.println(Json.pretty(report));
-    } else {
-      System.out.println("Copy each folder to its host, and run:");
-      for (Placement each : processes.values()) {
-        System.out.printf(
-            "  %-20s latchkey %s --config %s%n", each.host(), each.role(), each.config());
-      }
-      System.out.printf(
-          "API clients trust %s. The first admin's key is %s. Keep %s safe and offline.%n",
-          out.authority(), out.adminKey(), dir);
+    var text = new StringBuilder("Copy each folder to its host, and run:\n");
+    for (Placement each : processes.values()) {
+      text.append(
+          "  %-20s latchkey %s --config %s%n".formatted(each.host(), each.role(), each.config()));
     }
+    text.append(
+        "API clients trust %s. The first admin's key is %s. Keep the folder %s safe and offline."
+            .formatted(out.authority(), out.adminKey(), dir));
+    output.report(report, text.toString());
     return 0;
   }
 

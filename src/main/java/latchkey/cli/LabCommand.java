@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import latchkey.api.Json;
 import latchkey.lab.Filler;
 import latchkey.lab.FleetOptions;
 import latchkey.lab.FleetSize;
@@ -23,11 +22,9 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND")
 final class LabCommand {
   @Command(description = "Start a lab, and return once it serves. It runs until 'lab down'.")
-  void up(
-      @Mixin LabOptions options,
-      @Option(names = "--json", description = "Print lab.json.") boolean json) {
+  void up(@Mixin LabOptions options, @Mixin Output output) {
     Path dir = options.dir().orElseThrow(() -> new IllegalArgumentException("--dir is required"));
-    report(Lab.upToStay(dir, options).file(), dir, json);
+    report(Lab.upToStay(dir, options).file(), dir, output);
   }
 
   @Command(description = "Put a generated fleet into a running cluster, and write its lab.json.")
@@ -36,24 +33,23 @@ final class LabCommand {
       @Option(names = "--dir", required = true, paramLabel = "D", description = "Where init wrote.")
           Path dir,
       @Mixin FleetOptions fleet,
-      @Option(names = "--json", description = "Print lab.json.") boolean json)
+      @Mixin Output output)
       throws IOException {
-    report(Filler.fill(topology, dir, fleet.over(FleetSize.DEFAULT), () -> {}), dir, json);
+    report(Filler.fill(topology, dir, fleet.over(FleetSize.DEFAULT), () -> {}), dir, output);
   }
 
-  private static void report(LabFile lab, Path dir, boolean json) {
-    if (json) {
-      System.out.println(Json.pretty(lab));
-      return;
-    }
+  private static void report(LabFile lab, Path dir, Output output) {
+    var text = new StringBuilder();
     for (LabFile.Server server : lab.servers()) {
-      System.out.printf(
-          "%-18s %s  tacacs %s  radius %s%n",
-          server.id(), server.api(), server.tacacs(), server.radius());
+      text.append(
+          "%-18s %s  tacacs %s  radius %s%n"
+              .formatted(server.id(), server.api(), server.tacacs(), server.radius()));
     }
-    System.out.printf(
-        "%d devices, %d engineers and %d jobs; their secrets are in %s%n",
-        lab.devices().size(), lab.engineers().size(), lab.jobs().size(), LabFile.in(dir));
+    text.append(
+        "%d devices, %d engineers and %d jobs; their secrets are in %s"
+            .formatted(
+                lab.devices().size(), lab.engineers().size(), lab.jobs().size(), LabFile.in(dir)));
+    output.report(lab, text.toString());
   }
 
   @Command(description = "Silently drop all traffic between a region and the others.")

@@ -8,7 +8,6 @@ import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.lab.LabFile;
-import latchkey.model.Totp;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,10 +64,9 @@ final class LoginCommand implements Callable<Integer> {
   private static SignInRequest asMemberOf(LabFile lab, String name) {
     for (LabFile.Engineer engineer : lab.engineers()) {
       if (engineer.name().equals(name)) {
-        String code =
-            Totp.code(
-                Totp.parseSecret(engineer.totpSecret()), Totp.stepAt(System.currentTimeMillis()));
-        return SignInRequest.withCode(name, engineer.password(), code, Client.newRequestId());
+
+        return SignInRequest.withCode(
+            name, engineer.password(), engineer.code(), Client.newRequestId());
       }
     }
     return lab.jobs().stream()

@@ -27,11 +27,11 @@ import picocli.CommandLine.Mixin;
     })
 final class LogoutCommand implements Callable<Integer> {
   private static final Set<String> ALREADY_DEAD =
-      Set.of(
-          Refusal.REVOKED.code(),
-          Refusal.SIGN_IN_EXPIRED.code(),
-          Refusal.LOCKED.code(),
-          Refusal.BAD_SIGN_IN.code());
+      Set.of(Refusal.REVOKED.code(), Refusal.LOCKED.code());
+
+  /** The directory takes no change from these, though a login that they opened may still live. */
+  private static final Set<String> UNUSABLE =
+      Set.of(Refusal.SIGN_IN_EXPIRED.code(), Refusal.BAD_SIGN_IN.code());
 
   @Mixin private final Output output = new Output();
 
@@ -49,7 +49,7 @@ final class LogoutCommand implements Callable<Integer> {
     return ChangeOptions.exitCode(reply.outcome());
   }
 
-  private static ChangeReply revoke(SavedSignIn saved) throws IOException {
+  private ChangeReply revoke(SavedSignIn saved) throws IOException {
     SignInReply signIn = saved.signIn();
     var mark = MarkSpec.of("revoke", SubjectKind.SIGN_IN, signIn.id(), "logout");
     try (var connection = new Connection(saved.servers(), Path.of(saved.ca()), null)) {
@@ -58,10 +58,14 @@ final class LogoutCommand implements Callable<Integer> {
               .client()
               .mark(signIn.credential(), new MarksRequest(Client.newRequestId(), List.of(mark))));
     } catch (ProblemException e) {
-      if (ALREADY_DEAD.contains(e.problem().code())) {
-        return new ChangeReply(Outcome.SAVED, null, null, null);
+      if (UNUSABLE.contains(e.problem().code())) {
+        output.warn(
+            "The sign-in is no longer valid, so nothing was revoked. Its open logins go on unless an admin revokes "
+                + signIn.id());
+      } else if (!ALREADY_DEAD.contains(e.problem().code())) {
+        throw e;
       }
-      throw e;
+      return new ChangeReply(Outcome.SAVED, null, null, null);
     }
   }
 }

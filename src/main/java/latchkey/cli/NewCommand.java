@@ -1,13 +1,16 @@
 package latchkey.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
+import latchkey.api.PrincipalSpec;
+import latchkey.config.SecretFile;
 import latchkey.model.JobKey;
 import latchkey.model.Names;
 import latchkey.model.Passwords;
@@ -26,6 +29,7 @@ final class NewCommand {
       description =
           "Ask for a password, write NAME.yaml, and print the link for an authenticator app.")
   void engineer(@Mixin Target target) throws IOException {
+    target.check();
     String password = Secrets.askNewPassword();
     var random = new SecureRandom();
     String codeSecret = Totp.newSecret(random);
@@ -38,6 +42,7 @@ final class NewCommand {
 
   @Command(description = "Write a key to NAME.key, and its hash to NAME.yaml.")
   void job(@Mixin Target target) throws IOException {
+    target.check();
     JobKey key = JobKey.generate(target.name(), new SecureRandom());
     target.writeRecord("job", keysField(List.of(key)));
     target.write(".key", key.text() + "\n");
@@ -59,25 +64,15 @@ final class NewCommand {
   }
 
   private static String keysField(List<JobKey> keys) {
-    var field = new StringBuilder("keys:");
-    for (JobKey key : keys) {
-      field.append("\n  - id: ").append(key.subject().id());
-      field.append("\n    hash: ").append(HexFormat.of().formatHex(key.stored().hash().array()));
-    }
-    return field.toString();
+    return keys.stream()
+        .map(PrincipalSpec.Key::of)
+        .map(key -> "\n  - id: " + key.id() + "\n    hash: " + key.hash())
+        .collect(joining("", "keys:", ""));
   }
 
   private static void create(Path file, String text) throws IOException {
-    try {
-      Files.writeString(Files.createFile(file, Secrets.OWNER_ONLY), text);
-    } catch (FileAlreadyExistsException e) {
-      throw alreadyThere(file);
-    }
+    Files.writeString(Files.createFile(file, SecretFile.OWNER_ONLY), text);
     System.err.println("Wrote " + file);
-  }
-
-  private static IOException alreadyThere(Path file) {
-    return new IOException(file + " is already there");
   }
 
   static final class Target {
@@ -94,12 +89,21 @@ final class NewCommand {
       return Names.principal(name);
     }
 
-    void writeRecord(String kind, String... lines) throws IOException {
-      if (Files.exists(dir.resolve(name() + ".key"))) {
-        throw alreadyThere(dir.resolve(name() + ".key"));
+    /** Fails before a password is asked for, or one file of two is written. */
+    void check() throws IOException {
+      quotedGroups();
+      for (Path file : List.of(dir.resolve(name() + ".key"), dir.resolve(name() + ".yaml"))) {
+        if (Files.exists(file)) {
+          throw new FileAlreadyExistsException(file.toString());
+        }
       }
-      List<String> quoted =
-          groups.stream().map(group -> "'" + Names.label("group", group) + "'").toList();
+    }
+
+    private List<String> quotedGroups() {
+      return groups.stream().map(group -> "'" + Names.label("group", group) + "'").toList();
+    }
+
+    void writeRecord(String kind, String... lines) throws IOException {
       write(
           ".yaml",
           """
@@ -108,7 +112,7 @@ final class NewCommand {
               kind: %s
               groups: %s
           %s"""
-              .formatted(name(), kind, quoted, String.join("\n", lines).indent(4)));
+              .formatted(name(), kind, quotedGroups(), String.join("\n", lines).indent(4)));
     }
 
     void write(String ending, String text) throws IOException {

@@ -8,11 +8,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import latchkey.api.Json;
 import latchkey.api.SignInReply;
+import latchkey.config.SecretFile;
 import tools.jackson.core.JacksonException;
 
 /** What {@code latchkey login} leaves on disk, readable by its owner alone. */
@@ -45,10 +45,7 @@ record SavedSignIn(int version, List<URI> servers, String ca, SignInReply signIn
   }
 
   void save() throws IOException {
-    Path folder = requireNonNull(file().getParent());
-    Files.createDirectories(folder);
-    Path draft = Files.createTempFile(folder, "sign-in", ".draft", Secrets.OWNER_ONLY);
-    Files.write(draft, Json.write(this));
-    Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);
+    Files.createDirectories(requireNonNull(file().getParent()));
+    SecretFile.write(file(), Json.pretty(this));
   }
 }

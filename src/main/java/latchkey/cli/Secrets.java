@@ -6,18 +6,14 @@ import static java.util.Objects.requireNonNull;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
 import latchkey.model.Passwords;
 
 /** The ways a secret reaches a command. None is its command line, which other users can read. */
 final class Secrets {
-  static final FileAttribute<?> OWNER_ONLY =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-
   private static final Path STANDARD_INPUT = Path.of("/proc/self/fd/0");
   private static final BufferedReader INPUT =
       new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -62,7 +58,14 @@ final class Secrets {
   }
 
   static String inFile(Path file) throws IOException {
-    String secret = Files.readString(file).replace("\uFEFF", "").strip();
+    String secret;
+    try {
+      secret = Files.readString(file).replace("\uFEFF", "").strip();
+    } catch (FileSystemException namesTheFile) {
+      throw namesTheFile;
+    } catch (IOException e) {
+      throw new IOException(file + " is not a text file in UTF-8", e);
+    }
     if (secret.isEmpty() || secret.lines().count() > 1) {
       throw new IOException(file + " must hold one line, with the secret alone");
     }

@@ -45,7 +45,7 @@ final class Settling {
       if (!Client.anotherServerMayDo(e)) {
         throw e;
       }
-      obstacle = Commands.describe(e);
+      obstacle = StatusCommand.whyUnseen(e);
       return Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import latchkey.api.ClusterReply;
+import latchkey.client.Client;
+import latchkey.client.ProblemException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,11 +32,22 @@ final class StatusCommand implements Callable<Integer> {
               ? Connection.await(connection.client().cluster(connection.credential()))
               : new Settling(connection).await(Duration.ofSeconds(waitSeconds));
       output.report(reply, describe(reply));
+    } catch (ProblemException e) {
+      throw new IllegalStateException(whyUnseen(e), e);
     }
     return 0;
   }
 
-  static String describe(ClusterReply cluster) {
+  /** A server that does not serve signs no key in, just when its state is wanted most. */
+  static String whyUnseen(RuntimeException failure) {
+    return failure instanceof ProblemException && Client.anotherServerMayDo(failure)
+        ? "no server can sign you in: "
+            + failure.getMessage()
+            + "\nA new cluster needs all of its members once. Their logs say whom they cannot reach, and a server's /metrics has their states."
+        : Commands.describe(failure);
+  }
+
+  private static String describe(ClusterReply cluster) {
     var text = new StringBuilder();
     for (ClusterReply.Region region : cluster.regions()) {
       text.append(region.name()).append(": ").append(region.state());

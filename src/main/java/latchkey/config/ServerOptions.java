@@ -25,7 +25,7 @@ public record ServerOptions(
 
   /** Reads the document's {@code server_options} key. */
   static ServerOptions in(Yaml document) {
-    return document.find("server_options").map(ServerOptions::read).orElse(DEFAULT);
+    return document.section("server_options").map(ServerOptions::read).orElse(DEFAULT);
   }
 
   private static ServerOptions read(Yaml yaml) {

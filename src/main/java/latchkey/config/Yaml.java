@@ -41,6 +41,9 @@ public final class Yaml {
   }
 
   static Yaml read(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new ConfigException(file.toString(), "this is a folder, not a file");
+    }
     try (var in = Files.newInputStream(file)) {
       return new Compose(LoadSettings.builder().build())
           .composeInputStream(in)
@@ -84,14 +87,18 @@ public final class Yaml {
     return Optional.ofNullable(entries().get(key));
   }
 
-  /** The items of an optional list. */
-  List<Yaml> itemsOf(String key) {
-    return find(key).map(Yaml::items).orElse(List.of());
+  /** An optional list or mapping, which may also be left with every line commented out. */
+  Optional<Yaml> section(String key) {
+    return find(key)
+        .filter(value -> !(value.node instanceof ScalarNode scalar && scalar.getValue().isEmpty()));
   }
 
-  /** The entries of an optional mapping. */
+  List<Yaml> itemsOf(String key) {
+    return section(key).map(Yaml::items).orElse(List.of());
+  }
+
   Map<String, Yaml> entriesOf(String key) {
-    return find(key).map(Yaml::entries).orElse(Map.of());
+    return section(key).map(Yaml::entries).orElse(Map.of());
   }
 
   Map<String, Yaml> entries() {

@@ -12,7 +12,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 
 /** What a change must satisfy. Each check throws {@link Refused}. */
-final class ChangeRules {
+public final class ChangeRules {
   private ChangeRules() {}
 
   static void checkLive(SignIn by, View view, long nowMs) {
@@ -52,7 +52,7 @@ final class ChangeRules {
   }
 
   /** With no admin who can sign in, nothing could ever be revoked again. */
-  static void checkAnAdminRemains(View view) {
+  public static void checkAnAdminRemains(View view) {
     if (view.estate().accounts().values().noneMatch(account -> isUsableAdmin(account, view))) {
       throw new Refused(Refusal.CONFLICT, "No admin could sign in after this. Add another first.");
     }

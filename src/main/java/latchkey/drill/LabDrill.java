@@ -20,6 +20,7 @@ import latchkey.drill.load.plan.Part;
 import latchkey.drill.workload.Workload;
 import latchkey.lab.FleetSize;
 import latchkey.lab.Folders;
+import latchkey.lab.Keeper;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -117,7 +118,7 @@ public record LabDrill(
             "store",
             regions.stream().flatMap(it -> it.stores().stream()).map(LabFile.Member::id)),
         meter(lab, "directory", regions.stream().map(it -> it.directory().id())),
-        meter(lab, "relay", Stream.of("keeper")));
+        meter(lab, "relay", Stream.of(Keeper.ID)));
   }
 
   private static Meter meter(Lab lab, String role, Stream<String> members) {

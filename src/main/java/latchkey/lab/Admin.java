@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import latchkey.api.ChangesRequest;
 import latchkey.api.ClusterReply;
 import latchkey.api.Outcome;
+import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
@@ -108,7 +109,7 @@ final class Admin implements AutoCloseable {
 
   private Optional<String> signIn(Client client) {
     return answer(client.signIn(SignInRequest.withKey(cluster.adminKey())))
-        .map(reply -> reply.credential());
+        .map(SignInReply::credential);
   }
 
   private Client client(List<LabFile.Server> servers) {

@@ -105,10 +105,9 @@ final class Fleet {
     String name = "job-" + number;
     JobKey key = JobKey.generate(name, random);
     jobs.add(new LabFile.Job(name, key.text(), role(number)));
-    String hash = HexFormat.of().formatHex(key.stored().hash().array());
+
     principals.add(
-        PrincipalSpec.job(
-            name, List.of(role(number)), List.of(new PrincipalSpec.Key(key.subject().id(), hash))));
+        PrincipalSpec.job(name, List.of(role(number)), List.of(PrincipalSpec.Key.of(key))));
   }
 
   private void addDevices(String region, int count) {

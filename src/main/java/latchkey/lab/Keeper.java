@@ -13,7 +13,7 @@ import latchkey.lab.wan.Wan;
  * holds the lab's claim on its ports, and takes the lab down if the lab's owner dies.
  */
 public final class Keeper {
-  static final String ID = "keeper";
+  public static final String ID = "keeper";
 
   private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 

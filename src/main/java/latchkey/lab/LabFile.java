@@ -2,6 +2,7 @@ package latchkey.lab;
 
 import java.nio.file.Path;
 import java.util.List;
+import latchkey.model.Totp;
 
 /**
  * {@code lab.json}: where a cluster listens, and the secrets of the fleet that was put in it.
@@ -26,7 +27,12 @@ public record LabFile(
   public record Server(
       String id, String api, String tacacs, String radius, String snapshotDir, String auditDir) {}
 
-  public record Engineer(String name, String password, String totpSecret, String role) {}
+  public record Engineer(String name, String password, String totpSecret, String role) {
+    /** What the engineer's authenticator app shows now. */
+    public String code() {
+      return Totp.code(Totp.parseSecret(totpSecret), Totp.stepAt(System.currentTimeMillis()));
+    }
+  }
 
   public record Job(String name, String key, String role) {}
 

@@ -95,11 +95,6 @@ public final class LabOptions {
     return this;
   }
 
-  public LabOptions pin(String processId, String cpus) {
-    pins.put(processId, cpus);
-    return this;
-  }
-
   /** The settings that differ from the defaults, as written. */
   public Map<String, String> settings() {
     return Map.copyOf(settings);

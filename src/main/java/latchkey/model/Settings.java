@@ -27,10 +27,6 @@ public record Settings(
           "wrong_code_limit", "5",
           "audit_commands", "false");
 
-  public static Settings defaults() {
-    return parse(Map.of());
-  }
-
   /** The defaults, with these changes. An unknown key or a bad value throws {@link Refused}. */
   public static Settings parse(Map<String, String> changes) {
     var all = new TreeMap<>(DEFAULTS);

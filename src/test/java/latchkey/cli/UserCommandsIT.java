@@ -1,5 +1,6 @@
 package latchkey.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -80,6 +81,30 @@ class UserCommandsIT {
     Files.write(saved, copy);
     assertThat(run(1, "token core-1").err()).contains("revoked");
     run(0, "logout");
+  }
+
+  @Test
+  void aLogoutThatRevokesNothingSaysSo() throws Exception {
+    String id = run(0, "login job-7 --lab LAB --json").json().get("id").asString();
+    Path saved = home.resolve("sign-in.json");
+    Files.writeString(saved, Files.readString(saved).replace("lk1.", "lk1.AAAA"));
+
+    assertThat(run(0, "logout").err()).contains("nothing was revoked", id);
+    assertThat(saved).doesNotExist();
+  }
+
+  @Test
+  void aMistakeIsNamedInPlainWords() throws Exception {
+    Files.writeString(home.resolve("wide.key"), "a key", UTF_16);
+    Files.createFile(home.resolve("taken.yaml"));
+
+    assertThat(run(1, "status --lab LAB --key-file HOME/wide.key").err())
+        .contains("wide.key is not a text file in UTF-8");
+    assertThat(run(1, "status --server 127.0.0.1:1").err()).contains("https://HOST:PORT");
+    assertThat(run(1, "init HOME").err()).contains("is a folder");
+    assertThat(run(1, "new engineer taken --dir HOME").err())
+        .contains("taken.yaml is already there");
+    assertThat(run(0, "--version").out()).matches("Latchkey [0-9.]+\n");
   }
 
   @Test

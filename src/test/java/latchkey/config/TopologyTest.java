@@ -72,6 +72,16 @@ class TopologyTest {
   }
 
   @Test
+  void aSectionWhoseLinesAreAllCommentedOutHasItsDefaults() throws IOException {
+    String text = Files.readString(EXAMPLE).replaceAll("(staleness_ceiling|proxy_senders)", "# $1");
+
+    Topology topology = Topology.read(Files.writeString(dir.resolve("t.yaml"), text));
+
+    assertThat(topology.settings()).isEmpty();
+    assertThat(topology.serverOptions()).isEqualTo(ServerOptions.DEFAULT);
+  }
+
+  @Test
   void anIpv6EndpointIsWrittenAsItIsRead() {
     assertThat(Endpoint.parse("[2001:db8::1]:49"))
         .isEqualTo(new Endpoint("2001:db8::1", 49))

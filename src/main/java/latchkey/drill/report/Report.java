@@ -45,7 +45,7 @@ public final class Report {
   public Path write(Path json) throws IOException {
     var page =
         json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".html");
-    Files.createDirectories(json.toAbsolutePath().getParent());
+
     Files.writeString(json, json() + "\n");
     Files.writeString(page, Page.of(figures, measured));
     return page;

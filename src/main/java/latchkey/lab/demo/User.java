@@ -10,7 +10,6 @@ import latchkey.api.SubjectKind;
 import latchkey.client.Client;
 import latchkey.client.Transport;
 import latchkey.lab.LabFile;
-import latchkey.model.Totp;
 
 /**
  * An engineer or a job at the API. A method gives one request, which may be asked more than once:
@@ -36,8 +35,7 @@ final class User {
 
   /** Reads one code now, and gives the same one at every sign-in. */
   static User engineer(Transport transport, LabFile.Engineer engineer) {
-    String code =
-        Totp.code(Totp.parseSecret(engineer.totpSecret()), Totp.stepAt(System.currentTimeMillis()));
+    String code = engineer.code();
     return new User(
         transport,
         engineer.name(),

@@ -1,10 +1,8 @@
 package latchkey.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.InputStream;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -23,17 +21,16 @@ import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
-import latchkey.api.Json;
 import latchkey.api.LocksReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.ResealRequest;
-import latchkey.api.ShapeErrors;
 import latchkey.api.SubjectKind;
+import latchkey.directory.ChangeRules;
 import latchkey.directory.Locks;
+import latchkey.feed.View;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
-import latchkey.model.Estate;
 import latchkey.model.Mark;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -41,19 +38,16 @@ import latchkey.model.Resealing;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
-import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
-import tools.jackson.core.JacksonException;
 
 /**
  * Marks and changes of the estate. Each kind is parsed on a thread of its own, so that a batch of
  * marks delays no mint, and a whole inventory delays no revocation.
  */
 final class ChangeEndpoints implements AutoCloseable {
-  private static final int ANYONES_MARKS_BYTES = 8 << 10;
+
   private static final int ADMINS_MARKS_BYTES = 8 << 20;
   private static final int CHANGES_BYTES = 256 << 20;
-  private static final int RESEAL_BYTES = 1 << 10;
 
   private record Planned(List<Edit> edits, Diff diff) {}
 
@@ -67,26 +61,23 @@ final class ChangeEndpoints implements AutoCloseable {
 
   List<Endpoint> all() {
     return List.of(
-        new Endpoint(
-            "POST", "/v1/marks", this::marksLimit, call -> on(markWorker, () -> mark(call))),
-        new Endpoint(
-            "POST",
+        Endpoint.post("/v1/marks", this::marksLimit, call -> on(markWorker, () -> mark(call))),
+        Endpoint.post(
             "/v1/changes",
             call -> forAdmin(call, CHANGES_BYTES),
             call -> on(changeWorker, () -> apply(call))),
-        new Endpoint(
-            "POST",
+        Endpoint.post(
             "/v1/reseals",
-            call -> forAdmin(call, RESEAL_BYTES),
+            call -> forAdmin(call, Bodies.SMALL_BYTES),
             call -> on(changeWorker, () -> reseal(call))),
         Endpoint.get("/v1/locks", this::locks));
   }
 
   /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
   private int marksLimit(Call call) {
-    return call.mayExceed(ANYONES_MARKS_BYTES)
+    return call.mayExceed(Bodies.SMALL_BYTES)
         ? forAdmin(call, ADMINS_MARKS_BYTES)
-        : ANYONES_MARKS_BYTES;
+        : Bodies.SMALL_BYTES;
   }
 
   private int forAdmin(Call call, int bodyLimit) {
@@ -94,13 +85,13 @@ final class ChangeEndpoints implements AutoCloseable {
       broker.signIns().authenticateAdmin(call.bearer());
       return bodyLimit;
     } catch (Refused refused) {
-      throw withOutcome(refused);
+      throw Bodies.withOutcome(refused);
     }
   }
 
   private CompletableFuture<ChangeReply> mark(Call call) {
     String credential = call.bearer();
-    MarksRequest request = read(call.body(), MarksRequest.class);
+    MarksRequest request = Bodies.read(call.body(), MarksRequest.class);
     var marks = new ArrayList<Mark>();
     var reasons = new ArrayList<String>();
     var flaws = new Flaws();
@@ -120,7 +111,7 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private CompletableFuture<ChangeReply> apply(Call call) {
     var body = new DigestInputStream(call.body(), sha256());
-    ChangesRequest request = read(body, ChangesRequest.class);
+    ChangesRequest request = Bodies.read(body, ChangesRequest.class);
     Digest content = Digest.of(body.getMessageDigest().digest());
     String requestId = Specs.requestId(request.requestId());
     var specs = new Specs(broker.keyring(), broker.layout());
@@ -129,21 +120,26 @@ final class ChangeEndpoints implements AutoCloseable {
         requestId,
         content,
         request.dryRun(),
-        estate -> {
-          var plan = new ChangePlan(request, estate, specs);
+        view -> {
+          var plan = new ChangePlan(request, view.estate(), specs);
+          if (request.dryRun()) {
+            // Of a real change the directory checks this, once it knows the change to be no retry.
+            ChangeRules.checkAnAdminRemains(
+                new View(view.index() + 1, plan.after(), view.marks(), Map.of()));
+          }
           return new Planned(plan.edits(), plan.diff());
         });
   }
 
   private CompletableFuture<ChangeReply> reseal(Call call) {
-    ResealRequest request = read(call.body(), ResealRequest.class);
+    ResealRequest request = Bodies.read(call.body(), ResealRequest.class);
     return edit(
         call,
         Specs.requestId(request.requestId()),
         Digest.of("reseal"),
         request.dryRun(),
-        estate -> {
-          var plan = Resealing.of(estate, broker.keyring());
+        view -> {
+          var plan = Resealing.of(view.estate(), broker.keyring());
           return new Planned(
               plan.edits(), new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of()));
         });
@@ -154,13 +150,13 @@ final class ChangeEndpoints implements AutoCloseable {
       String requestId,
       Digest content,
       boolean dryRun,
-      Function<Estate, Planned> planner) {
+      Function<View, Planned> planner) {
     return broker
         .changes()
         .latest()
         .thenComposeAsync(
             view -> {
-              Planned plan = planner.apply(view.estate());
+              Planned plan = planner.apply(view);
               Diff diff = plan.diff();
               if (dryRun) {
                 return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
@@ -193,7 +189,7 @@ final class ChangeEndpoints implements AutoCloseable {
         Stream.of(
             new LocksReply.Lock(locks.byOperator(), "operator"),
             new LocksReply.Lock(locks.byWrongCodes(), "wrong-codes"));
-    return Reply.json(Json.write(new LocksReply(both.filter(lock -> lock.index() != 0).toList())));
+    return Bodies.reply(new LocksReply(both.filter(lock -> lock.index() != 0).toList()));
   }
 
   private static MessageDigest sha256() {
@@ -204,35 +200,9 @@ final class ChangeEndpoints implements AutoCloseable {
     }
   }
 
-  static <T> T read(InputStream body, Class<T> shape) {
-    try {
-      return Specs.required(Json.readRequest(body, shape), "the body");
-    } catch (JacksonException e) {
-      throw Refused.invalid(ShapeErrors.describe(e));
-    }
-  }
-
   private static CompletableFuture<Reply> on(
       Executor worker, Supplier<CompletableFuture<ChangeReply>> change) {
-    return answer(completedFuture(change).thenComposeAsync(Supplier::get, worker));
-  }
-
-  /** The reply to a change, which names its outcome even when it failed. */
-  static CompletableFuture<Reply> answer(CompletableFuture<ChangeReply> change) {
-    return change
-        .thenApply(reply -> Reply.json(Json.write(reply)))
-        .exceptionallyCompose(
-            failure -> {
-              Refused refused = Refused.in(failure);
-              return failedFuture(refused == null ? failure : withOutcome(refused));
-            });
-  }
-
-  /** Only a 503 is sure that the change never left this server. */
-  private static Rejection withOutcome(Refused refused) {
-    int status = refused.refusal().httpStatus();
-    return Rejection.of(
-        refused, status == 503 ? Outcome.REFUSED : status >= 500 ? Outcome.UNKNOWN : null);
+    return Bodies.replyToChange(completedFuture(change).thenComposeAsync(Supplier::get, worker));
   }
 
   private static ExecutorService worker(String name, int queueLength) {

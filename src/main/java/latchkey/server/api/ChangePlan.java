@@ -32,7 +32,7 @@ final class ChangePlan {
   private final Map<RecordKind, Map<String, String>> named = new EnumMap<>(RecordKind.class);
 
   private final Map<Prefix, String> addresses = new HashMap<>();
-  private final Diff diff;
+  private final Estate after;
 
   ChangePlan(ChangesRequest request, Estate before, Specs specs) {
     this.before = before;
@@ -44,7 +44,7 @@ final class ChangePlan {
     edits.removeIf(edit -> !before.differs(edit));
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
-    diff = Differences.between(before, editor.done(), kind -> names(kind).keySet());
+    after = editor.done();
   }
 
   /** Only those that change something, so the estate must have been the latest. */
@@ -52,8 +52,12 @@ final class ChangePlan {
     return edits;
   }
 
+  Estate after() {
+    return after;
+  }
+
   Diff diff() {
-    return diff;
+    return Differences.between(before, after, kind -> names(kind).keySet());
   }
 
   private void put(ChangesRequest request, Specs specs) {

@@ -15,29 +15,21 @@ import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 
 /** Sign-ins and tokens: small, frequent, and handled on the connection's own thread. */
-final class CredentialEndpoints {
-  private static final int MAX_BODY_BYTES = 8 << 10;
+record CredentialEndpoints(Broker broker) {
+
   private static final List<String> SIGN_IN_FIELDS =
       List.of("user", "password", "code", "request_id", "key");
   private static final List<String> TOKEN_FIELDS = List.of("device");
 
-  private final Broker broker;
-
-  CredentialEndpoints(Broker broker) {
-    this.broker = broker;
-  }
-
   List<Endpoint> all() {
     return List.of(
-        new Endpoint(
-            "POST",
+        Endpoint.post(
             "/v1/sign-ins",
-            _ -> MAX_BODY_BYTES,
+            _ -> Bodies.SMALL_BYTES,
             call -> signIn(call).thenApply(CredentialEndpoints::reply)),
-        new Endpoint(
-            "POST",
+        Endpoint.post(
             "/v1/tokens",
-            _ -> MAX_BODY_BYTES,
+            _ -> Bodies.SMALL_BYTES,
             call -> mint(call).thenApply(CredentialEndpoints::reply)));
   }
 

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import latchkey.api.CloseRequest;
-import latchkey.api.Json;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
 import latchkey.model.Names;
@@ -19,9 +18,9 @@ import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 import latchkey.store.LoginQuery;
 
-/** Lists logins and closes lines, for admins. JSON is bound off the loop and the connections. */
+/** Lists logins and closes lines, for admins. */
 record LoginEndpoints(Broker broker) {
-  private static final int BODY_BYTES = 8 << 10;
+
   private static final int DEFAULT_LIMIT = 100;
   private static final Set<String> PARAMETERS =
       Set.of("principal", "device", "unstoppable", "index", "after", "limit");
@@ -29,17 +28,11 @@ record LoginEndpoints(Broker broker) {
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/logins", this::list),
-        new Endpoint(
-            "POST",
+        Endpoint.post(
             "/v1/closed-lines",
-            this::admit,
+            // Checked before the body, so that only an admin learns whether a device exists.
+            Bodies.fromAdmins(broker, Bodies.SMALL_BYTES),
             call -> CompletableFuture.completedFuture(call).thenComposeAsync(this::close)));
-  }
-
-  /** Only an admin learns whether a device exists. */
-  private int admit(Call call) {
-    broker.signIns().authenticateAdmin(call.bearer());
-    return BODY_BYTES;
   }
 
   private CompletableFuture<Reply> list(Call call) {
@@ -61,12 +54,11 @@ record LoginEndpoints(Broker broker) {
     return broker
         .roster()
         .list(credential, query, index, text(given, "after", ""), (int) limit, call.source())
-        .thenApplyAsync(
-            page -> Reply.json(Json.write(new LoginPicture(broker.view().estate()).of(page))));
+        .thenApplyAsync(page -> Bodies.reply(new LoginPicture(broker.view().estate()).of(page)));
   }
 
   private CompletableFuture<Reply> close(Call call) {
-    CloseRequest request = ChangeEndpoints.read(call.body(), CloseRequest.class);
+    CloseRequest request = Bodies.read(call.body(), CloseRequest.class);
     LineSpec line = Specs.required(request.line(), "line");
     var asker =
         new Asker(
@@ -78,7 +70,7 @@ record LoginEndpoints(Broker broker) {
     return broker
         .roster()
         .close(call.bearer(), asker, requireNonNullElse(request.reason(), ""), call.source())
-        .thenApplyAsync(_ -> Reply.json(Json.write(LoginPicture.of(asker.line()))));
+        .thenApplyAsync(_ -> Bodies.reply(LoginPicture.of(asker.line())));
   }
 
   private static String text(Map<String, List<String>> given, String name, String otherwise) {

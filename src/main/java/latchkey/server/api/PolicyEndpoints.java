@@ -3,7 +3,6 @@ package latchkey.server.api;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.api.ExplainRequest;
-import latchkey.api.Json;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Names;
@@ -21,20 +20,14 @@ record PolicyEndpoints(Broker broker) {
 
   List<Endpoint> all() {
     return List.of(
-        new Endpoint(
-            "POST",
+        Endpoint.post(
             "/v1/explanations",
-            this::admit,
+            Bodies.fromAdmins(broker, BODY_BYTES),
             call -> CompletableFuture.supplyAsync(() -> explain(call))));
   }
 
-  private int admit(Call call) {
-    broker.signIns().authenticateAdmin(call.bearer());
-    return BODY_BYTES;
-  }
-
   private Reply explain(Call call) {
-    ExplainRequest request = ChangeEndpoints.read(call.body(), ExplainRequest.class);
+    ExplainRequest request = Bodies.read(call.body(), ExplainRequest.class);
     View view = broker.view();
     String user = Names.principal(Specs.required(request.user(), "user"));
     Account account = view.estate().accounts().get(user);
@@ -43,6 +36,6 @@ record PolicyEndpoints(Broker broker) {
     }
     var explanation =
         new Explanation(view, account.principal(), Specs.knownDevice(view, request.device()));
-    return Reply.json(Json.write(explanation.of(Specs.required(request.command(), "command"))));
+    return Bodies.reply(explanation.of(Specs.required(request.command(), "command")));
   }
 }

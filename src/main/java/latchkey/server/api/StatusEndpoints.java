@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import latchkey.api.Json;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Metrics;
@@ -15,17 +14,7 @@ import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 
 /** What operators, load balancers and Prometheus ask. */
-final class StatusEndpoints {
-  private final Broker broker;
-  private final String processId;
-  private final Metrics metrics;
-
-  StatusEndpoints(Broker broker, String processId, Metrics metrics) {
-    this.broker = broker;
-    this.processId = processId;
-    this.metrics = metrics;
-  }
-
+record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/status", _ -> completedFuture(status())),
@@ -54,16 +43,14 @@ final class StatusEndpoints {
     return Reply.text(standing.label() + "\n");
   }
 
-  /** The reply is made off the loop, since it may be the first use of data binding. */
   private CompletableFuture<Reply> cluster(Call call) {
     broker.signIns().authenticate(call.bearer());
     return broker
         .survey()
         .thenApplyAsync(
             survey ->
-                Reply.json(
-                    Json.write(
-                        new ClusterPicture(broker.layout(), broker.settings(), survey)
-                            .seenFrom(processId))));
+                Bodies.reply(
+                    new ClusterPicture(broker.layout(), broker.settings(), survey)
+                        .seenFrom(processId)));
   }
 }

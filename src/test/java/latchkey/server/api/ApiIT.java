@@ -188,13 +188,23 @@ class ApiIT {
   }
 
   @Test
+  void aDryRunThatWouldLeaveNoAdminIsRefusedAsTheChangeIs() throws Exception {
+    for (boolean dryRun : List.of(true, false)) {
+      String change =
+          "{'request_id': 'last', 'dry_run': %b, 'remove': {'principals': ['admin']}}"
+              .formatted(dryRun);
+      assertThat(call(409, "/v1/changes", admin, change).get("detail").asString())
+          .contains("No admin could sign in");
+    }
+  }
+
+  @Test
   void twoSignInsWithoutARequestIdDoNotShareACode() throws Exception {
     LabFile.Engineer engineer = lab.file().engineers().getFirst();
-    String code =
-        Totp.code(Totp.parseSecret(engineer.totpSecret()), Totp.stepAt(System.currentTimeMillis()));
+
     String body =
         "{'user': '%s', 'password': '%s', 'code': '%s'}"
-            .formatted(engineer.name(), engineer.password(), code);
+            .formatted(engineer.name(), engineer.password(), engineer.code());
 
     call(200, "/v1/sign-ins", null, body);
     assertThat(code(401, "/v1/sign-ins", null, body)).isEqualTo("bad_credentials");

@@ -17,6 +17,11 @@ public record Endpoint(
     Function<Call, CompletableFuture<Reply>> answer) {
 
   public static Endpoint get(String path, Function<Call, CompletableFuture<Reply>> answer) {
-    return new Endpoint("GET", path, call -> 0, answer);
+    return new Endpoint("GET", path, _ -> 0, answer);
+  }
+
+  public static Endpoint post(
+      String path, ToIntFunction<Call> bodyLimit, Function<Call, CompletableFuture<Reply>> answer) {
+    return new Endpoint("POST", path, bodyLimit, answer);
   }
 }

@@ -198,11 +198,8 @@ class HttpsListenerTest {
         List.of(
             Endpoint.get("/hello", _ -> completedFuture(Reply.text("hello"))),
             Endpoint.get("/silence", _ -> new CompletableFuture<>()),
-            new Endpoint(
-                "POST",
-                "/echo",
-                call -> call.bearer().equals("good") ? 100 : 0,
-                HttpsListenerTest::echo));
+            Endpoint.post(
+                "/echo", call -> call.bearer().equals("good") ? 100 : 0, HttpsListenerTest::echo));
     var tls = AUTHORITY.issueForApi("server", List.of(host));
     listener =
         new HttpsListener(

@@ -1,0 +1,66 @@
+package latchkey.server.api;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import latchkey.api.ChangeReply;
+import latchkey.api.Json;
+import latchkey.api.Outcome;
+import latchkey.api.ShapeErrors;
+import latchkey.model.Refused;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Rejection;
+import latchkey.server.api.http.Reply;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Admits, reads and writes the endpoints' bodies. The first use of data binding is slow, so {@link
+ * #read} and {@link #reply} belong neither on the broker's loop nor on a connection's thread.
+ */
+final class Bodies {
+  /** What any caller may send. */
+  static final int SMALL_BYTES = 8 << 10;
+
+  private Bodies() {}
+
+  /** A body limit that turns away all but admins. */
+  static ToIntFunction<Call> fromAdmins(Broker broker, int bytes) {
+    return call -> {
+      broker.signIns().authenticateAdmin(call.bearer());
+      return bytes;
+    };
+  }
+
+  static <T> T read(InputStream body, Class<T> shape) {
+    try {
+      return Specs.required(Json.readRequest(body, shape), "the body");
+    } catch (JacksonException e) {
+      throw Refused.invalid(ShapeErrors.describe(e));
+    }
+  }
+
+  static Reply reply(Object value) {
+    return Reply.json(Json.write(value));
+  }
+
+  /** The reply to a change, which names its outcome even when it failed. */
+  static CompletableFuture<Reply> replyToChange(CompletableFuture<ChangeReply> change) {
+    return change
+        .thenApply(Bodies::reply)
+        .exceptionallyCompose(
+            failure -> {
+              Refused refused = Refused.in(failure);
+              return failedFuture(refused == null ? failure : withOutcome(refused));
+            });
+  }
+
+  /** Only a 503 is sure that the change never left this server. */
+  static Rejection withOutcome(Refused refused) {
+    int status = refused.refusal().httpStatus();
+    return Rejection.of(
+        refused, status == 503 ? Outcome.REFUSED : status >= 500 ? Outcome.UNKNOWN : null);
+  }
+}
