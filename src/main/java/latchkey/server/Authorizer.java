@@ -1,19 +1,22 @@
 package latchkey.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Subject;
 import latchkey.store.LineSummary;
-import latchkey.store.StoreCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,24 +25,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Every result completes normally within 2 s, and is complete already if the line is cached.
  */
 public final class Authorizer {
-  /** Nobody waits for a refresh, so those of this much time share one write to the store. */
-  private static final long REFRESH_PERIOD_MS = 20;
 
   private final Core core;
   private final LineCache cache;
-  private final Errands refreshes;
+  private final Map<Layout.Shard, LineReads> reads = new HashMap<>();
   private final LongAdder permits = new LongAdder();
 
   Authorizer(Core core, LineCache cache) {
     this.core = core;
     this.cache = cache;
-    this.refreshes = new Errands(core.loop, REFRESH_PERIOD_MS);
+    core.shards.forEach((shard, client) -> reads.put(shard, new LineReads(core, client, cache)));
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
     if (asker.device().platform().looksUpBeforeLogin()) {
-      return slowly(
-          asker, null, () -> core.lease.require(Core.HOLD_MS).thenApply(_ -> lookUp(asker.line())));
+      var leased = core.loop.call(() -> core.lease.require(Core.HOLD_MS));
+      return later(asker, null, leased, _ -> lookUp(asker.line()));
     }
     return authorize(asker, null);
   }
@@ -58,38 +59,27 @@ public final class Authorizer {
     long nowMs = core.loop.monotonicMs();
     LineCache.Entry live = core.lease.standing().serves() ? cache.get(line, nowMs) : null;
     if (live == null) {
-      return slowly(asker, command, () -> afterReading(asker.device(), line, command, nowMs));
+      return later(
+          asker,
+          command,
+          readsOf(asker.device()).read(line),
+          summary -> byLine(summary, line, command));
     }
     if (live.claimRefresh(nowMs)) {
-      refreshes.add(() -> read(asker.device(), line, Core.DEVICE_PATIENCE_MS));
+      readsOf(asker.device()).refresh(line);
     }
     return completedFuture(
         audited(asker, command, byRules(live.rights(core.view().estate(), line), command)));
   }
 
-  /** The read is sent after the command came and under a lease, so its answer is current enough. */
-  private CompletableFuture<Authorization> afterReading(
-      Device device, Line line, @Nullable String command, long cameAtMs) {
-    return core.lease
-        .require(cameAtMs + Core.HOLD_MS - core.loop.monotonicMs())
-        .thenCompose(_ -> read(device, line, cameAtMs + Core.HOLD_MS - core.loop.monotonicMs()))
-        .thenApply(
-            summary ->
-                summary.refusal().isPresent()
-                    ? new Authorization.Deny(summary.refusal().get())
-                    : byRules(core.view().estate().rights(line.user(), line.device()), command));
+  private LineReads readsOf(Device device) {
+    return requireNonNull(reads.get(core.around.layout().homeOf(device)));
   }
 
-  private CompletableFuture<LineSummary> read(Device device, Line line, long timeoutMs) {
-    long askedAtMs = core.loop.monotonicMs();
-    return core.homeOf(device)
-        .decide(
-            core.mirror.index(), () -> new StoreCommand.Inspect(line), LineSummary.class, timeoutMs)
-        .thenApply(
-            summary -> {
-              cache.put(line, summary, askedAtMs);
-              return summary;
-            });
+  private Authorization byLine(LineSummary summary, Line line, @Nullable String command) {
+    return summary.refusal().isPresent()
+        ? new Authorization.Deny(summary.refusal().get())
+        : byRules(core.view().estate().rights(line.user(), line.device()), command);
   }
 
   /** No login exists yet, and a yes opens nothing: the device still asks for a token. */
@@ -105,10 +95,13 @@ public final class Authorizer {
     return byRules(rights, null);
   }
 
-  private CompletableFuture<Authorization> slowly(
-      Asker asker, @Nullable String command, Supplier<CompletableFuture<Authorization>> decide) {
-    return core.loop
-        .call(decide)
+  private <T> CompletableFuture<Authorization> later(
+      Asker asker,
+      @Nullable String command,
+      CompletableFuture<T> awaited,
+      Function<T, Authorization> decide) {
+    return awaited
+        .thenApply(decide)
         .exceptionally(failure -> new Authorization.Deny(Refused.reasonOf(failure)))
         .thenApply(answer -> audited(asker, command, answer));
   }

@@ -13,6 +13,7 @@ import latchkey.feed.Want;
 import latchkey.link.Lane;
 import latchkey.model.Digest;
 import latchkey.model.Layout;
+import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Standing;
 
@@ -46,6 +47,10 @@ public final class StoreClient {
       long markIndex, Supplier<StoreCommand.FromServer> command, Class<T> reply, long timeoutMs) {
     return group.call(
         () -> new StoreRequest.Decide(markIndex, command.get()), reply, Lane.LIVE, timeoutMs);
+  }
+
+  public CompletableFuture<LiveLines> liveLines(long markIndex, List<Line> lines, long timeoutMs) {
+    return group.call(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
   }
 
   public CompletableFuture<LoginPage> logins(

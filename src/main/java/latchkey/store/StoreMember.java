@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import latchkey.consensus.GroupService;
@@ -17,6 +18,7 @@ import latchkey.feed.Want;
 import latchkey.link.Identity;
 import latchkey.link.Service;
 import latchkey.model.Layout;
+import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
@@ -85,7 +87,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     boolean server = caller.kind() == Identity.Kind.SERVER;
     boolean ownWitness = shard.isWitness() && caller.region().equals(around.self().region());
     return switch (request) {
-      case StoreRequest.Decide _, StoreRequest.ListLogins _ -> server;
+      case StoreRequest.Decide _, StoreRequest.ReadLines _, StoreRequest.ListLogins _ -> server;
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _, StoreRequest.Fetch _ ->
           ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
@@ -102,6 +104,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return switch (request) {
       case StoreRequest.Decide(long markIndex, StoreCommand.FromServer command) ->
           decide(markIndex, command);
+      case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
+          atIndex(markIndex, () -> completedFuture(liveAmong(lines)));
       case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
@@ -122,8 +126,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private CompletableFuture<Object> decide(long markIndex, StoreCommand.FromServer command) {
     return switch (command) {
       case StoreCommand.Redeem redeem -> redeem(markIndex, redeem);
-      case StoreCommand.Inspect inspect -> atIndex(markIndex, () -> inspect(inspect));
-      case StoreCommand.Mint _, StoreCommand.Start _, StoreCommand.Stop _, StoreCommand.Close _ ->
+      case StoreCommand.Mint _,
+          StoreCommand.Inspect _,
+          StoreCommand.Start _,
+          StoreCommand.Stop _,
+          StoreCommand.Close _ ->
           atIndex(markIndex, () -> replica.submit(command));
     };
   }
@@ -142,9 +149,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
    * A yes needs no log entry. Each login that a mark could hit was opened before this member
    * applied that mark, so even a deposed leader that has the sender's marks knows of it.
    */
-  private CompletableFuture<Object> inspect(StoreCommand.Inspect inspect) {
-    LineSummary summary = state.lines.summary(inspect.line(), replica.nowMs());
-    return summary.refusal().isEmpty() ? completedFuture(summary) : replica.submit(inspect);
+  private LiveLines liveAmong(List<Line> lines) {
+    long nowMs = replica.nowMs();
+    return new LiveLines(
+        lines.stream()
+            .map(
+                line ->
+                    Optional.of(state.lines.summary(line, nowMs))
+                        .filter(summary -> summary.refusal().isEmpty()))
+            .toList());
   }
 
   private <T> CompletableFuture<T> atIndex(long markIndex, Supplier<CompletableFuture<T>> then) {

@@ -1,7 +1,9 @@
 package latchkey.store;
 
+import java.util.List;
 import latchkey.feed.Want;
 import latchkey.model.Digest;
+import latchkey.model.Line;
 import latchkey.model.Standing;
 import latchkey.wire.Codec;
 
@@ -33,4 +35,13 @@ sealed interface StoreRequest {
 
   /** Gives {@link Done}, or refuses a guesser. With {@code right}, takes the attempt back. */
   record CountGuess(Digest guesser, boolean right) implements StoreRequest {}
+
+  /** Gives {@link LiveLines}, from a shard that has caught up with the sender's mark index. */
+  record ReadLines(long markIndex, List<Line> lines) implements StoreRequest {
+    public ReadLines {
+      if (lines.size() > LiveLines.MAX_LINES) {
+        throw new IllegalArgumentException("too many lines");
+      }
+    }
+  }
 }

@@ -1,0 +1,156 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Line;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.LineSummary;
+import latchkey.store.LiveLines;
+import latchkey.store.StoreClient;
+import latchkey.store.StoreCommand;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads lines from one shard, many to a request. Any thread may ask.
+ *
+ * <p>What is asked while a request is out waits a moment for it, and shares the next. So the busier
+ * this server or the shard, the less each line costs them, and a flood of misses does not queue
+ * ahead of the poll that renews the lease.
+ */
+final class LineReads {
+  /** {@code answer} is null for a refresh, which nobody waits for. */
+  private record Read(Line line, long cameAtMs, @Nullable CompletableFuture<LineSummary> answer) {}
+
+  private static final int MAX_WAITING = 100_000;
+
+  /** A request ends with the hold of its oldest read, so the others lose this much at most. */
+  private static final long MAX_AGE_SPREAD_MS = 50;
+
+  private static final long COMPANY_DELAY_MS = 2;
+  private static final long REFRESH_DELAY_MS = 20;
+
+  private final Core core;
+  private final StoreClient shard;
+  private final LineCache cache;
+  private final List<Read> waiting = new ArrayList<>();
+  private int requestsOut;
+  private long sendAtMs = Long.MAX_VALUE;
+
+  /** Whether more than refreshes are waiting. */
+  private boolean awaited;
+
+  LineReads(Core core, StoreClient shard, LineCache cache) {
+    this.core = core;
+    this.shard = shard;
+    this.cache = cache;
+  }
+
+  /**
+   * What the shard says of the line, asked after this call and under a lease. It completes on the
+   * loop, and fails with {@link Refused} if there is no answer within the hold.
+   */
+  CompletableFuture<LineSummary> read(Line line) {
+    var answer = new CompletableFuture<LineSummary>();
+    return add(line, answer) ? answer : failedFuture(new Refused(Refusal.OVERLOADED));
+  }
+
+  /** Renews the line's place in the cache, with the next request or in a moment. */
+  void refresh(Line line) {
+    add(line, null);
+  }
+
+  private synchronized boolean add(Line line, @Nullable CompletableFuture<LineSummary> answer) {
+    if (waiting.size() >= MAX_WAITING) {
+      return false;
+    }
+    long nowMs = core.loop.monotonicMs();
+    waiting.add(new Read(line, nowMs, answer));
+    sendBy(nowMs + (answer == null ? REFRESH_DELAY_MS : requestsOut > 0 ? COMPANY_DELAY_MS : 0));
+    awaited |= answer != null;
+    return true;
+  }
+
+  private synchronized void ended() {
+    requestsOut--;
+    if (awaited) {
+      sendBy(core.loop.monotonicMs());
+    }
+  }
+
+  private void sendBy(long timeMs) {
+    if (timeMs < sendAtMs) {
+      sendAtMs = timeMs;
+      core.loop.schedule(timeMs - core.loop.monotonicMs(), () -> takeAll().forEach(this::send));
+    }
+  }
+
+  private synchronized List<List<Read>> takeAll() {
+    var batches = new ArrayList<List<Read>>();
+    for (Read read : waiting) {
+      if (batches.isEmpty()
+          || batches.getLast().size() == LiveLines.MAX_LINES
+          || read.cameAtMs() - batches.getLast().getFirst().cameAtMs() > MAX_AGE_SPREAD_MS) {
+        batches.add(new ArrayList<>());
+      }
+      batches.getLast().add(read);
+    }
+    waiting.clear();
+    requestsOut += batches.size();
+    sendAtMs = Long.MAX_VALUE;
+    awaited = false;
+    return batches;
+  }
+
+  private void send(List<Read> batch) {
+    Read oldest = batch.getFirst();
+    List<Line> lines = batch.stream().map(Read::line).toList();
+    core.lease
+        .require(leftMs(oldest))
+        .thenCompose(_ -> shard.liveLines(core.mirror.index(), lines, leftMs(oldest)))
+        .whenComplete(
+            (live, failure) -> {
+              for (int i = 0; i < batch.size(); i++) {
+                Read read = batch.get(i);
+                if (failure == null) {
+                  answer(read, live.summaries().get(i), oldest.cameAtMs());
+                } else if (read.answer() != null) {
+                  read.answer().completeExceptionally(failure);
+                }
+              }
+              ended();
+            });
+  }
+
+  private void answer(Read read, Optional<LineSummary> live, long askedAtMs) {
+    CompletableFuture<LineSummary> answer = read.answer();
+    live.ifPresentOrElse(
+        summary -> cache.put(read.line(), summary, askedAtMs), () -> cache.forget(read.line()));
+    if (answer != null) {
+      live.ifPresentOrElse(answer::complete, () -> confirm(read, answer));
+    }
+  }
+
+  /** A deposed leader may not know of a new login, so a denial has to pass through the log. */
+  private void confirm(Read read, CompletableFuture<LineSummary> answer) {
+    var inspect = new StoreCommand.Inspect(read.line());
+    shard
+        .decide(core.mirror.index(), () -> inspect, LineSummary.class, leftMs(read))
+        .whenComplete(
+            (summary, failure) -> {
+              if (failure == null) {
+                answer.complete(summary);
+              } else {
+                answer.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private long leftMs(Read read) {
+    return read.cameAtMs() + Core.HOLD_MS - core.loop.monotonicMs();
+  }
+}
