@@ -45,8 +45,8 @@ witness, the ceiling never came: a scenario showed that it broke P7. Now a clock
 own time is taken for the wrong one.
 
 **What is left of that** (seed 798). A clock that is 19 s behind after a longer outage is not behind
-the log. From two clocks nobody can tell that from the other being 19 s ahead. It is now a stated
-assumption, and the random faults set such a clock right while two members of its group are starting.
+the log. From two clocks nobody can tell that from the other being 19 s ahead. For a while that was a
+stated assumption, and the random faults set such a clock right. [A third clock](two-clocks.md) replaced both.
 
 ## Where the checks were wrong
 
@@ -59,8 +59,8 @@ assumption, and the random faults set such a clock right while two members of it
 The last is the reason to plant bugs: that check had been "tested" 2,001 times in 200 seeds.
 
 Checked by someone who did not write them: P8 is stricter, and P7 gives up only a member that was dead before a cut and restarts in it.
-P2's pair was allowed at any time; it now is only once the first use is 60 s old. Setting clocks right is narrower, not as strict:
-it stands on the stated assumption alone, and nothing now checks the other promises in that state.
+P2's pair was allowed at any time; it now is only once the first use is 60 s old. Setting clocks right was narrower, not as strict,
+and has been undone.
 
 ## Cost
 

@@ -89,6 +89,20 @@ BUGS = {
     "time-from-the-leaders-clock": [
         ("consensus/GroupClock", "loop.monotonicMs() + estimateOffsetMs", "loop.wallMs()")
     ],
+    "the-earlier-of-two-clocks": [
+        (
+            "consensus/GroupClock",
+            "dispute = new Dispute(peer, offsets.getFirst(), offsets.getLast());",
+            "settle(offsets.getFirst());",
+        )
+    ],
+    "the-later-of-two-clocks": [
+        (
+            "consensus/GroupClock",
+            "dispute = new Dispute(peer, offsets.getFirst(), offsets.getLast());",
+            "settle(offsets.getLast());",
+        )
+    ],
     "deny-everything": [("model/Rights", "explain(command).permit()", "false")],
 }
 

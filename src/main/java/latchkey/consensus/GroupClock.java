@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each clock is held as an offset from this process's monotonic clock. With one of the three
  * unheard, the last estimate takes its place in the median, so one clock's jump still moves
  * nothing.
+ *
+ * <p>Two members that start without the third have no median. If their clocks disagree, neither is
+ * believed: the earlier could keep expired credentials alive, and time that ran ahead can never be
+ * taken back. The time is unknown until the third member, another group or the log decides.
  */
 final class GroupClock {
   /** One member's clocks. The estimate is 0 while it has none. */
@@ -21,24 +25,43 @@ final class GroupClock {
 
   private record Sample(long offsetMs, long takenAtMs) {}
 
+  /** The offsets of this member's clock and its only peer's, one of which is wrong. */
+  private record Dispute(String peer, long earlierMs, long laterMs) {
+    long nearerTo(long offsetMs) {
+      return offsetMs - earlierMs < laterMs - offsetMs ? earlierMs : laterMs;
+    }
+  }
+
   static final long MAX_ROUND_TRIP_MS = 1000;
   private static final long SAMPLE_LIFETIME_MS = 60_000;
 
-  /** How far one member's estimate may be behind an entry that another member stamped. */
-  private static final long DISAGREEMENT_MS = MAX_ROUND_TRIP_MS;
+  /** Two right clocks can seem half a round trip apart. */
+  private static final long AGREEMENT_MS = MAX_ROUND_TRIP_MS;
+
+  /** Well over how far a right clock may be behind an entry that another member stamped. */
+  private static final long LOG_SLACK_MS = 5 * AGREEMENT_MS;
 
   private final Loop loop;
   private final Map<String, Sample> samples = new TreeMap<>();
   private @Nullable Long estimateOffsetMs;
+  private @Nullable Dispute dispute;
   private long loggedMs;
 
   GroupClock(Loop loop) {
     this.loop = loop;
   }
 
-  /** False until a peer has been heard: a member's own clock alone proves nothing. */
+  /** False until two clocks agree: one alone proves nothing. */
   boolean isKnown() {
     return estimateOffsetMs != null;
+  }
+
+  /** In words for an operator, while two clocks disagree and nothing has decided between them. */
+  @Nullable String waitingFor() {
+    return dispute == null
+        ? null
+        : "a third clock, since its own and that of %s differ by %d s"
+            .formatted(dispute.peer(), (dispute.laterMs() - dispute.earlierMs()) / 1000);
   }
 
   /** 0 while unknown. */
@@ -67,25 +90,46 @@ final class GroupClock {
       offsets.add(reading.estimateMs() - readAt);
     }
     Collections.sort(offsets);
-    // Of two, the earlier: time that ran ahead can never be taken back.
-    estimateOffsetMs = offsets.get((offsets.size() - 1) / 2);
-    distrustAClockBehindTheLog();
+    if (offsets.size() > 2) {
+      settle(offsets.get(1));
+    } else if (offsets.getLast() - offsets.getFirst() <= AGREEMENT_MS) {
+      settle((offsets.getFirst() + offsets.getLast()) / 2);
+    } else {
+      dispute = new Dispute(peer, offsets.getFirst(), offsets.getLast());
+      ruleOutAClockBehindTheLog();
+    }
+  }
+
+  /**
+   * Another group's time settles a dispute for the clock that agrees with it. Its members' wall
+   * clocks would not do, since one of them may be the very clock that is wrong.
+   */
+  void heardReferee(Reading reading, long askedAtMs) {
+    long now = loop.monotonicMs();
+    if (dispute == null || reading.estimateMs() == 0 || now - askedAtMs > MAX_ROUND_TRIP_MS) {
+      return;
+    }
+    long offsetMs = reading.estimateMs() - (askedAtMs + now) / 2;
+    long nearerMs = dispute.nearerTo(offsetMs);
+    if (Math.abs(nearerMs - offsetMs) <= AGREEMENT_MS) {
+      settle(nearerMs);
+    }
   }
 
   /** The group's log has reached this time. */
   void logged(long timeMs) {
     loggedMs = timeMs;
-    distrustAClockBehindTheLog();
+    ruleOutAClockBehindTheLog();
   }
 
-  /**
-   * Two members that start without the third have no median. If the earlier of their clocks shows a
-   * time that the log has passed, it is the wrong one, and trusting it would stop the group's time.
-   */
-  private void distrustAClockBehindTheLog() {
-    if (samples.size() == 1 && nowMs() < loggedMs - DISAGREEMENT_MS) {
-      long peerOffsetMs = samples.values().iterator().next().offsetMs();
-      estimateOffsetMs = Math.max(peerOffsetMs, loop.wallMs() - loop.monotonicMs());
+  private void ruleOutAClockBehindTheLog() {
+    if (dispute != null && loop.monotonicMs() + dispute.earlierMs() < loggedMs - LOG_SLACK_MS) {
+      settle(dispute.laterMs());
     }
+  }
+
+  private void settle(long offsetMs) {
+    estimateOffsetMs = offsetMs;
+    dispute = null;
   }
 }

@@ -41,27 +41,39 @@ public final class GroupService<Q> implements Service {
     this.handler = handler;
   }
 
-  /** Reads the peers' clocks from now on: once a second, or faster until one has answered. */
-  public void compareClocks(Loop loop, Link link, List<String> peers) {
-    compareClocks(loop, link, peers, 0);
+  /**
+   * Reads the peers' clocks from now on: once a second, or faster until the time is known.
+   *
+   * @param referees members of another group, asked only while two clocks here are in dispute
+   */
+  public void compareClocks(Surroundings around, List<String> peers, List<String> referees) {
+    compareClocks(around, peers, referees, 0);
   }
 
-  private void compareClocks(Loop loop, Link link, List<String> peers, long period) {
-    loop.schedule(CLOCK_PERIOD_MS, () -> compareClocks(loop, link, peers, period + 1));
+  private void compareClocks(
+      Surroundings around, List<String> peers, List<String> referees, long period) {
+    Loop loop = around.loop();
+    loop.schedule(CLOCK_PERIOD_MS, () -> compareClocks(around, peers, referees, period + 1));
     GroupClock clock = replica.clock();
     if (clock.isKnown() && period % PERIODS_BETWEEN_READINGS != 0) {
       return;
     }
     long askedAtMs = loop.monotonicMs();
     for (String peer : peers) {
-      link.call(
-              peer,
-              Lane.LIVE,
-              Call.CODEC.encode(new Call.ReadClock()),
-              GroupClock.MAX_ROUND_TRIP_MS)
-          .thenAccept(
-              reply -> clock.heard(peer, Reply.open(reply, GroupClock.Reading.class), askedAtMs));
+      readClock(around.link(), peer).thenAccept(reading -> clock.heard(peer, reading, askedAtMs));
     }
+    if (clock.waitingFor() != null) {
+      for (String referee : referees) {
+        readClock(around.link(), referee)
+            .thenAccept(reading -> clock.heardReferee(reading, askedAtMs));
+      }
+    }
+  }
+
+  private static CompletableFuture<GroupClock.Reading> readClock(Link link, String member) {
+    byte[] call = Call.CODEC.encode(new Call.ReadClock());
+    return link.call(member, Lane.LIVE, call, GroupClock.MAX_ROUND_TRIP_MS)
+        .thenApply(reply -> Reply.open(reply, GroupClock.Reading.class));
   }
 
   @Override
@@ -81,7 +93,8 @@ public final class GroupService<Q> implements Service {
                   replica.isLeader(),
                   replica.term(),
                   handler.markIndex(),
-                  Optional.ofNullable(replica.waitingFor())));
+                  Optional.ofNullable(replica.waitingFor())
+                      .or(() -> Optional.ofNullable(replica.clock().waitingFor()))));
       case Call.Ask(byte[] encoded) -> {
         Q request = requests.decode(encoded);
         if (!handler.allows(caller, request)) {

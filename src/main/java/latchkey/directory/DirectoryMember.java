@@ -16,6 +16,7 @@ import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.Service;
 import latchkey.model.Account;
+import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
@@ -68,7 +69,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   private void join(Surroundings around) {
-    service.compareClocks(loop, around.link(), peers);
+    Layout layout = around.layout();
+    service.compareClocks(around, peers, layout.members(layout.witnessOf(around.self().region())));
     long markLifetimeMs = around.settings().markLifetime().toMillis() + PRUNE_SLACK_MS;
     loop.every(
         Math.min(MAX_PRUNE_PERIOD_MS, markLifetimeMs / 10),

@@ -61,7 +61,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         around.layout().members(shard).stream()
             .filter(id -> !id.equals(around.self().id()))
             .toList();
-    service.compareClocks(around.loop(), around.link(), peers);
+    Layout layout = around.layout();
+    service.compareClocks(
+        around,
+        peers,
+        shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
       witness = new Witness(around, replica, state, progress);
     } else {

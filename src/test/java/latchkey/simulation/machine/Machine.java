@@ -45,10 +45,6 @@ public final class Machine {
     return process;
   }
 
-  public long clockErrorMs() {
-    return clockErrorMs;
-  }
-
   public void setClockError(long errorMs) {
     clockErrorMs = errorMs;
   }

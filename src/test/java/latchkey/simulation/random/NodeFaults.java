@@ -25,14 +25,11 @@ import latchkey.simulation.world.World;
  * and one member's clock is ever wrong.
  */
 final class NodeFaults {
-  /** A whole run. */
-  private static final long LONGEST_OUTAGE_MS = 180_000;
-
   private final Stage stage;
   private final World world;
   private final Scheduler chance;
   private final Operators operators;
-  private final List<Node> withBadClocks = new ArrayList<>();
+  private final List<Member> withBadClocks = new ArrayList<>();
   private final List<Map<String, byte[]>> oldSnapshots = new ArrayList<>(List.of(Map.of()));
 
   NodeFaults(Stage stage, Operators operators) {
@@ -40,7 +37,6 @@ final class NodeFaults {
     this.operators = operators;
     world = stage.world;
     chance = stage.chance;
-    withBadClocks.addAll(world.servers());
     world.groups().forEach(group -> withBadClocks.add(chance.oneOf(group)));
     stage.repeat(5000, () -> oldSnapshots.add(new TreeMap<>(stage.anyServer().snapshots().files)));
   }
@@ -59,6 +55,7 @@ final class NodeFaults {
             hamper(anyNode(), "slow", (it, on) -> it.setSlowness(on ? chance.between(5, 1500) : 0)),
         () -> stutter(anyNode(), chance.random().nextInt(2, 8)),
         this::jumpAClock,
+        this::returnAsAPairWithAWrongClock,
         this::blackOutARegion,
         this::loseAWrite,
         this::restartUnderADeposedWitness);
@@ -141,31 +138,31 @@ final class NodeFaults {
     stage.undo(forMs, () -> set.accept(node.machine(), false));
   }
 
-  /** The clock stays wrong, past the end of the faults too. */
   private void jumpAClock() {
-    Node node = chance.oneOf(withBadClocks);
-    long errorMs = chance.between(1000, 1_000_000_000) * chance.oneOf(List.of(-1, -1, 0, 1, 1));
-    stage.tell("set the clock of " + node + " off by " + errorMs + " ms");
-    node.machine().setClockError(errorMs);
-    mendClocksThatNoRuleCouldCatch();
+    setClock(chance.oneIn(2) ? stage.anyServer() : chance.oneOf(withBadClocks), anyClockErrorMs());
   }
 
-  /**
-   * Two members that start without the third have only their two clocks and the log's last time. A
-   * clock that is behind by less than the outage then looks just like the other being ahead.
-   */
-  private void mendClocksThatNoRuleCouldCatch() {
-    for (List<Member> group : world.groups()) {
-      if (group.stream().filter(Member::isStarting).count() >= 2) {
-        for (Member member : group) {
-          long errorMs = member.machine().clockErrorMs();
-          if (-LONGEST_OUTAGE_MS < errorMs && errorMs < 0) {
-            stage.tell("set the clock of " + member + " right");
-            member.machine().setClockError(0);
-          }
-        }
-      }
+  /** A clock that is behind by less than the outage looks just like the other being ahead. */
+  private void returnAsAPairWithAWrongClock() {
+    Member wrong = chance.oneOf(withBadClocks);
+    long outageMs = chance.between(2000, 15_000);
+    setClock(wrong, chance.oneIn(2) ? -chance.between(1000, outageMs) : anyClockErrorMs());
+    List<Member> group = groupOf(wrong);
+    Member late = chance.oneOf(group.stream().filter(member -> member != wrong).toList());
+    for (Member member : group) {
+      member.kill();
+      startAfter(member, "crash", outageMs + (member == late ? chance.between(3000, 40_000) : 0));
     }
+  }
+
+  private long anyClockErrorMs() {
+    return chance.between(1000, 1_000_000_000) * chance.oneOf(List.of(-1, -1, 0, 1, 1));
+  }
+
+  /** The clock stays wrong, past the end of the faults too. */
+  private void setClock(Node node, long errorMs) {
+    stage.tell("set the clock of " + node + " off by " + errorMs + " ms");
+    node.machine().setClockError(errorMs);
   }
 
   private void blackOutARegion() {
@@ -203,10 +200,12 @@ final class NodeFaults {
   }
 
   private void startLater(Node node, String words) {
-    long forMs = chance.between(Checker.SAMPLE_PERIOD_MS, 15_000);
+    startAfter(node, words, chance.between(Checker.SAMPLE_PERIOD_MS, 15_000));
+  }
+
+  private void startAfter(Node node, String words, long forMs) {
     stage.tell(words + " " + node + " for " + forMs + " ms");
     stage.undo(forMs, node::start);
-    mendClocksThatNoRuleCouldCatch();
   }
 
   private Node anyNode() {

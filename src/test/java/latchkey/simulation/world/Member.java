@@ -109,12 +109,7 @@ public final class Member extends Node {
 
   /** Whether it has lost its disk, and not caught up since. */
   public boolean isForgetful() {
-    return forgetful && isStarting();
-  }
-
-  /** Whether it is down, or has not caught up since it started. */
-  public boolean isStarting() {
-    return process().isDead() || log.waitingFor() != null;
+    return forgetful && (process().isDead() || log.waitingFor() != null);
   }
 
   @Override
