@@ -33,6 +33,11 @@ one within 1 s of it, so that errors of measurement do not add up from group to 
 
 Seeds 1 to 2,000 are clean with this rule, under the same checks and with no excuse added.
 
+On real processes, with libfaketime on one member: a witness that was down for 30 s came back as a
+pair, led by a member whose clock was 20 s behind, and gave a token its true expiry. With no referee
+and a clock an hour ahead it refused, and it served again after the heal. That run showed that
+`latchkey status` cannot sign in while the region refuses, so the members also log why they wait.
+
 ## What is left
 
 A directory member finds its floor through its witness, so it has a referee whenever it can start

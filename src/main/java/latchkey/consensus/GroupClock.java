@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member's estimate of its group's time: the median of the three members' wall clocks.
@@ -31,6 +33,8 @@ final class GroupClock {
       return offsetMs - earlierMs < laterMs - offsetMs ? earlierMs : laterMs;
     }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupClock.class);
 
   static final long MAX_ROUND_TRIP_MS = 1000;
   private static final long SAMPLE_LIFETIME_MS = 60_000;
@@ -95,7 +99,11 @@ final class GroupClock {
     } else if (offsets.getLast() - offsets.getFirst() <= AGREEMENT_MS) {
       settle((offsets.getFirst() + offsets.getLast()) / 2);
     } else {
+      boolean isNews = dispute == null;
       dispute = new Dispute(peer, offsets.getFirst(), offsets.getLast());
+      if (isNews) {
+        LOG.warn("This member cannot tell the time. It waits for {}.", waitingFor());
+      }
       ruleOutAClockBehindTheLog();
     }
   }
@@ -130,6 +138,9 @@ final class GroupClock {
 
   private void settle(long offsetMs) {
     estimateOffsetMs = offsetMs;
-    dispute = null;
+    if (dispute != null) {
+      dispute = null;
+      LOG.info("The group's time is known. This clock is {} ms off.", loop.wallMs() - nowMs());
+    }
   }
 }
