@@ -57,6 +57,19 @@ final class Answers {
     };
   }
 
+  /** Makes this the newest answer, in place of any with the same id. */
+  void note(Digest id, Saved saved, long nowMs) {
+    answers.putLast(id, new Answer(id, id, nowMs, new Outcome.WasSaved(saved)));
+  }
+
+  /** The index in this id's answer, or 0. */
+  long savedAt(Digest id) {
+    Answer answer = answers.get(id);
+    return answer != null && answer.outcome() instanceof Outcome.WasSaved(Saved saved)
+        ? saved.index()
+        : 0;
+  }
+
   void forgetOld(long nowMs) {
     for (int i = 0; i < MAX_FORGOTTEN_AT_ONCE && !answers.isEmpty(); i++) {
       long ageMs = nowMs - answers.firstEntry().getValue().decidedAtMs();

@@ -16,6 +16,7 @@ import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Mark;
@@ -35,6 +36,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private static final long BULK_PATIENCE_MS = 120_000;
   private static final int MAX_BULKS = 4;
   private static final int MAX_CHUNKS = 1000;
+
+  /** Among the answers, this stands for the last plan that edited the estate. No request has it. */
+  private static final Digest LAST_PLAN = Digest.of("plan");
 
   /** Indexes that one era may use before it reaches those of the next. */
   private static final int ERA_INDEX_BITS = 30;
@@ -106,7 +110,30 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case Proposal.SpendCode spend ->
           signIns.once(spend.attempt(), spend.attempt(), nowMs, () -> signIn(spend));
       case Proposal.Enrol enrol -> enrol(enrol);
+      case Proposal.ApplyPlan(long basis, Proposal.ApplyEdits change) ->
+          unlessOvertaken(basis, change.origin(), change);
+      case Proposal.SwitchOnPlan(long basis, Proposal.SwitchOn change) -> {
+        try {
+          yield unlessOvertaken(basis, change.origin(), change);
+        } finally {
+          discard(change.bulk());
+        }
+      }
     };
+  }
+
+  /** The refusal is not remembered, so that the same request can come again with a new plan. */
+  private Object unlessOvertaken(long basis, Proposal.Origin origin, Proposal change) {
+    if (!changes.has(origin.id()) && changes.savedAt(LAST_PLAN) > basis) {
+      throw new Refused(
+          Refusal.CONFLICT, "Other changes were saved while this one was planned. Apply it again.");
+    }
+    Estate before = view().estate();
+    Object result = decide(change);
+    if (view().estate() != before) {
+      changes.note(LAST_PLAN, (Saved) result, nowMs);
+    }
+    return result;
   }
 
   /**

@@ -47,6 +47,15 @@ public sealed interface Proposal {
    */
   record Enrol(Invitation invitation, Enrolment enrolment, long[] matches) implements Proposal {}
 
+  /**
+   * The change, unless another plan has edited the estate since the index that this one was made
+   * at. A plan leaves out what was already so, and would otherwise mix with the other.
+   */
+  record ApplyPlan(long basis, ApplyEdits change) implements Proposal {}
+
+  /** The same, for a bulk change. */
+  record SwitchOnPlan(long basis, SwitchOn change) implements Proposal {}
+
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}
 }

@@ -20,7 +20,7 @@ public enum Refusal {
   NOT_ADMIN(403, "Only an admin may do this."),
   UNKNOWN_SUBJECT(404, "There is no such principal or device."),
   CONFLICT(409, "The request does not fit the directory as it stands."),
-  THROTTLED(429, "Too many wrong passwords. Wait and try again."),
+  THROTTLED(429, "Too many failed sign-ins. Wait and try again."),
   NOT_A_TOKEN(401, "The password is not a token. Get one with: latchkey token DEVICE"),
   UNKNOWN_TOKEN(401, "The token has expired, or is not for this user and device. Get another."),
   ALREADY_USED(401, "The token was used already. Get another."),

@@ -15,6 +15,7 @@ public record Settings(
     Duration snapshotInterval,
     Duration codeLockTime,
     int wrongCodeLimit,
+    int shortestDeviceSecret,
     boolean auditCommands) {
   private static final Map<String, String> DEFAULTS =
       Map.of(
@@ -25,6 +26,7 @@ public record Settings(
           "snapshot_interval", "30s",
           "code_lock_time", "15m",
           "wrong_code_limit", "5",
+          "shortest_device_secret", "1",
           "audit_commands", "false");
 
   /** The defaults, with these changes. An unknown key or a bad value throws {@link Refused}. */
@@ -45,6 +47,7 @@ public record Settings(
         duration(all, "snapshot_interval", 1),
         duration(all, "code_lock_time", 1),
         Integer.parseInt(matching(all, "wrong_code_limit", "[1-9][0-9]?", "from 1 to 99")),
+        Integer.parseInt(matching(all, "shortest_device_secret", "[1-9][0-9]?", "from 1 to 99")),
         Boolean.parseBoolean(matching(all, "audit_commands", "true|false", "true or false")));
   }
 

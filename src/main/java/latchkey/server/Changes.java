@@ -95,9 +95,16 @@ public final class Changes {
    * Encodes on the caller's thread.
    *
    * @param content a hash of the request as it came, which a retry repeats though its diff may not
+   * @param basis the index of the view that the edits were planned on. If another plan was saved
+   *     since, the result is {@link Refusal#CONFLICT}, and the request id stays unused
    */
   public CompletableFuture<Saved> apply(
-      String credential, String requestId, Digest content, List<Edit> edits, String source) {
+      String credential,
+      String requestId,
+      Digest content,
+      long basis,
+      List<Edit> edits,
+      String source) {
     Optional<SignIn> by = SignIn.verify(credential, core.keyring);
     CompletableFuture<Saved> result;
     try {
@@ -107,7 +114,8 @@ public final class Changes {
               by,
               requestId,
               content,
-              origin -> core.directory.checkMajority().thenCompose(_ -> prepare(origin, chunks)));
+              origin ->
+                  core.directory.checkMajority().thenCompose(_ -> prepare(origin, basis, chunks)));
     } catch (Refused invalid) {
       result = failedFuture(invalid);
     }
@@ -204,9 +212,11 @@ public final class Changes {
     return mark.kind() == Mark.Kind.UNLOCK && mark.lock() == 0;
   }
 
-  private CompletableFuture<Proposal> prepare(Proposal.Origin origin, List<List<Edit>> chunks) {
+  private CompletableFuture<Proposal> prepare(
+      Proposal.Origin origin, long basis, List<List<Edit>> chunks) {
     if (chunks.size() == 1) {
-      return completedFuture(new Proposal.ApplyEdits(origin, chunks.getFirst()));
+      return completedFuture(
+          new Proposal.ApplyPlan(basis, new Proposal.ApplyEdits(origin, chunks.getFirst())));
     }
     long bulk = core.around.random().nextLong();
     CompletableFuture<Done> staged = completedFuture(Done.DONE);
@@ -214,7 +224,8 @@ public final class Changes {
       var stage = new Proposal.Stage(origin.by(), bulk, number, chunks.get(number));
       staged = staged.thenCompose(_ -> core.directory.propose(stage, Done.class));
     }
-    return staged.thenApply(_ -> new Proposal.SwitchOn(origin, bulk, chunks.size()));
+    return staged.thenApply(
+        _ -> new Proposal.SwitchOnPlan(basis, new Proposal.SwitchOn(origin, bulk, chunks.size())));
   }
 
   private CompletableFuture<Saved> audited(

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import latchkey.directory.CodeSteps;
+import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
 import latchkey.feed.View;
 import latchkey.model.Account;
@@ -34,6 +35,10 @@ public final class SignIns {
     }
   }
 
+  private static final String WRONG_OR_LOCKED =
+      "The user, password or code is wrong, the code was used already, or the user is locked."
+          + " Check them, and try a new code. Several wrong codes lock a user: wait, or ask an admin.";
+
   private final Core core;
   private final Executor passwordPool;
 
@@ -53,7 +58,10 @@ public final class SignIns {
         source);
   }
 
-  /** A retry with the same request id and code gets the same sign-in, for two minutes. */
+  /**
+   * A retry with the same request id and code gets the same sign-in, for two minutes. A refusal has
+   * the true reason, and the caller may hear only {@link #asTold}.
+   */
   public CompletableFuture<SignedIn> withCode(
       String user, String password, String code, String requestId, String source) {
     String name = Names.fold(user);
@@ -66,13 +74,25 @@ public final class SignIns {
               }
               return core.lease
                   .require(Core.HOLD_MS)
-                  .thenCompose(_ -> checkPassword(name, password, source))
-                  .thenCompose(enrolment -> spend(name, enrolment, code, requestId));
+                  .thenCompose(
+                      _ ->
+                          throttled(
+                              Digest.of(source + ' ' + name),
+                              () -> judge(name, password, code, requestId)));
             }),
         "user",
         core.loggable(name),
         "source",
         source);
+  }
+
+  /** Only a right password gets as far as a lock, so naming the lock would confirm a guess. */
+  public static Refused asTold(Refused refused) {
+    return switch (refused.refusal()) {
+      case BAD_CREDENTIALS, CODE_LOCKED, LOCKED ->
+          new Refused(Refusal.BAD_CREDENTIALS, WRONG_OR_LOCKED);
+      default -> refused;
+    };
   }
 
   /** The sign-in, unless this server knows it to be dead; then it throws {@link Refused}. */
@@ -92,6 +112,18 @@ public final class SignIns {
       throw new Refused(core.mirror.index() == 0 ? Refusal.NO_LEASE : Refusal.NOT_ADMIN);
     }
     return signIn;
+  }
+
+  /** The same, for a request that is turned away unread. That of a true sign-in is audited. */
+  public void admitAdmin(String credential, String event, String source) {
+    String by = core.signInOf(credential).subject().id();
+    try {
+      authenticateAdmin(credential);
+    } catch (Refused refused) {
+      core.audit.record(
+          event, "outcome", refused.refusal().code(), "sign_in", by, "source", source);
+      throw refused;
+    }
   }
 
   private SignIn trade(Optional<JobKey> parsed) {
@@ -120,27 +152,46 @@ public final class SignIns {
     return signIn;
   }
 
-  private CompletableFuture<Enrolment> checkPassword(String name, String password, String source) {
-    Account account = core.view().estate().accounts().get(name);
-    Optional<Enrolment> enrolment = account == null ? Optional.empty() : account.enrolment();
-    String hash = enrolment.map(Enrolment::passwordHash).orElse(Passwords.DECOY);
-    Digest guesser = Digest.of(source + ' ' + name);
+  /** Every "no" costs a guess, or the throttle would tell a right password from a wrong one. */
+  private CompletableFuture<SignIn> throttled(
+      Digest guesser, Supplier<CompletableFuture<SignIn>> attempt) {
     return core.witness
         .countGuess(guesser, false)
         .thenCompose(
             _ ->
-                offLoop(() -> Passwords.matches(password, hash))
+                attempt
+                    .get()
                     .whenComplete(
-                        (right, failure) -> {
-                          if (failure != null || right) {
+                        (_, failure) -> {
+                          Refused refused = failure == null ? null : Refused.in(failure);
+                          if (refused == null || refused.refusal().undecided()) {
                             core.witness.countGuess(guesser, true);
                           }
-                        }))
-        .thenApply(
+                        }));
+  }
+
+  private CompletableFuture<SignIn> judge(
+      String name, String password, String code, String requestId) {
+    Account account = core.view().estate().accounts().get(name);
+    Optional<Enrolment> enrolment = account == null ? Optional.empty() : account.enrolment();
+    String hash = enrolment.map(Enrolment::passwordHash).orElse(Passwords.DECOY);
+    return offLoop(() -> Passwords.matches(password, hash))
+        .thenCompose(
             right ->
-                enrolment
-                    .filter(_ -> right)
-                    .orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS)));
+                core.directory
+                    .checkMajority()
+                    .thenCompose(
+                        majority ->
+                            right && enrolment.isPresent()
+                                ? spend(name, enrolment.get(), code, requestId, majority)
+                                : refuseAsSlowly()));
+  }
+
+  /** Waits for one commit, as a spend does, so that neither time nor a cut shows the difference. */
+  private CompletableFuture<SignIn> refuseAsSlowly() {
+    return core.directory
+        .checkMajority()
+        .thenCompose(_ -> failedFuture(new Refused(Refusal.BAD_CREDENTIALS)));
   }
 
   /** Runs slow hashing on its own bounded pool, and continues on the loop. */
@@ -155,7 +206,7 @@ public final class SignIns {
 
   /** Right and wrong codes take the same path, so that only a commit tells them apart. */
   private CompletableFuture<SignIn> spend(
-      String name, Enrolment enrolment, String code, String requestId) {
+      String name, Enrolment enrolment, String code, String requestId, Majority majority) {
     byte[] secret =
         core.keyring
             .open(Keyring.Purpose.CODE_SECRET, enrolment.sealedCodeSecret())
@@ -170,19 +221,9 @@ public final class SignIns {
             settings.codeLockTime().toMillis());
     Digest attempt =
         Digest.of(String.join(" ", name, Long.toString(enrolment.version()), code, requestId));
-    return Refused.ifUndecided(
-        core.directory
-            .checkMajority()
-            .thenApply(
-                majority ->
-                    new Proposal.SpendCode(
-                        name,
-                        enrolment.version(),
-                        attempt,
-                        CodeSteps.matches(secret, code, majority.timeMs()),
-                        terms))
-            .thenCompose(spend -> core.directory.propose(spend, SignIn.class)),
-        Refusal.NO_MAJORITY);
+    long[] matches = CodeSteps.matches(secret, code, majority.timeMs());
+    var spend = new Proposal.SpendCode(name, enrolment.version(), attempt, matches, terms);
+    return Refused.ifUndecided(core.directory.propose(spend, SignIn.class), Refusal.NO_MAJORITY);
   }
 
   private CompletableFuture<SignedIn> issued(CompletableFuture<SignIn> result, String... fields) {

@@ -12,6 +12,7 @@ import static latchkey.simulation.world.Outcome.THROTTLED;
 import static latchkey.simulation.world.Population.ALICE;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.BOB;
+import static latchkey.simulation.world.Population.PASSWORD;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
@@ -132,6 +133,31 @@ class CodesTest {
 
     assertThat(outcomes).startsWith(BAD_CREDENTIALS).endsWith(THROTTLED);
     assertThat(world.region(WEST).trySignIn(ALICE)).isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void aCutRegionAnswersAWrongPasswordLikeARightOne(long seed) {
+    var world = World.threeRegions(seed);
+
+    world.cutOff(WEST);
+
+    Server server = world.region(WEST).server();
+    assertThat(world.history().signIn(server, world.code(ALICE, 0), "guess", "cafe").await())
+        .isEqualTo(NO_MAJORITY);
+  }
+
+  @InWorlds
+  void aRightPasswordWithWrongCodesIsThrottledLikeAWrongOne(long seed) {
+    var world = World.threeRegions(seed);
+    var outcomes = new ArrayList<Outcome>();
+
+    for (int guess = 0; guess < 30; guess++) {
+      Server server = world.region(WEST).server();
+      outcomes.add(
+          world.history().signIn(server, world.code(ALICE, FAR_OFF), PASSWORD, "cafe").await());
+    }
+
+    assertThat(outcomes).startsWith(BAD_CREDENTIALS).endsWith(THROTTLED);
   }
 
   private static void guessFiveTimes(World world) {

@@ -4,35 +4,24 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
 import latchkey.api.ChangeReply;
 import latchkey.api.Json;
 import latchkey.api.Outcome;
 import latchkey.api.ShapeErrors;
 import latchkey.model.Refused;
-import latchkey.server.Broker;
-import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
 import tools.jackson.core.JacksonException;
 
 /**
- * Admits, reads and writes the endpoints' bodies. The first use of data binding is slow, so {@link
- * #read} and {@link #reply} belong neither on the broker's loop nor on a connection's thread.
+ * Reads and writes the endpoints' bodies. The first use of data binding is slow, so {@link #read}
+ * and {@link #reply} belong neither on the broker's loop nor on a connection's thread.
  */
 final class Bodies {
   /** What any caller may send. */
   static final int SMALL_BYTES = 8 << 10;
 
   private Bodies() {}
-
-  /** A body limit that turns away all but admins. */
-  static ToIntFunction<Call> fromAdmins(Broker broker, int bytes) {
-    return call -> {
-      broker.signIns().authenticateAdmin(call.bearer());
-      return bytes;
-    };
-  }
 
   static <T> T read(InputStream body, Class<T> shape) {
     try {

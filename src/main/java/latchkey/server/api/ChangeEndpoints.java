@@ -1,6 +1,7 @@
 package latchkey.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.DigestInputStream;
@@ -36,6 +37,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Resealing;
 import latchkey.server.Broker;
+import latchkey.server.Changes;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
@@ -45,9 +47,12 @@ import latchkey.server.api.http.Reply;
  * marks delays no mint, and a whole inventory delays no revocation.
  */
 final class ChangeEndpoints implements AutoCloseable {
-
   private static final int ADMINS_MARKS_BYTES = 8 << 20;
   private static final int CHANGES_BYTES = 256 << 20;
+  private static final int MAX_PLANS = 5;
+
+  private record Editing(
+      String requestId, Digest content, boolean dryRun, Function<View, Planned> planner) {}
 
   private record Planned(List<Edit> edits, Diff diff) {}
 
@@ -82,7 +87,7 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private int forAdmin(Call call, int bodyLimit) {
     try {
-      broker.signIns().authenticateAdmin(call.bearer());
+      broker.signIns().admitAdmin(call.bearer(), "change", call.source());
       return bodyLimit;
     } catch (Refused refused) {
       throw Bodies.withOutcome(refused);
@@ -114,59 +119,81 @@ final class ChangeEndpoints implements AutoCloseable {
     ChangesRequest request = Bodies.read(body, ChangesRequest.class);
     Digest content = Digest.of(body.getMessageDigest().digest());
     String requestId = Specs.requestId(request.requestId());
-    var specs = new Specs(broker.keyring(), broker.layout());
+    var specs =
+        new Specs(broker.keyring(), broker.layout(), broker.settings().shortestDeviceSecret());
     return edit(
         call,
-        requestId,
-        content,
-        request.dryRun(),
-        view -> {
-          var plan = new ChangePlan(request, view.estate(), specs);
-          if (request.dryRun()) {
-            // Of a real change the directory checks this, once it knows the change to be no retry.
-            ChangeRules.checkAnAdminRemains(
-                new View(view.index() + 1, plan.after(), view.marks(), Map.of()));
-          }
-          return new Planned(plan.edits(), plan.diff());
-        });
+        new Editing(
+            requestId,
+            content,
+            request.dryRun(),
+            view -> {
+              var plan = new ChangePlan(request, view.estate(), specs);
+              if (request.dryRun()) {
+                // Of a real change the directory checks this, once it knows the change to be no
+                // retry.
+                ChangeRules.checkAnAdminRemains(
+                    new View(view.index() + 1, plan.after(), view.marks(), Map.of()));
+              }
+              return new Planned(plan.edits(), plan.diff());
+            }));
   }
 
   private CompletableFuture<ChangeReply> reseal(Call call) {
     ResealRequest request = Bodies.read(call.body(), ResealRequest.class);
     return edit(
         call,
-        Specs.requestId(request.requestId()),
-        Digest.of("reseal"),
-        request.dryRun(),
-        view -> {
-          var plan = Resealing.of(view.estate(), broker.keyring());
-          return new Planned(
-              plan.edits(), new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of()));
-        });
+        new Editing(
+            Specs.requestId(request.requestId()),
+            Digest.of("reseal"),
+            request.dryRun(),
+            view -> {
+              var plan = Resealing.of(view.estate(), broker.keyring());
+              return new Planned(
+                  plan.edits(), new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of()));
+            }));
   }
 
-  private CompletableFuture<ChangeReply> edit(
-      Call call,
-      String requestId,
-      Digest content,
-      boolean dryRun,
-      Function<View, Planned> planner) {
+  private CompletableFuture<ChangeReply> edit(Call call, Editing editing) {
     return broker
         .changes()
         .latest()
-        .thenComposeAsync(
-            view -> {
-              Planned plan = planner.apply(view);
-              Diff diff = plan.diff();
-              if (dryRun) {
-                return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
+        .thenComposeAsync(view -> edit(call, editing, view, MAX_PLANS), changeWorker);
+  }
+
+  /** The directory refuses a plan that another change has overtaken. It is then made again. */
+  private CompletableFuture<ChangeReply> edit(
+      Call call, Editing editing, View view, int plansLeft) {
+    Planned plan = editing.planner().apply(view);
+    Diff diff = plan.diff();
+    if (editing.dryRun()) {
+      return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
+    }
+    Changes changes = broker.changes();
+    return changes
+        .apply(
+            call.bearer(),
+            editing.requestId(),
+            editing.content(),
+            view.index(),
+            plan.edits(),
+            call.source())
+        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), diff, null))
+        .exceptionallyCompose(
+            failure -> {
+              Refused refused = Refused.in(failure);
+              if (refused == null || refused.refusal() != Refusal.CONFLICT || plansLeft == 1) {
+                return failedFuture(failure);
               }
-              return broker
-                  .changes()
-                  .apply(call.bearer(), requestId, content, plan.edits(), call.source())
-                  .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), diff, null));
-            },
-            changeWorker);
+              return changes
+                  .latest()
+                  .thenComposeAsync(
+                      now ->
+                          now.estate() == view.estate()
+                              ? failedFuture(failure)
+                              : edit(call, editing, now, plansLeft - 1),
+                      changeWorker);
+            });
   }
 
   private CompletableFuture<Reply> locks(Call call) {

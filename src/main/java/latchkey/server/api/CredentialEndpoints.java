@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import latchkey.model.Refused;
 import latchkey.server.Broker;
 import latchkey.server.Mints.MintedToken;
+import latchkey.server.SignIns;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
@@ -46,7 +47,13 @@ record CredentialEndpoints(Broker broker) {
               Specs.required(fields.get("password"), "password"),
               Specs.required(fields.get("code"), "code"),
               requestId == null ? UUID.randomUUID().toString() : Specs.requestId(requestId),
-              call.source());
+              call.source())
+          .exceptionallyCompose(
+              failure -> {
+                Refused refused = Refused.in(failure);
+                return CompletableFuture.failedFuture(
+                    refused == null ? failure : SignIns.asTold(refused));
+              });
     }
     if (fields.size() > 1) {
       throw Refused.invalid("Give either a key, or a user with a password and a code.");

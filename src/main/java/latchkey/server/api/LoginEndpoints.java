@@ -31,7 +31,10 @@ record LoginEndpoints(Broker broker) {
         Endpoint.post(
             "/v1/closed-lines",
             // Checked before the body, so that only an admin learns whether a device exists.
-            Bodies.fromAdmins(broker, Bodies.SMALL_BYTES),
+            call -> {
+              broker.signIns().admitAdmin(call.bearer(), "close_line", call.source());
+              return Bodies.SMALL_BYTES;
+            },
             call -> CompletableFuture.completedFuture(call).thenComposeAsync(this::close)));
   }
 

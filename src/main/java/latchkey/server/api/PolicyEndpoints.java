@@ -22,7 +22,10 @@ record PolicyEndpoints(Broker broker) {
     return List.of(
         Endpoint.post(
             "/v1/explanations",
-            Bodies.fromAdmins(broker, BODY_BYTES),
+            call -> {
+              broker.signIns().authenticateAdmin(call.bearer());
+              return BODY_BYTES;
+            },
             call -> CompletableFuture.supplyAsync(() -> explain(call))));
   }
 

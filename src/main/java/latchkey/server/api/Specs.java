@@ -53,9 +53,11 @@ final class Specs {
 
   private final Keyring keyring;
   private final Layout layout;
+  private final int shortestSecret;
   private final Map<String, Bytes> sealedSecrets = new HashMap<>();
 
-  Specs(Keyring keyring, Layout layout) {
+  Specs(Keyring keyring, Layout layout, int shortestSecret) {
+    this.shortestSecret = shortestSecret;
     this.keyring = keyring;
     this.layout = layout;
   }
@@ -165,15 +167,19 @@ final class Specs {
               + layout.regions().stream().map(Layout.Region::name).collect(Collectors.joining(", "))
               + ".");
     }
+    // The second secret is exempt, so that a short one can be rotated out.
+    String first = required(spec.secret(), "secret");
+    if (!first.isEmpty() && first.length() < shortestSecret) {
+      throw Refused.invalid(
+          "This cluster takes no secret of under " + shortestSecret + " characters.");
+    }
     return new Device(
         required(spec.name(), "name"),
         prefix(required(spec.address(), "address")),
         Platform.parse(required(spec.platform(), "platform")),
         region,
         listed(spec.groups(), "groups"),
-        Stream.concat(
-                Stream.of(required(spec.secret(), "secret")),
-                Stream.ofNullable(spec.secondSecret()))
+        Stream.concat(Stream.of(first), Stream.ofNullable(spec.secondSecret()))
             .map(secret -> sealedSecrets.computeIfAbsent(secret, this::seal))
             .toList(),
         requireNonNullElse(spec.requireMessageAuthenticator(), true),

@@ -87,8 +87,15 @@ public final class CountingAudit implements Audit {
     Family family = families.get(event);
     // Permits are seldom audited, so the authorizer counts them itself.
     if (family != null && !(event.equals("authorize") && fields[1].equals("ok"))) {
-      family.counter(fields[1]).increment();
+      family.counter(event.equals("sign_in") ? publicOutcome(fields[1]) : fields[1]).increment();
     }
     return log.record(event, fields);
+  }
+
+  /** Anyone may read metrics, and a lock counted apart would confirm a guessed password. */
+  private static String publicOutcome(String outcome) {
+    boolean lock =
+        outcome.equals(Refusal.LOCKED.code()) || outcome.equals(Refusal.CODE_LOCKED.code());
+    return lock ? Refusal.BAD_CREDENTIALS.code() : outcome;
   }
 }

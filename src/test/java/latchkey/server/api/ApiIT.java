@@ -7,11 +7,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -210,6 +212,92 @@ class ApiIT {
     assertThat(code(401, "/v1/sign-ins", null, body)).isEqualTo("bad_credentials");
   }
 
+  @Test
+  void noRefusalTellsARightPasswordFromAWrongOne() throws Exception {
+    LabFile.Engineer guessed = lab.file().engineers().get(1);
+    LabFile.Engineer locked = lab.file().engineers().get(2);
+    call(
+        200,
+        "/v1/marks",
+        admin,
+        marks("lock-2", "{'kind': 'lock', 'principal': '" + locked.name() + "'}"));
+    JsonNode wrongPassword = refusal(guessed, "not the password", 0);
+
+    for (int guess = 0; guess < 5; guess++) {
+      assertThat(refusal(guessed, guessed.password(), 1000 + guess)).isEqualTo(wrongPassword);
+    }
+    assertThat(refusal(guessed, guessed.password(), 0)).isEqualTo(wrongPassword);
+    assertThat(refusal(locked, locked.password(), 0)).isEqualTo(wrongPassword);
+
+    awaitAudit("'event':'sign_in','outcome':'code_locked','user':'" + guessed.name());
+    awaitAudit("'event':'sign_in','outcome':'locked','user':'" + locked.name());
+    var metrics = HttpRequest.newBuilder(URI.create(server().api() + "/metrics")).build();
+    assertThat(http.send(metrics, BodyHandlers.ofString()).body().lines())
+        .filteredOn(line -> line.startsWith("latchkey_sign_ins_total"))
+        .anyMatch(line -> line.contains("bad_credentials"))
+        .noneMatch(line -> line.contains("locked"));
+  }
+
+  @Test
+  void whatANonAdminTriesIsAudited() throws Exception {
+    JsonNode job =
+        call(200, "/v1/sign-ins", null, "{'key': '" + lab.file().jobs().get(4).key() + "'}");
+
+    call(403, "/v1/closed-lines", job.get("credential").asString(), "{}");
+    call(403, "/v1/changes", job.get("credential").asString(), "{}");
+
+    for (String event : List.of("close_line", "change")) {
+      awaitAudit(
+          "'event':'%s','outcome':'not_admin','sign_in':'%s'"
+              .formatted(event, job.get("id").asString()));
+    }
+  }
+
+  @Test
+  void changesSentTogetherTakeEffectOneAfterTheOther() throws Exception {
+    String pair =
+        "{'request_id': '%s', 'dry_run': %s, 'roles': [{'name': 'left', 'privilege': %d, 'rules': []},"
+            + " {'name': 'right', 'privilege': %d, 'rules': []}]}";
+    for (int round = 0; round < 10; round++) {
+      call(200, "/v1/changes", admin, pair.formatted("reset-" + round, false, 1, 1));
+      String left = pair.formatted("left-" + round, false, 2, 1);
+      String right = pair.formatted("right-" + round, false, 1, 2);
+      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        var leftReply = threads.submit(() -> new ApiIT().call(200, "/v1/changes", admin, left));
+        long rightIndex = call(200, "/v1/changes", admin, right).get("index").asLong();
+        String last = leftReply.get().get("index").asLong() > rightIndex ? left : right;
+
+        JsonNode again = call(200, "/v1/changes", admin, last.replace("false", "true"));
+        assertThat(again.at("/diff/changed").asInt()).isZero();
+      }
+    }
+  }
+
+  private JsonNode refusal(LabFile.Engineer engineer, String password, int stepsAhead)
+      throws Exception {
+    long step = Totp.stepAt(System.currentTimeMillis()) + stepsAhead;
+    String code = Totp.code(Totp.parseSecret(engineer.totpSecret()), step);
+    return call(
+        401,
+        "/v1/sign-ins",
+        null,
+        "{'user': '%s', 'password': '%s', 'code': '%s'}"
+            .formatted(engineer.name(), password, code));
+  }
+
+  private static void awaitAudit(String fields) throws Exception {
+    Path log = Path.of(server().auditDir(), "audit.jsonl");
+    String wanted = fields.replace('\'', '"');
+    for (int i = 0; i < 600 && !Files.readString(log).contains(wanted); i++) {
+      Thread.sleep(100);
+    }
+    assertThat(log).content().contains(wanted);
+  }
+
+  private static LabFile.Server server() {
+    return lab.file().servers().getFirst();
+  }
+
   private void enrol(String user) throws Exception {
     String invitation =
         call(200, "/v1/invitations", admin, "{'user': '" + user + "'}")
@@ -249,7 +337,7 @@ class ApiIT {
 
   private JsonNode call(int status, String target, String credential, String body)
       throws Exception {
-    URI url = URI.create(lab.file().servers().getFirst().api() + target);
+    URI url = URI.create(server().api() + target);
     var request = HttpRequest.newBuilder(url);
     if (credential != null) {
       request.header("Authorization", "Bearer " + credential);

@@ -2,6 +2,7 @@ package latchkey.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -29,6 +30,16 @@ class ChangePlanTest {
   private static final String R2 = device("r2", "192.0.2.2");
 
   private Estate estate = Estate.EMPTY;
+  private int shortestSecret = 1;
+
+  @Test
+  void aSecretUnderTheLeastLengthCanOnlyBeRotatedOut() {
+    shortestSecret = 4;
+
+    assertThatExceptionOfType(Rejection.class).isThrownBy(() -> apply("'devices': [%s]", R1));
+    assertThat(apply("'devices': [%s]", R1.replace("'s'", "'four', 'second_secret': 's'")).added())
+        .isOne();
+  }
 
   @Test
   void theDiffNamesRecordsAndFieldsButNoValues() {
@@ -127,7 +138,7 @@ class ChangePlanTest {
     String json = ("{" + fields.formatted(values) + "}").replace('\'', '"');
     ChangesRequest request =
         Json.readRequest(new ByteArrayInputStream(json.getBytes(UTF_8)), ChangesRequest.class);
-    var plan = new ChangePlan(request, estate, new Specs(KEYRING, LAYOUT));
+    var plan = new ChangePlan(request, estate, new Specs(KEYRING, LAYOUT, shortestSecret));
     var editor = new EstateEditor(estate);
     plan.edits().forEach(editor::apply);
     estate = editor.done();

@@ -60,7 +60,9 @@ public final class Change {
   private CompletableFuture<Saved> send(Broker broker) {
     if (marks.isEmpty()) {
       Digest content = Digest.of(requestId);
-      return broker.changes().apply(ADMIN_CREDENTIAL, requestId, content, edits, "desk");
+      return broker
+          .changes()
+          .apply(ADMIN_CREDENTIAL, requestId, content, Long.MAX_VALUE, edits, "desk");
     }
     List<String> reasons = Collections.nCopies(marks.size(), "");
     return broker.changes().mark(ADMIN_CREDENTIAL, requestId, marks, reasons, "desk");
