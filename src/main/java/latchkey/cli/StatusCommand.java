@@ -43,7 +43,7 @@ final class StatusCommand implements Callable<Integer> {
     return failure instanceof ProblemException && Client.anotherServerMayDo(failure)
         ? "no server can sign you in: "
             + failure.getMessage()
-            + "\nA new cluster needs all of its members once. Their logs say whom they cannot reach, and a server's /metrics has their states."
+            + "\nA new cluster needs all of its members once. Their logs say what they wait for, and a server's /metrics has their states."
         : Commands.describe(failure);
   }
 

@@ -25,9 +25,14 @@ import latchkey.server.audit.AuditFile;
 import latchkey.store.PromiseInWitness;
 import latchkey.store.StoreMember;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a directory or store member. Given a reason, the member may start without a floor. */
 public final class MemberNode {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberNode.class);
+  private static final long WAIT_REPORT_MS = 15_000;
+
   private MemberNode() {}
 
   public static void runDirectory(Path configFile, @Nullable String overrideReason)
@@ -82,7 +87,16 @@ public final class MemberNode {
                 what -> auditOverride(node, what)));
     listener.bind(listen.resolve());
     listener.serve(node.loop, logic.apply(log));
+    node.loop.every(WAIT_REPORT_MS, () -> reportWait(node, log));
     node.runUntilStopped("link " + listen);
+  }
+
+  /** A region whose members wait may be unable to sign in whoever would ask for its status. */
+  private static void reportWait(Node node, RaftLog log) {
+    String obstacle = log.waitingFor();
+    if (obstacle != null) {
+      LOG.warn("{} waits for {}", node.id(), obstacle);
+    }
   }
 
   /** Returns once the record is on disk. An override that cannot be audited does not happen. */
