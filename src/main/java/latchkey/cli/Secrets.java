@@ -35,6 +35,10 @@ final class Secrets {
     if (answer == null || answer.isEmpty()) {
       throw new IOException("no " + what.toLowerCase(Locale.ROOT) + " was given");
     }
+    // Under the C locale every other letter reads as this one, so different passwords would match.
+    if (answer.contains("\uFFFD")) {
+      throw new IOException("cannot read letters outside ASCII. Use UTF-8, as with LC_ALL=C.UTF-8");
+    }
     return answer;
   }
 

@@ -104,6 +104,8 @@ class UserCommandsIT {
     assertThat(run(1, "init HOME").err()).contains("is a folder");
     assertThat(run(1, "new engineer taken --dir HOME").err())
         .contains("taken.yaml is already there");
+    assertThat(typing("a long p\uFFFDssword\n", 1, "new engineer dan --dir HOME").err())
+        .contains("LC_ALL");
     assertThat(run(0, "--version").out()).matches("Latchkey [0-9.]+\n");
   }
 
