@@ -38,5 +38,5 @@ given. A reworded reason makes the check fail, not pass.
 - It opened a flood's 200 logins one by one after seeing the cut. On a busy machine that outlasted
   the cut, and the run failed because P10 had no case. They are now opened beforehand.
 
-Checked by someone who did not write them: the first two are as strict. The last two had each lost something, now put
+A separate model review: the first two are as strict. The last two had each lost something, now put
 back: nothing asserted that an earlier *sign-in* ends at an override, and the flood's live marks were no longer shuffled among the rest.

@@ -39,4 +39,4 @@ the clock. The second login was a resend, which P2 must answer alike, so the tes
 waits for the clock to move on, and still expects a refusal. No server can tell such a client from a retransmit;
 the manual states that limit.
 
-Checked by someone who did not write the change: as strict. The design defines a resend by these very bytes, and a second use with a new id must still fail.
+A separate model review: as strict. The design defines a resend by these very bytes, and a second use with a new id must still fail.

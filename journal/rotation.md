@@ -57,7 +57,7 @@ likely cause is starvation, as seven JVMs start at once; run 2 itself was not sa
 paused one, and refusing is its right answer, but the checker was told of no pause. The test's checks stay as they were,
 and it runs only when named.
 
-Checked by someone who did not write it: the longer load is stricter. Leaving the test out of the suite is weaker, and the
+A separate model review: the longer load is stricter. Leaving the test out of the suite is weaker, and the
 cause of run 2's wrong denial is inferred, not shown.
 
 Following the deployment page found a real fault: a new cluster's servers hold leases before the directory has its first

@@ -58,7 +58,7 @@ stated assumption, and the random faults set such a clock right. [A third clock]
 
 The last is the reason to plant bugs: that check had been "tested" 2,001 times in 200 seeds.
 
-Checked by someone who did not write them: P8 is stricter, and P7 gives up only a member that was dead before a cut and restarts in it.
+A separate model review: P8 is stricter, and P7 gives up only a member that was dead before a cut and restarts in it.
 P2's pair was allowed at any time; it now is only once the first use is 60 s old. Setting clocks right was narrower, not as strict,
 and has been undone.
 

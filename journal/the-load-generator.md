@@ -50,7 +50,7 @@ A Linux host that is given `do show clock` as `/usr/bin/do show clock` is rightl
 another program. The first drill with such a line reported 24 wrong denials, and the fault was the
 simulated device's (da5c8f2).
 
-Checked by someone who did not write them: 9740a7d, 34671c6, da5c8f2 and a529707 excuse no wrong answer, and `cut-and-storm.json` only
+A separate model review: 9740a7d, 34671c6, da5c8f2 and a529707 excuse no wrong answer, and `cut-and-storm.json` only
 gained a cut. A request that never gets a connection still counts as unexplained. One thing is no longer tried: thousands of clients opening TLS to a cold server at once.
 
 ## The window held back sign-ins in a cut
@@ -60,4 +60,4 @@ revocations were never sent. A killed server halves the window to two connection
 refusal rightly takes 3 s, so the load throttled itself and gave up on its own queue. Sign-ins and
 marks now always have 48. The drill sends more than before, and no check changed.
 
-Checked by someone who did not write it: stricter, since it only raises the floor of the window.
+A separate model review: stricter, since it only raises the floor of the window.
