@@ -47,9 +47,14 @@ public final class Floor {
   /** What the last poll of the peers lacked, in an operator's words. */
   private volatile @Nullable String lacking;
 
+  /**
+   * @param recordLoop tries the record again after a failure. Raft may block {@code loop} until a
+   *     promise is kept, so this must then be another.
+   */
   public Floor(
       String self,
       Loop loop,
+      Loop recordLoop,
       Disk disk,
       Peers peers,
       PromiseRecord record,
@@ -58,7 +63,7 @@ public final class Floor {
     this.loop = loop;
     this.disk = disk;
     this.peers = peers;
-    this.keeper = new PromiseKeeper(loop, record);
+    this.keeper = new PromiseKeeper(recordLoop, record);
     this.override = override;
   }
 

@@ -91,7 +91,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     link = new TlsLink(raftLoop, host.credentials(), host.addresses());
     peers =
         new Peers(options.members().stream().filter(id -> !id.equals(self)).toList(), this::ask);
-    floor = new Floor(self, raftLoop, data, peers, record, override);
+    floor = new Floor(self, raftLoop, loop, data, peers, record, override);
     storage = new Storage(data, floor, host.onFailure());
     snapshots = new SnapshotAdapter(self, options.members(), storage, link);
     compaction = new Compaction(data.snapshots(), options.compactAfterBytes());

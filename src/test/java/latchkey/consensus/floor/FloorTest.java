@@ -196,7 +196,7 @@ class FloorTest {
 
     void start() {
       var others = List.of("a", "b", "c").stream().filter(other -> !other.equals(id)).toList();
-      floor = new Floor(id, loop, this, new Peers(others, this::ask), this, override);
+      floor = new Floor(id, loop, loop, this, new Peers(others, this::ask), this, override);
       up.put(id, this);
       found = floor.find();
       loop.run(500);

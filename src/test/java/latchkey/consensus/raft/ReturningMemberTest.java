@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -191,6 +193,25 @@ class ReturningMemberTest {
     group.assertNothingLost();
   }
 
+  /** JRaft saves a term on the thread that brought it the message, and that thread then waits. */
+  @Test
+  void aMemberWhoseRecordFailsAtAnElectionComesBackWithIt() throws Exception {
+    var remote = new RemoteRecord[1];
+    group.kill("b", "c");
+    group.records = record -> remote[0] = new RemoteRecord(record);
+    group.start("b");
+    group.records = UnaryOperator.identity();
+    group.assertNothingLost();
+
+    remote[0].downAfterTerm = group.leader().position.term();
+    group.kill("a");
+    group.start("a");
+    await("the record to fail", () -> remote[0].failures.get() > 0);
+
+    remote[0].downAfterTerm = Long.MAX_VALUE;
+    group.assertNothingLost();
+  }
+
   private void lose(String id, Loss loss, boolean reboot) throws IOException {
     switch (loss) {
       case WIPE -> group.wipe(id);
@@ -204,7 +225,9 @@ class ReturningMemberTest {
   /** Answers on another thread, like a witness. */
   private static final class RemoteRecord implements PromiseRecord {
     private final PromiseRecord kept;
+    final AtomicInteger failures = new AtomicInteger();
     volatile boolean down;
+    volatile long downAfterTerm = Long.MAX_VALUE;
 
     RemoteRecord(PromiseRecord kept) {
       this.kept = kept;
@@ -212,18 +235,19 @@ class ReturningMemberTest {
 
     @Override
     public CompletableFuture<Optional<Promise>> begin() {
-      return reach().thenCompose(_ -> kept.begin());
+      return reach(0).thenCompose(_ -> kept.begin());
     }
 
     @Override
     public CompletableFuture<Void> write(Promise promise) {
-      return reach().thenCompose(_ -> kept.write(promise));
+      return reach(promise.term()).thenCompose(_ -> kept.write(promise));
     }
 
-    private CompletableFuture<Void> reach() {
+    private CompletableFuture<Void> reach(long term) {
       return CompletableFuture.runAsync(
           () -> {
-            if (down) {
+            if (down || term > downAfterTerm) {
+              failures.incrementAndGet();
               throw new IllegalStateException("the witness is down");
             }
           });

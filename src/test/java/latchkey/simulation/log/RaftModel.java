@@ -52,7 +52,8 @@ public final class RaftModel implements ReplicatedLog {
     id = process.machine().id();
     peers = group.members.stream().filter(member -> !member.equals(id)).toList();
     disk.sync();
-    floor = new Floor(id, process, disk, new Peers(peers, this::askFloor), record, override);
+    floor =
+        new Floor(id, process, process, disk, new Peers(peers, this::askFloor), record, override);
     syncer = new Syncer(process, disk, floor);
     group.join(id, this);
   }
