@@ -113,6 +113,11 @@ public final class Poller implements Executor, AutoCloseable {
         watcher.ready();
       }
     }
+    runTasks();
+  }
+
+  /** The same without waiting, and without looking at any descriptor. */
+  public void runTasks() {
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
     }

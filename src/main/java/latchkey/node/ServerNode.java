@@ -18,6 +18,7 @@ import latchkey.config.Endpoint;
 import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
 import latchkey.feed.Mirror;
+import latchkey.linux.Priority;
 import latchkey.model.Keyring;
 import latchkey.model.Prefix;
 import latchkey.runtime.Metrics;
@@ -99,7 +100,8 @@ public final class ServerNode {
     var mirror = new Mirror();
     mirror.jumpTo(snapshots.restore());
     Executor writer =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("snapshots").factory());
+        Executors.newSingleThreadExecutor(
+            Priority.lowered(Thread.ofPlatform().daemon().name("snapshots").factory()));
     snapshots.follow(mirror, node.loop, node.config.settings().snapshotInterval(), writer);
     return mirror;
   }
@@ -113,7 +115,7 @@ public final class ServerNode {
         0,
         TimeUnit.SECONDS,
         new ArrayBlockingQueue<>(WAITING_PASSWORDS),
-        Thread.ofPlatform().daemon().name("passwords-", 0).factory());
+        Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
   }
 
   private DevicePorts.Options devicePorts() {

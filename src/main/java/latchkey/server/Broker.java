@@ -19,6 +19,7 @@ import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
+import latchkey.runtime.Lag;
 import latchkey.store.Follower;
 import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
@@ -32,6 +33,9 @@ public final class Broker {
   private static final long OPEN_ANYWAY_MS = 5000;
   private static final int MAX_OPENED_SECRETS = 100_000;
 
+  /** A decision passes through the loop several times, and all of them must fit in its hold. */
+  private static final long SWAMPED_LAG_MS = 50;
+
   private final Core core;
   private final SignIns signIns;
   private final Mints mints;
@@ -40,11 +44,13 @@ public final class Broker {
   private final Changes changes;
   private final Enrolments enrolments;
   private final Roster roster;
+  private final Lag lag;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
   private Broker(Core core, Executor passwordPool) {
     this.core = core;
+    lag = new Lag(core.loop);
     var cache = new LineCache(core.loop, core.mirror.touches());
     signIns = new SignIns(core, passwordPool);
     mints = new Mints(core);
@@ -123,6 +129,11 @@ public final class Broker {
 
   public Status status() {
     return new Status(core.lease.standing(), core.mirror.index(), core.lease.confirmationAgeMs());
+  }
+
+  /** Whether the loop is so far behind that callers should hold back new requests. */
+  public boolean isSwamped() {
+    return lag.ms() > SWAMPED_LAG_MS;
   }
 
   /** 0 or less if this server holds no lease. */

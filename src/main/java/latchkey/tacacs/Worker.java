@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
 import latchkey.linux.Sockets;
@@ -20,6 +21,8 @@ final class Worker {
 
   /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
+
+  private static final int MAX_GIVE_WAY_MS = 250;
 
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(1);
 
@@ -62,11 +65,24 @@ final class Worker {
         if (moreToAccept) {
           acceptSome();
         }
+        giveWay();
         if (monotonicMs() >= sweepAtMs) {
           sweepAtMs = monotonicMs() + SWEEP_MS;
           sweep();
         }
       }
+    }
+  }
+
+  /**
+   * A request that waits in the kernel is late, but one that is read and then starved is denied. So
+   * this thread leaves the CPU to those that decide. It goes on after a while regardless, since
+   * silence may let a command run.
+   */
+  private void giveWay() {
+    for (int waitedMs = 0; waitedMs < MAX_GIVE_WAY_MS && clients.isSwamped(); waitedMs++) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+      poller.runTasks();
     }
   }
 

@@ -28,6 +28,7 @@ final class FakeDevice implements Clients, Client {
   final CompletableFuture<AccountingReply> disk = new CompletableFuture<>();
   List<byte[]> keys = List.of(KEY);
   boolean passwordInStart;
+  volatile boolean swamped;
   Supplier<CompletableFuture<AuthorizationReply>> decision = () -> completedFuture(PERMIT);
 
   @Override
@@ -38,6 +39,11 @@ final class FakeDevice implements Clients, Client {
   @Override
   public boolean isBalancer(InetAddress sender) {
     return sender.equals(BALANCER);
+  }
+
+  @Override
+  public boolean isSwamped() {
+    return swamped;
   }
 
   @Override

@@ -79,6 +79,10 @@ abstract sealed class Inventory<D extends KnownDevice> {
     return maker.make(broker, device, keys);
   }
 
+  public boolean isSwamped() {
+    return broker.isSwamped();
+  }
+
   public boolean isBalancer(InetAddress sender) {
     return balancers.test(sender);
   }
