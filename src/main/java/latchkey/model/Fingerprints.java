@@ -13,18 +13,25 @@ import java.util.List;
 public final class Fingerprints {
   private static final int BUCKET_BITS = 12;
 
-  static final Fingerprints EMPTY = new Fingerprints(emptyBuckets());
+  private static final int MAX_RECENT_PAIRS = 16;
+  private static final long[] NO_PAIRS = {};
+
+  static final Fingerprints EMPTY = new Fingerprints(emptyBuckets(), emptyBuckets());
 
   /** Each bucket holds pairs of hash and index, sorted by hash. */
-  private final long[][] buckets;
+  private final long[][] settled;
 
-  private Fingerprints(long[][] buckets) {
-    this.buckets = buckets;
+  /** A bucket's newest pairs wait here, so that a mark seldom costs a copy of its whole bucket. */
+  private final long[][] recent;
+
+  private Fingerprints(long[][] settled, long[][] recent) {
+    this.settled = settled;
+    this.recent = recent;
   }
 
   /** The pairs, in groups that are the same for equal sets. Nobody may change them. */
   public List<long[]> buckets() {
-    return Arrays.stream(buckets).filter(bucket -> bucket.length > 0).toList();
+    return Arrays.stream(whole()).filter(bucket -> bucket.length > 0).toList();
   }
 
   /** The set whose {@link #buckets} these are. */
@@ -33,35 +40,36 @@ public final class Fingerprints {
     for (long[] bucket : filled) {
       buckets[bucketOf(bucket[0])] = bucket;
     }
-    return new Fingerprints(buckets);
+    return new Fingerprints(buckets, EMPTY.recent);
   }
 
   boolean contains(Subject subject) {
     long hash = hashOf(subject);
-    return find(buckets[bucketOf(hash)], hash) >= 0;
+    return holds(recent[bucketOf(hash)], hash) || holds(settled[bucketOf(hash)], hash);
   }
 
   Fingerprints with(List<Subject> subjects, long index) {
     if (subjects.isEmpty()) {
       return this;
     }
-    long[][] copy = buckets.clone();
+    var next = new Fingerprints(settled.clone(), recent.clone());
     for (Subject subject : subjects) {
       long hash = hashOf(subject);
-      long[] old = copy[bucketOf(hash)];
-      int found = find(old, hash);
-      int at = found >= 0 ? found : ~found;
-      int rest = found >= 0 ? at + 2 : at;
-      long[] grown = Arrays.copyOf(old, old.length + (at + 2 - rest));
-      System.arraycopy(old, rest, grown, at + 2, old.length - rest);
-      grown[at] = hash;
-      grown[at + 1] = index;
-      copy[bucketOf(hash)] = grown;
+      int b = bucketOf(hash);
+      next.recent[b] = merged(next.recent[b], new long[] {hash, index});
+      if (next.recent[b].length > 2 * MAX_RECENT_PAIRS) {
+        next.settled[b] = merged(next.settled[b], next.recent[b]);
+        next.recent[b] = NO_PAIRS;
+      }
     }
-    return new Fingerprints(copy);
+    return next;
   }
 
   Fingerprints after(long horizon) {
+    return new Fingerprints(after(settled, horizon), after(recent, horizon));
+  }
+
+  private static long[][] after(long[][] buckets, long horizon) {
     long[][] copy = buckets.clone();
     for (int b = 0; b < copy.length; b++) {
       long[] kept = copy[b].clone();
@@ -74,24 +82,54 @@ public final class Fingerprints {
       }
       copy[b] = length == kept.length ? copy[b] : Arrays.copyOf(kept, length);
     }
-    return new Fingerprints(copy);
+    return copy;
   }
 
-  /** Where the hash is, or the complement of where it belongs. */
-  private static int find(long[] pairs, long hash) {
+  private long[][] whole() {
+    var buckets = new long[settled.length][];
+    Arrays.setAll(buckets, b -> merged(settled[b], recent[b]));
+    return buckets;
+  }
+
+  /** Where both have a hash, the newer pair stands. */
+  private static long[] merged(long[] older, long[] newer) {
+    if (newer.length == 0) {
+      return older;
+    }
+    var all = new long[older.length + newer.length];
+    int length = 0;
+    int from = 0;
+    for (int at = 0; at < newer.length; at += 2) {
+      int to = placeOf(older, newer[at]);
+      System.arraycopy(older, from, all, length, to - from);
+      length += to - from;
+      all[length++] = newer[at];
+      all[length++] = newer[at + 1];
+      from = to < older.length && older[to] == newer[at] ? to + 2 : to;
+    }
+    System.arraycopy(older, from, all, length, older.length - from);
+    length += older.length - from;
+    return length == all.length ? all : Arrays.copyOf(all, length);
+  }
+
+  private static boolean holds(long[] pairs, long hash) {
+    int at = placeOf(pairs, hash);
+    return at < pairs.length && pairs[at] == hash;
+  }
+
+  /** Where the hash is, or belongs. */
+  private static int placeOf(long[] pairs, long hash) {
     int low = 0;
     int high = pairs.length / 2;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (pairs[2 * middle] == hash) {
-        return 2 * middle;
-      } else if (pairs[2 * middle] < hash) {
+      if (pairs[2 * middle] < hash) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return ~(2 * low);
+    return 2 * low;
   }
 
   private static long hashOf(Subject subject) {
@@ -104,7 +142,7 @@ public final class Fingerprints {
 
   private static long[][] emptyBuckets() {
     var buckets = new long[1 << BUCKET_BITS][];
-    Arrays.fill(buckets, new long[0]);
+    Arrays.fill(buckets, NO_PAIRS);
     return buckets;
   }
 }
