@@ -62,30 +62,4 @@ commits of 1.08, 1.22 and 2.02 ms against 1.15, 1.28 and 3.21 ms. That is far le
 promised, because most of it was the work and not the wake-up. It stays, with three threads fewer. The
 p99 was 5 to 25 ms either way; a bare sync's was 3 to 5 ms.
 
-## What we assume of JRaft
-
-Each was read in the 1.4.1 source. Check them again before an upgrade.
-
-- It acknowledges entries, and counts the leader's own, only after `LogStorage.appendEntries`
-  returns. It sends or grants a vote only after the meta storage returns.
-- It never stands without a granted pre-vote or a TimeoutNow, so filtering those holds it back.
-- A leader keeps no match index: a heartbeat that a wiped follower rejects moves it back by itself.
-- It never copies a snapshot while saving one, and keeps the log back to the previous snapshot.
-- A task's closure is run by JRaft only when the task is not applied.
-- `onLeaderStart` comes after every entry of earlier terms has been applied.
-- It does not compare the group names in messages, when they are handed straight to the node.
-
-## What it does that we guard against
-
-| JRaft | Guard |
-|---|---|
-| Carries on in memory when saving a new term fails | The first disk error stops the member, and replies are checked again on the way out |
-| Lets a leader apply an entry that only the followers have synced | Applying waits for the member's own record |
-| May read an entry just as compaction removes it, and treats that as corruption | Segments are deleted one segment later |
-| Acknowledges entries at or below its applied index unseen | After an override that can be false, so a contradiction stops the member |
-| Changes the id of the last stored entry in place when it truncates | It is given fresh objects on every read |
-| Keeps a replicator's lock for good if a log read comes back empty; this hung a shutdown in a test | Reads go on after the member has stopped, and a clean stop ends JRaft before the files |
-| Blocks to dial a peer while holding its lock | It is told that every peer is connected |
-
-One thing is not guarded: it takes over SIGUSR2, which the JVM also uses to suspend threads. Set
-`_JAVA_SR_SIGNUM` to another signal before profiling a member.
+[What we assume of JRaft](what-we-assume-of-raft.md), and what we guard against, has its own entry.

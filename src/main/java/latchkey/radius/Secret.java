@@ -42,7 +42,7 @@ public final class Secret {
     return sign(Code.ACCESS_REQUEST, identifier, random, all);
   }
 
-  public Packet statusServer(int identifier, byte[] random) {
+  Packet statusServer(int identifier, byte[] random) {
     return sign(Code.STATUS_SERVER, identifier, random, List.of());
   }
 
