@@ -47,7 +47,7 @@ final class Device {
     spreads = stage.chance(workload.spreadShare());
     singleConnect = stage.chance(workload.singleConnectShare()) && !spreads;
     sendsStops = !stage.chance(workload.noStopShare());
-    server = servers.any(stage.random());
+    server = stage.plan().firstServer(region, stage.random());
   }
 
   int chooseServer(RandomGenerator random) {

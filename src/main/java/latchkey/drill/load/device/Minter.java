@@ -41,7 +41,7 @@ final class Minter {
         servers,
         region ->
             IntStream.range(0, plan.principalCount())
-                .map(_ -> plan.servers(region).any(stage.random()))
+                .map(_ -> plan.firstServer(region, stage.random()))
                 .toArray());
   }
 

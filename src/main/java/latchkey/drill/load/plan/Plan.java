@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static latchkey.drill.history.Clock.SECOND;
 import static latchkey.drill.history.Clock.micros;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,7 @@ public final class Plan {
   private final List<Run.Server> servers = new ArrayList<>();
   private final List<Servers> serversByRegion = new ArrayList<>();
   private final List<Run.Principal> principals = new ArrayList<>();
+  private final List<Nearest> nearest;
   private final Weights regionWeights;
 
   public Plan(Workload workload, LabFile lab, Part part) {
@@ -50,6 +52,8 @@ public final class Plan {
       serversByRegion.add(new Servers(servers.size(), region.servers().size()));
       region.servers().forEach(it -> servers.add(new Run.Server(it.id(), region(region.name()))));
     }
+    var apis = lab.servers().stream().map(server -> URI.create(server.api())).toList();
+    nearest = serversByRegion.stream().map(region -> Nearest.among(region, apis::get)).toList();
     lab.engineers().forEach(it -> principals.add(new Run.Principal(it.name(), true, it.role())));
     lab.jobs().forEach(it -> principals.add(new Run.Principal(it.name(), false, it.role())));
     regionWeights = new Weights(workload.regionShare().stream().mapToDouble(it -> it).toArray());
@@ -95,6 +99,11 @@ public final class Plan {
 
   public Servers servers(int region) {
     return serversByRegion.get(region);
+  }
+
+  /** The server that a device or client of the region keeps to until it fails. */
+  public int firstServer(int region, RandomGenerator random) {
+    return nearest.get(region).any(random);
   }
 
   public int regionOfServer(int server) {
