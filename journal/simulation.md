@@ -101,3 +101,6 @@ happened, and adds those where paths were open but too slow, or the far ends wer
 
 P4 had no planted bug, so nothing had shown that its check could fail. It now has two, both caught at
 seed 2.
+
+A separate model review found this check as strict as the old one, and the faults of
+[two clocks](two-clocks.md) stricter than before.

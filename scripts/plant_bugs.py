@@ -39,20 +39,21 @@ BUGS = {
     "a-server-signs-in-alone-in-a-cut": [
         (
             "server/SignIns",
-            "core.directory.propose(spend, SignIn.class)),",
-            "core.directory.propose(spend, SignIn.class)).exceptionallyCompose(failure ->"
+            "() -> judge(name, password, code, requestId)",
+            "() -> judge(name, password, code, requestId).exceptionallyCompose(failure ->"
             " Refused.reasonOf(failure) != Refusal.NO_MAJORITY ? failedFuture(failure)"
-            " : CompletableFuture.completedFuture(new SignIn(name, terms.serial(), 0,"
-            " core.view().index(), core.lease.timeMs() + settings.signInLifetime().toMillis()))),",
+            " : CompletableFuture.completedFuture(new SignIn(name, core.around.random().nextLong(),"
+            " 0, core.view().index(), core.lease.timeMs() + 10_000)))",
         )
     ],
     "a-server-judges-wrong-codes-itself": [
         (
             "server/SignIns",
-            "Settings settings = core.settings;",
-            "Settings settings = core.settings;"
-            "if (CodeSteps.matches(secret, code, core.lease.timeMs()).length == 0)"
-            " throw new Refused(Refusal.BAD_CREDENTIALS);",
+            "String hash = enrolment",
+            "if (enrolment.isPresent() && CodeSteps.matches(core.keyring.open("
+            "Keyring.Purpose.CODE_SECRET, enrolment.get().sealedCodeSecret()).get(), code,"
+            " core.lease.timeMs()).length == 0)"
+            " return failedFuture(new Refused(Refusal.BAD_CREDENTIALS)); String hash = enrolment",
         )
     ],
     "saved-before-a-majority-applied": [
@@ -80,6 +81,9 @@ BUGS = {
     "no-flush-on-a-mark": [("server/LineCache", ">= touches.latest(line)", ">= 0")],
     "a-shard-ignores-the-senders-index": [
         ("store/StoreMember", "markIndex() >= markIndex", "true")
+    ],
+    "one-answer-for-a-batch-of-lines": [
+        ("server/LineReads", "live.summaries().get(i)", "live.summaries().getFirst()")
     ],
     "no-bar": [
         ("store/Lines", "open != null && line.kind() == LineKind.SHARED &&", "false &&"),

@@ -19,11 +19,14 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
+import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
 
 /** How commands find their login, and what keeps a new login from reviving a revoked shell. */
@@ -48,6 +51,23 @@ class LinesTest {
 
     assertThat(revoked.stop()).isEqualTo(DONE);
     assertThat(west.logIn(alice, SWITCH).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void commandsThatReachAColdServerTogetherEachGetTheirOwnLinesAnswer(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var shells = Stream.generate(() -> west.logIn(alice, ROUTER)).limit(4).toList();
+    assertThat(west.revoke(shells.get(1))).isEqualTo(SAVED);
+    assertThat(shells.get(2).stop()).isEqualTo(DONE);
+    world.runFor(ofSeconds(2));
+    Server cold = world.server(WEST, 1).server();
+
+    var commands = shells.stream().map(shell -> shell.runAt(cold, "show version")).toList();
+
+    assertThat(commands.stream().map(Attempt::await))
+        .containsExactly(PERMITTED, REVOKED, NO_LOGIN, PERMITTED);
   }
 
   @InWorlds

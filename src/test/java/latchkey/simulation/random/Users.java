@@ -14,6 +14,7 @@ import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 
 /** Engineers and jobs who sign in, devices that resend, and thieves who replay codes and tokens. */
@@ -27,6 +28,7 @@ final class Users {
   private final boolean sharesLines;
   private final List<SignedIn> signIns = new ArrayList<>();
   private final List<Shell> opened = new ArrayList<>();
+  private final List<Shell> typing = new ArrayList<>();
   private final Set<String> busyPorts = new HashSet<>();
 
   /** Shells outlive short logins, and such a shell rides on any other login of a shared line. */
@@ -41,6 +43,7 @@ final class Users {
     stage.repeat(900, () -> keep(history.signIn(stage.anyServer(), chance.oneOf(JOBS)), () -> {}));
     stage.repeat(3000, this::typeACode);
     stage.repeat(400, this::mint);
+    stage.repeat(10_000, this::stampede);
   }
 
   /** Every shell that has opened, oldest first. */
@@ -127,6 +130,7 @@ final class Users {
         () -> {
           if (copy.outcome().isYes()) {
             opened.add(shell);
+            typing.add(shell);
             shell.startAt(stage.serverFor(shell.mint().device()));
             run(shell, (int) chance.between(2, 60));
           } else if (!copy.outcome().isDecided() && tries > 1) {
@@ -147,10 +151,17 @@ final class Users {
       stage.later(chance.between(50, 3000), () -> run(shell, commands - 1));
       return;
     }
+    typing.remove(shell);
     if (!chance.oneIn(6)) {
       stop(shell, TRIES);
     }
     release(shell);
+  }
+
+  /** As when every device fails over to one server, which then reads many lines at once. */
+  private void stampede() {
+    Server server = stage.anyServer();
+    typing.forEach(shell -> shell.runAt(server, "show version"));
   }
 
   private void stop(Shell shell, int tries) {
