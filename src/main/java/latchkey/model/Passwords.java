@@ -18,6 +18,13 @@ public final class Passwords {
   private static final int MAX_MEMORY_KIB = 65_536;
   private static final int MAX_PASSES = 10;
 
+  /**
+   * Memory for four hashes, wiped between uses. Fresh memory would be copied by each collection
+   * during a hash, while every request waits.
+   */
+  private static final Argon2BytesGenerator.BlockPool BLOCKS =
+      new Argon2BytesGenerator.FixedBlockPool(4 * MEMORY_KIB);
+
   /** Matches no password, and costs what a real hash does, so that time reveals no user names. */
   public static final String DECOY = format(new byte[16], new byte[32]);
 
@@ -61,6 +68,7 @@ public final class Passwords {
             .withIterations(like.passes())
             .withParallelism(like.lanes())
             .withSalt(like.salt())
+            .withBlockPool(BLOCKS)
             .build());
     var hash = new byte[like.hash().length];
     generator.generateBytes(password.getBytes(UTF_8), hash);
