@@ -244,7 +244,7 @@
               <executable>${java.home}/bin/java</executable>
               <arguments>
                 <argument>@src/main/resources/jvm/common.options</argument>
-                <argument>@src/main/resources/jvm/command.options</argument>
+                <argument>@src/main/resources/jvm/drill.options</argument>
                 <argument>-XX:AOTCacheOutput=${project.build.directory}/latchkey.aot</argument>
                 <argument>-cp</argument>
                 <argument>${project.build.directory}/latchkey.jar</argument>

@@ -1,33 +1,55 @@
 package latchkey.cli;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import latchkey.drill.LabDrill;
+import latchkey.drill.PartRun;
+import latchkey.drill.load.plan.Part;
+import latchkey.drill.load.plan.Plan;
+import latchkey.drill.workload.Workload;
+import latchkey.drill.workload.WorkloadFile;
 import latchkey.lab.JavaCommand;
 import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
 import latchkey.lab.OneJvmLab;
 import latchkey.lab.demo.Demo;
+import latchkey.model.Settings;
 
 /**
- * The build runs this once, so that the JVM can record the classes that Latchkey needs in an
- * ahead-of-time cache (JEP 483). Every later start maps them, already loaded and linked.
+ * The build runs this once, so that the JVM can record in an ahead-of-time cache the classes that
+ * Latchkey needs (JEP 483), and how its methods behave under load (JEP 515). Every later start maps
+ * the classes, already linked, and compiles the busy methods without profiling them first.
  */
 public final class Rehearsal {
   private static final long LIMIT_SECONDS = 120;
+
+  /** A smaller machine gets less load, or it would record how an overload behaves. */
+  private static final double CPUS_FOR_FULL_LOAD = 16;
 
   private Rehearsal() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
     // A rehearsal that hangs must not hang the build. What it has run so far is still recorded.
     CompletableFuture.delayedExecutor(LIMIT_SECONDS, SECONDS).execute(() -> System.exit(1));
-    var options = new LabOptions().set("snapshot_interval", "1s");
+    Workload workload = workload();
+    var options = new LabOptions().set("snapshot_interval", "1s").fleet(LabDrill.fleetOf(workload));
     try (Lab lab = OneJvmLab.up(Path.of(args[0]), options)) {
       Demo.rehearse(lab);
+      new PartRun(
+              new Plan(workload, lab.file(), new Part(1, 1)),
+              Settings.parse(options.settings()),
+              false)
+          .runAtOnce(Path.of(args[0], "load.history"));
       run("status", "--lab", args[0]);
       String device = lab.file().devices().getFirst().name();
       run("token", "--lab", args[0], device);
@@ -43,6 +65,17 @@ public final class Rehearsal {
       runApart(JavaCommand.recording("latchkey-token.aot"), args[0], "token", device);
     }
     System.exit(0);
+  }
+
+  private static Workload workload() throws IOException {
+    Path file = Files.createTempFile("latchkey-rehearsal", ".json");
+    try (InputStream in = requireNonNull(Rehearsal.class.getResourceAsStream("/rehearsal.json"))) {
+      Files.copy(in, file, REPLACE_EXISTING);
+      double scale = Math.min(1, Runtime.getRuntime().availableProcessors() / CPUS_FOR_FULL_LOAD);
+      return WorkloadFile.read(file, scale, OptionalLong.empty());
+    } finally {
+      Files.delete(file);
+    }
   }
 
   private static void runApart(List<String> java, String home, String... args)

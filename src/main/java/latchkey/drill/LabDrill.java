@@ -39,18 +39,22 @@ public record LabDrill(
 
   private static final double HELD_CONNECTIONS_PER_PROCESS = 6_000;
 
+  public static FleetSize fleetOf(Workload workload) {
+    Workload.Fleet fleet = workload.fleet();
+    return new FleetSize(fleet.devices(), fleet.engineers(), fleet.jobs(), workload.regionShare());
+  }
+
   /** Returns once the lab is down. Its logs and the histories stay in the folder. */
   public History run(Path dir) throws IOException {
-    Workload.Fleet fleet = workload.fleet();
-    options.fleet(
-        new FleetSize(fleet.devices(), fleet.engineers(), fleet.jobs(), workload.regionShare()));
+    options.fleet(fleetOf(workload));
     progress.accept("Starting a lab in " + dir);
     try (Lab lab = Lab.up(dir, options);
         var load = new LoadProcesses()) {
       Path folder = dir.resolve("drill");
       Folders.delete(folder);
       Files.createDirectory(folder);
-      progress.accept("Signing in, and writing " + fleet.standingMarks() + " standing marks");
+      progress.accept(
+          "Signing in, and writing " + workload.fleet().standingMarks() + " standing marks");
       var arguments = new ArrayList<>(partArguments);
       arguments.addAll(List.of("--cluster=" + LabFile.in(dir), "--source-addresses"));
       int parts = parts(lab.file());

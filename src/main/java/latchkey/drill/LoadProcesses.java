@@ -14,8 +14,6 @@ import latchkey.drill.load.plan.Part;
 
 /** The parts of a load as child processes, each with its own descriptors, heap and history file. */
 final class LoadProcesses implements AutoCloseable {
-  /** Time for each part to lay out its devices. */
-  private static final long LEAD_US = 3 * Clock.SECOND;
 
   private final List<Process> processes = new ArrayList<>();
   private final List<Path> histories = new ArrayList<>();
@@ -40,7 +38,7 @@ final class LoadProcesses implements AutoCloseable {
         throw new IllegalStateException("a load process failed while preparing");
       }
     }
-    long startS = Math.ceilDiv(Clock.epochUs() + LEAD_US, Clock.SECOND);
+    long startS = Math.ceilDiv(Clock.epochUs() + PartRun.LAYOUT_US, Clock.SECOND);
     for (Process process : processes) {
       process.outputWriter(UTF_8).append(startS + "\n").flush();
     }

@@ -21,6 +21,14 @@ import latchkey.model.Settings;
  * @param proxied whether devices are named by PROXY v2 and NAS-IP-Address, not by source address
  */
 public record PartRun(Plan plan, Settings settings, boolean proxied) {
+  /** Asked once the part is prepared. */
+  private interface Start {
+    long epochUs() throws IOException;
+  }
+
+  /** Time for a part to lay out its devices. */
+  static final long LAYOUT_US = 3 * Clock.SECOND;
+
   /** What a part prints when it is prepared and waits to be told the start time. */
   static final String READY = "ready";
 
@@ -32,9 +40,18 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
   /** Without a start time, it prints {@code ready} once prepared and reads one from its input. */
   public void run(OptionalLong startEpochUs, Path historyFile)
       throws IOException, InterruptedException {
+    run(() -> startEpochUs.isPresent() ? startEpochUs.getAsLong() : askForStart(), historyFile);
+  }
+
+  /** For the only part of a load, which need wait for no other. */
+  public void runAtOnce(Path historyFile) throws IOException, InterruptedException {
+    run(() -> Clock.epochUs() + LAYOUT_US, historyFile);
+  }
+
+  private void run(Start start, Path historyFile) throws IOException, InterruptedException {
     try (var load = new LoadProcess(plan)) {
       load.prepare();
-      var clock = new Clock(startEpochUs.isPresent() ? startEpochUs.getAsLong() : askForStart());
+      var clock = new Clock(start.epochUs());
       try (var history = new HistoryWriter(historyFile, plan.run(settings, clock.zeroEpochUs()))) {
         var meter = new Meter("load", () -> List.of(ProcessHandle.current().pid()));
         var usage = Background.start(() -> meter.measure(clock, plan.durationUs()));
