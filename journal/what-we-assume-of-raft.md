@@ -48,6 +48,11 @@ The test of an unreachable record missed this. It fails an append first, and a m
 no more messages. The new test fails the record at a change of term: before 3f87f7c no leader came in 60 s, with the Raft
 loop waiting in `electSelf`. The retry now runs on the process's loop, which never waits for Raft.
 
+The witness need not be down. A drill on separate machines, at a commit before the fix, then lost a member that had only been
+paused: the pause timed out its write to the record. There the disk thread waits for the retry, and the Raft loop waits for the disk
+thread in `getLastLogId`, to answer a pre-vote. In a lab that paused the directory's leader for 4 s under a stream of marks, the old
+wiring hung at the first pause, and the new one at none of 50.
+
 Handing each vote and append to another thread would also have worked, and would cost a hand-off on every entry.
 
 ## What it does that we guard against
