@@ -97,7 +97,9 @@ region that its sender had heard of. A request was in a cut if nothing that its 
 began had been answered when it ended. That gives up only the requests in which a round trip really
 happened, and adds those where paths were open but too slow, or the far ends were down. Over seeds
 1 to 400, P4 is now tested 6,158 times against 5,860, and P8 3,754 times against 3,634.
-`CutsInTurnTest` scripts both runs, and fails under the old check.
+`CutsInTurnTest` scripts both runs, and fails under the old check. At first it replayed the code
+the moment that the leader was cut off, and so raced an election. A later change to the logic drew one
+of 3.1 s, longer than a server waits for a majority. It now waits for the new leader.
 
 P4 had no planted bug, so nothing had shown that its check could fail. It now has two, both caught at
 seed 2.

@@ -42,6 +42,9 @@ class CutsInTurnTest {
     }
 
     assertThat(attempt.outcome()).isEqualTo(SIGNED_IN);
+    world.runUntil(
+        () ->
+            world.directory().stream().anyMatch(next -> next.region() != leading && next.leads()));
     var replay = new History.Code(ALICE, code.step(), 0);
     assertThat(world.region(leading.others().getFirst()).trySignIn(replay))
         .isEqualTo(BAD_CREDENTIALS);
