@@ -16,14 +16,15 @@ GARBLED = "garbled"  # a reply that the protocol or the docs do not allow
 
 CANNOT_DECIDE = re.compile("Try again|cut off")
 CUTS = ("cut", "cut_link")
-RECOVERY_S = 30
+SERVING = ("current", "cut")
+TASK_PREFIX = "check-"  # begins each accounting record's task id, so that a log can be searched
 
 
 @dataclass(slots=True)
 class Call:
     """One request and its answer. It holds ids, and never a secret."""
 
-    op: str  # key_sign_in, code_sign_in, mint, redeem, exec, command, start, stop, change, status
+    op: str  # one of checker.entitled.OPS, or status, members or probe
     server: str
     sent: float
     got: float
@@ -34,7 +35,8 @@ class Call:
     sign_in: str = ""
     token: str = ""
     request: str = ""  # The same in each copy. For a command, that of its line's redemption.
-    text: str = ""  # a command
+    joins: str = ""  # for a redemption on another login's line, that login's request
+    text: str = ""  # a command, a probed device, or the members seen at work
     step: int = 0  # a code's time step, or 0 for a wrong code
     marks: tuple = ()  # (kind, subject type, subject)
     index: int = 0
@@ -59,11 +61,7 @@ class Fault:
     in_force: float
     undoing: float
     undone: float
-    recovered: float = None  # when its processes were seen back at work
-
-    def __post_init__(self):
-        if self.recovered is None:
-            self.recovered = self.undone + (0 if self.do in CUTS else RECOVERY_S)
+    recovered: float = None  # when its processes were back at work; by default, as the load saw it
 
     @property
     def restarts(self):
@@ -93,6 +91,7 @@ class Record:
     run: Run
     calls: list = field(default_factory=list)
     faults: list = field(default_factory=list)
+    audited: set = None  # (server, op, request) of each accounting record in the audit logs
 
 
 def to_json(entry):
@@ -123,4 +122,15 @@ def read(folder, faults_file=None):
     folder = Path(folder)
     calls = [call for path in folder.glob("calls-*.jsonl") for call in _read(Call, path)]
     faults = _read(Fault, faults_file or folder / "faults.jsonl")
-    return Record(_read(Run, folder / "run.json")[0], calls, faults)
+    return Record(_read(Run, folder / "run.json")[0], calls, faults, _audited(folder))
+
+
+def _audited(folder):
+    paths = list(folder.glob("audit*.jsonl"))
+    found = set()
+    for path in paths:
+        with open(path, encoding="utf-8") as lines:
+            for entry in map(json.loads, lines):
+                if task := re.search(TASK_PREFIX + "([0-9a-f]+)", entry.get("details", "")):
+                    found.add((entry["server"], entry["record"], task[1]))
+    return found if paths else None

@@ -5,6 +5,7 @@ import time
 
 import record
 from checker import report
+from cluster import disks
 from cluster.fleet import Fleet
 from cluster.lab import Lab
 from cluster.users import Users
@@ -28,6 +29,7 @@ def on_a_lab(folder, seed, duration_s, ceiling_s, processes, lab_options=()):
         finally:
             load.end_at(time.time())
             load.wait()
+    _gather_audit(lab.fleet, folder / "audit.jsonl")
     return report.judge(record.read(folder))
 
 
@@ -35,3 +37,9 @@ def load_only(lab_file, folder, seed, duration_s, ceiling_s, processes):
     """Records load on a cluster whose faults someone else causes. Names devices by PROXY v2."""
     record.Writer(folder / "run.json").write(Fleet(lab_file).describe(ceiling_s, seed))
     Load(lab_file, folder, seed, time.time() + duration_s, processes, proxy=True).wait()
+
+
+def _gather_audit(fleet, path):
+    with open(path, "wb") as gathered:
+        for server in fleet.servers:
+            gathered.writelines(disks.copy(server.audit_dir).values())

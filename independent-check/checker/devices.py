@@ -37,3 +37,11 @@ def replies(history):
     for call in history.calls:
         formed.case(call.answer != GARBLED, "a garbled reply", call)
     yield from (prompt, formed)
+
+
+def accounting(history):
+    tally = Tally("A1", "an acknowledged accounting record is in the audit log")
+    for call in history.of("start", "stop") if history.audited is not None else ():
+        if call.answer == YES:
+            tally.case((call.server, call.op, call.request) in history.audited, "it is lost", call)
+    yield tally

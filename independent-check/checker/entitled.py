@@ -1,11 +1,12 @@
 """Which calls had a right to a yes, and whether a fault excuses one that got none."""
 
+from clients.totp import STEP_S
 from commands import ROLES_THAT_MAY
 from record import NO, UNSENT, YES
 
 RECEIPT_S = 60
 EXPIRY_SLACK_S = 1
-WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
+WRONG_CODE_LIMIT = 5
 STALE_SETTLING_S = 3
 
 
@@ -54,20 +55,28 @@ def _is_ahead_of_its_region(history, call):
 
 
 def _key_sign_in(history, call):
-    return not history.marks.may_be_locked(call)
+    return not history.marks.may_be_blocked(call)
 
 
 def _code_sign_in(history, call):
+    if not call.step:
+        return False
     earlier = [other for other in history.codes[call.user] if other.sent < call.got]
     rivals = [o for o in earlier if o.step >= call.step and o.request != call.request]
-    if not call.step or any(rival.answer not in (NO, UNSENT) for rival in rivals):
+    if any(rival.answer not in (NO, UNSENT) for rival in rivals):
         return False
-    failures = [o for o in earlier if o.answer != YES and o.got > call.sent - CODE_LOCK_S]
-    return not (call.reason == "code_locked" and len(failures) > WRONG_CODE_LIMIT)
+    # A lock is refused in the same words as a wrong code, so only the count can explain one.
+    wrong = [o for o in earlier if o.answer not in (YES, UNSENT) and _may_be_wrong(o)]
+    return not _may_be_wrong(call) and len(wrong) < WRONG_CODE_LIMIT
+
+
+def _may_be_wrong(call):
+    """A code is good until the end of the next step."""
+    return not call.step or call.got > (call.step + 2) * STEP_S - EXPIRY_SLACK_S
 
 
 def _mint(history, call):
-    return not history.marks.may_have_killed(call)
+    return not _may_be_stopped(history, call)
 
 
 def _redeem(history, call):
@@ -81,15 +90,19 @@ def _redeem(history, call):
         for rival in rivals
         if is_for_its_token(history, rival)
     )
-    fresh = call.got < expiry and not spent
-    return fresh and is_for_its_token(history, call) and not history.marks.may_have_killed(call)
+    fresh = call.got < expiry and not spent and not call.joins
+    return fresh and is_for_its_token(history, call) and not _may_be_stopped(history, call)
 
 
 def _authorize(history, call):
     opened = any(copy.answer == YES and copy.got < call.sent for copy in history.redemptions(call))
     stopped = any(stop.sent < call.got for stop in history.copies("stop").get(call.request, ()))
-    live = opened and not stopped and not history.marks.may_have_killed(call)
+    live = opened and not stopped and not _may_be_stopped(history, call)
     return live and role_permits(history, call)
+
+
+def _may_be_stopped(history, call):
+    return history.marks.may_have_killed(call) or history.marks.may_be_blocked(call)
 
 
 def _always(*_):

@@ -4,6 +4,7 @@ import collections
 import functools
 
 from checker.marks import Marks
+from checker.recovery import with_recoveries
 from checker.timeline import Timeline
 from record import YES
 
@@ -18,9 +19,11 @@ def grouped(calls, key):
 class History:
     def __init__(self, record):
         self.run = record.run
-        self.timeline = Timeline(record.run, record.faults)
+        self.audited = record.audited
         self.calls = sorted(record.calls, key=lambda call: call.sent)
         self._by_op = grouped(self.calls, lambda call: call.op)
+        faults = with_recoveries(record.faults, self.of("status", "members"))
+        self.timeline = Timeline(record.run, faults)
         self.copies = functools.cache(self.copies)
         sign_ins = reversed(self.of("key_sign_in", "code_sign_in"))
         self.sign_ins = {call.sign_in: call for call in sign_ins if call.answer == YES}

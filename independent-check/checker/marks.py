@@ -5,6 +5,16 @@ import math
 
 from record import NO, UNSENT, YES
 
+# What stops each request while it stands: (kind, subject type), and the kind that releases it.
+NO_ROLE = ("withdraw", "principal", "grant")
+BLOCKS = {
+    "key_sign_in": [("lock", "principal", "unlock"), ("revoke", "key", None)],
+    "mint": [("lock", "device", "unlock"), NO_ROLE],
+    "redeem": [NO_ROLE],
+    "exec": [NO_ROLE],
+    "command": [NO_ROLE],
+}
+
 
 class Change:
     """Every attempt with one request id, in the order sent."""
@@ -36,6 +46,7 @@ class Marks:
         sign_in_id = mint.sign_in if mint else call.sign_in
         sign_in = self._history.sign_ins.get(sign_in_id)
         subjects = [("sign_in", sign_in_id, None), ("principal", call.user, sign_in)]
+        subjects += [("key", call.user, None)]
         if mint:
             subjects += [("token", call.token, None), ("device", call.device, mint)]
         for field, name, issued in subjects:
@@ -61,18 +72,21 @@ class Marks:
             for change, issued in self.naming(call)
         )
 
-    def locks(self, user):
-        """Each lock on a principal, with the unlock that followed it or None."""
-        unlocks = self._by_mark.get(("unlock", "principal", user), ())
-        for lock in self._by_mark.get(("lock", "principal", user), ()):
-            yield lock, next((unlock for unlock in unlocks if unlock.sent > lock.sent), None)
+    def blocks(self, call):
+        """Each change that stops such a call while it stands, with its release or None."""
+        for kind, field, releasing in BLOCKS[call.op]:
+            name = call.device if field == "device" else call.user
+            releases = self._by_mark.get((releasing, field, name), ())
+            for block in self._by_mark.get((kind, field, name), ()):
+                yield block, next((each for each in releases if each.sent > block.sent), None)
 
-    def may_be_locked(self, call):
+    def may_be_blocked(self, call):
+        asked = self._history.asked_at(call)
         return any(
-            not lock.refused
-            and lock.sent < call.got
-            and (not unlock or call.sent < self._known_by(call, unlock.saved))
-            for lock, unlock in self.locks(call.user)
+            not block.refused
+            and block.sent < call.got
+            and (not release or asked < self._known_by(call, release.saved))
+            for block, release in self.blocks(call)
         )
 
     def _known_by(self, call, saved):

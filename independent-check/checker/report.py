@@ -2,7 +2,7 @@
 
 import collections
 
-from checker import cuts, devices, revocations, service, single_use
+from checker import cuts, devices, feed, revocations, service, single_use
 from checker.history import History
 from record import to_json
 
@@ -13,7 +13,10 @@ RULES = [
     single_use.token_bounds,
     revocations.deadlines,
     revocations.indexes,
-    revocations.locks,
+    revocations.blocks,
+    revocations.bars,
+    feed.bulk_changes,
+    feed.statuses,
     cuts.code_sign_ins,
     cuts.service,
     cuts.ceiling,
@@ -23,6 +26,7 @@ RULES = [
     service.recoveries,
     devices.commands,
     devices.replies,
+    devices.accounting,
 ]
 SHOWN_VIOLATIONS, SHOWN_ENTRIES, SHOWN_CHARACTERS = 5, 8, 500
 
@@ -55,4 +59,4 @@ def judge(record):
 
 
 def _order(tally):
-    return tally.name[0] != "P", tally.name[0], int(tally.name[1:].rstrip("ab")), tally.name
+    return tally.name[0] != "P", tally.name[0], int(tally.name[1:].rstrip("abc")), tally.name

@@ -3,6 +3,7 @@
 import math
 
 from checker.history import grouped
+from checker.marks import BLOCKS
 from checker.tally import Tally
 from checker.timeline import DENY_AFTER_HEAL_S, DENY_S
 from record import NO, YES
@@ -58,13 +59,30 @@ def indexes(history):
     yield tally
 
 
-def locks(history):
-    tally = Tally("M2", "a lock bars new sign-ins until its unlock")
-    for call in history.of("key_sign_in"):
-        for lock, unlock in history.marks.locks(call.user):
-            from_moment = history.timeline.deadline(history.region(call), lock.saved)
-            if from_moment < call.sent and call.got < (unlock.sent if unlock else math.inf):
-                tally.case(call.answer != YES, "a locked job signed in", lock.saves[0], call)
+def blocks(history):
+    tallies = {
+        "lock": Tally("M2", "a lock bars new sign-ins or tokens until its unlock"),
+        "revoke": Tally("M3", "a revoked key signs in no more"),
+        "withdraw": Tally("M4", "a withdrawn role stops open logins as fast as a mark does"),
+    }
+    for call in history.of(*BLOCKS):
+        if call.answer == YES or call.is_verdict:
+            asked = history.asked_at(call)
+            for block, release in history.marks.blocks(call):
+                deadline = history.timeline.deadline(history.region(call), block.saved)
+                if deadline < asked and call.got < (release.sent if release else math.inf):
+                    tally = tallies[block.marks[0][0]]
+                    tally.case(call.answer == NO, "served all the same", block.saves[0], call)
+    yield from tallies.values()
+
+
+def bars(history):
+    tally = Tally("M5", "a revoked login bars its shared line")
+    for call in history.of("redeem"):
+        if call.joins and call.answer in (YES, NO):
+            change = history.marks.killer(history.copies("redeem")[call.joins][0])
+            if change and call.sent > history.timeline.deadline(history.region(call), change.saved):
+                tally.case(call.answer == NO, "a new login joined it", change.saves[0], call)
     yield tally
 
 

@@ -36,4 +36,6 @@ def recoveries(history):
     for fault in history.timeline.faults:
         if fault.do not in CUTS:
             tally.case(not fault.never_recovered, "it never came back", fault)
+    slowest = max((f.recovered - f.undone for f in history.timeline.faults), default=0)
+    tally.figure = f"slowest after {slowest:.1f} s"
     yield tally

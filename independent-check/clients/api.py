@@ -1,4 +1,4 @@
-"""What people, jobs and operators ask over HTTPS. Every call is recorded."""
+"""What people, jobs and operators ask over HTTPS. Calls are recorded."""
 
 import re
 import secrets
@@ -12,6 +12,7 @@ from record import NO, UNDECIDED, YES
 
 ANSWERS = {200: YES, 401: NO, 403: NO, 429: UNDECIDED, 503: UNDECIDED}
 OUTCOMES = {(200, "saved"): YES, (503, "refused"): NO, (504, "unknown"): UNDECIDED, (409, None): NO}
+MEMBER_AT_WORK = ("leader", "follower")
 TOKEN_SHAPE = re.compile("[A-Za-z][A-Za-z0-9]{0,24}")
 
 SignIn = namedtuple("SignIn", "id user credential")
@@ -20,6 +21,10 @@ Token = namedtuple("Token", "id user device password")
 
 def new_request_id():
     return secrets.token_hex(16)
+
+
+def is_at_work(report):
+    return report.get("state") in MEMBER_AT_WORK
 
 
 class Api:
@@ -61,22 +66,41 @@ class Api:
         body = {"marks": [{"kind": kind, field: name, **extra} for kind, field, name in marks]}
         return self._change(server, admin, "/v1/marks", body, request_id, marks)
 
-    def apply(self, server, admin, records):
-        return self._change(server, admin, "/v1/changes", records, None, ())
+    def revoke_key(self, server, admin, job, key_id, request_id):
+        """A job has one key, so the record names the key by its job."""
+        body = {"marks": [{"kind": "revoke", "key": key_id}]}
+        noted = [("revoke", "key", job.name)]
+        return self._change(server, admin, "/v1/marks", body, request_id, noted)
+
+    def apply(self, server, admin, records, request_id=None, noted=()):
+        """`noted` tells the checker what the change does, in the form of marks."""
+        return self._change(server, admin, "/v1/changes", records, request_id, noted)
+
+    def probe(self, server, sign_in, device_name, request_id):
+        """Asks for a token, only to learn whether the device that this change adds is known."""
+        with recorded(self._writer, "probe", server, text=device_name, request=request_id) as call:
+            self._ask(call, server, "/v1/tokens", {"device": device_name}, sign_in)
+        return call
+
+    def send(self, server, path, body=None, bearer=None):
+        """Any other request. It is not recorded. Returns the status and the body."""
+        return self._https.send(server.api, path, body, bearer)
 
     def state(self, server):
         """current, cut, unsure or stale; or None."""
         with recorded(self._writer, "status", server) as call:
-            call.reason = self._ask(call, server, "/v1/status")["state"]
+            reply = self._ask(call, server, "/v1/status")
+            call.reason, call.index = reply["state"], reply["mark_index"]
         return call.reason if call.answer == YES else None
 
     def processes(self, server, admin):
         """What this server reports of each process that it knows, by id."""
-        reply = {}
-        with recorded(self._writer, "status", server) as call:
-            reply = self._ask(call, server, "/v1/cluster", None, admin)
-        regions = reply.get("regions", [])
-        return {process["id"]: process for region in regions for process in region["processes"]}
+        reports = {}
+        with recorded(self._writer, "members", server) as call:
+            regions = self._ask(call, server, "/v1/cluster", None, admin).get("regions", [])
+            reports = {each["id"]: each for region in regions for each in region["processes"]}
+            call.text = " ".join(each for each in reports if is_at_work(reports[each]))
+        return reports
 
     def _sign_in(self, op, server, user, body, **facts):
         sign_in = None

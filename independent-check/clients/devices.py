@@ -8,7 +8,7 @@ from collections import namedtuple
 from clients import radius, tacacs
 from clients.errors import Garbled
 from clients.recording import recorded
-from record import NO, UNDECIDED, YES
+from record import NO, TASK_PREFIX, UNDECIDED, YES
 
 Dialect = namedtuple("Dialect", "method login_port later_port shell asks_per_command")
 SHELL = ["service=shell", "cmd*"]
@@ -46,6 +46,11 @@ class Use:
     def asks_per_command(self):
         return self.dialect.asks_per_command and not self.over_radius
 
+    @property
+    def can_be_barred(self):
+        """Whether its line is one that concurrent logins share."""
+        return self.asks_per_command and "{}" not in self.dialect.later_port
+
     def who(self, port):
         return tacacs.Who(self.user, port.format(self.line), str(ipaddress.IPv4Address(self.line)))
 
@@ -55,12 +60,12 @@ class Devices:
         self._writer = writer
         self._proxy = proxy
 
-    def redeem(self, server, use):
+    def redeem(self, server, use, **facts):
         """Calling this again with the same Use is a retransmit."""
         device, password = use.device, use.token.password
-        with self._recorded("redeem", server, use) as call:
+        with self._recorded("redeem", server, use, **facts) as call:
             if use.over_radius:
-                sender = (server.radius, device.address, device.secret, use.who("{}"))
+                sender = _radius_sender(server, use)
                 code, message = radius.log_in(*sender, password, use.protocol_id, self._proxy)
                 _note(call, RADIUS_ANSWERS, code, message)
             else:
@@ -82,13 +87,18 @@ class Devices:
     def account(self, server, use, op):
         """Sends the shell's `start` or `stop` record."""
         flag, junos_word = {"start": (tacacs.START, "login"), "stop": (tacacs.STOP, "logout")}[op]
-        arguments = [f"task_id={use.request}", "service=shell", f"{op}_time={int(time.time())}"]
+        task_id = TASK_PREFIX + use.request
+        arguments = [f"task_id={task_id}", "service=shell", f"{op}_time={int(time.time())}"]
         if use.device.platform == "junos":
             arguments.append(f"cmd={junos_word}")
         with self._recorded(op, server, use) as call:
-            with self._exchange(server, use.device, secrets.token_bytes(4)) as exchange:
-                reply = exchange.account(use.who(use.dialect.later_port), flag, arguments)
-            _note(call, ACCOUNTING_ANSWERS, reply.status, reply.message)
+            if use.over_radius:
+                code = radius.account(*_radius_sender(server, use), op, task_id, self._proxy)
+                _note(call, {radius.ACCOUNTING_RESPONSE: YES}, code, "")
+            else:
+                with self._exchange(server, use.device, secrets.token_bytes(4)) as exchange:
+                    reply = exchange.account(use.who(use.dialect.later_port), flag, arguments)
+                _note(call, ACCOUNTING_ANSWERS, reply.status, reply.message)
         return call
 
     def _authorize(self, server, use, op, arguments, **facts):
@@ -107,6 +117,10 @@ class Devices:
     def _recorded(self, op, server, use, **facts):
         names = {"user": use.user, "device": use.device.name, "token": use.token.id}
         return recorded(self._writer, op, server, request=use.request, **names, **facts)
+
+
+def _radius_sender(server, use):
+    return server.radius, use.device.address, use.device.secret, use.who("{}")
 
 
 def _note(call, answers, status, message):

@@ -1,23 +1,68 @@
-"""A RADIUS PAP login (RFC 2865), with Message-Authenticator (RFC 3579 §3.2)."""
+"""RADIUS: a PAP login (RFC 2865, with RFC 3579 §3.2's signature) and accounting (RFC 2866)."""
 
 import hashlib
 import hmac
+import secrets
 import socket
 import struct
 
 from clients.errors import Garbled, Unsent
 
 TIMEOUT_S = 5
-ACCESS_REQUEST, ACCEPT, REJECT = 1, 2, 3
+ACCESS_REQUEST, ACCEPT, REJECT, ACCOUNTING_REQUEST, ACCOUNTING_RESPONSE = 1, 2, 3, 4, 5
+STATUS_TYPES = {"start": 1, "stop": 2}
 USER_NAME, USER_PASSWORD, NAS_IP_ADDRESS, NAS_PORT = 1, 2, 4, 5
 REPLY_MESSAGE, CALLING_STATION_ID, MESSAGE_AUTHENTICATOR = 18, 31, 80
+ACCT_STATUS_TYPE, ACCT_SESSION_ID = 40, 44
 SIGNATURE = slice(22, 38)  # of a packet whose first attribute is Message-Authenticator
 
 
 def log_in(server, device_address, secret, who, password, authenticator, proxy):
     """Returns the reply's code and message. The same authenticator makes the same packet."""
     key = secret.encode()
-    request = _access_request(device_address, key, who, password, authenticator)
+    attributes = [
+        (MESSAGE_AUTHENTICATOR, bytes(16)),
+        (USER_PASSWORD, _hide(password.encode(), key, authenticator)),
+        *_line(device_address, who),
+    ]
+    request = _packet(ACCESS_REQUEST, authenticator[0], authenticator, attributes)
+    request[SIGNATURE] = hmac.digest(key, request, "md5")
+    reply = _round_trip(server, device_address, request, key, proxy)
+    signed = bytearray(reply[:4] + authenticator + reply[20:])
+    signed[SIGNATURE] = bytes(16)
+    if reply[20:22] != request[20:22] or hmac.digest(key, signed, "md5") != reply[SIGNATURE]:
+        raise Garbled("Message-Authenticator is wrong, or is not first")
+    return reply[0], _attributes(reply).get(REPLY_MESSAGE, b"").decode(errors="replace")
+
+
+def account(server, device_address, secret, who, op, session_id, proxy):
+    """Sends a `start` or `stop` record, and returns the reply's code."""
+    key = secret.encode()
+    attributes = [
+        (ACCT_STATUS_TYPE, struct.pack(">I", STATUS_TYPES[op])),
+        (ACCT_SESSION_ID, session_id.encode()),
+        *_line(device_address, who),
+    ]
+    request = _packet(ACCOUNTING_REQUEST, secrets.randbelow(256), bytes(16), attributes)
+    request[4:20] = hashlib.md5(request + key).digest()
+    return _round_trip(server, device_address, request, key, proxy)[0]
+
+
+def _line(device_address, who):
+    return [
+        (USER_NAME, who.user.encode()),
+        (NAS_IP_ADDRESS, socket.inet_aton(device_address)),
+        (NAS_PORT, struct.pack(">I", int(who.port))),
+        (CALLING_STATION_ID, who.remote_address.encode()),
+    ]
+
+
+def _packet(code, identifier, authenticator, attributes):
+    body = b"".join(bytes([kind, len(value) + 2]) + value for kind, value in attributes)
+    return bytearray(struct.pack(">BBH", code, identifier, 20 + len(body)) + authenticator + body)
+
+
+def _round_trip(server, device_address, request, key, proxy):
     with socket.socket(type=socket.SOCK_DGRAM) as udp:
         udp.settimeout(TIMEOUT_S)
         if not proxy:
@@ -28,24 +73,10 @@ def log_in(server, device_address, secret, who, password, authenticator, proxy):
             reply = udp.recv(4096)
         except ConnectionRefusedError as error:
             raise Unsent(repr(error)) from error
-    _verify(reply, request, key)
-    return reply[0], _attributes(reply).get(REPLY_MESSAGE, b"").decode(errors="replace")
-
-
-def _access_request(device_address, key, who, password, authenticator):
-    attributes = [
-        (MESSAGE_AUTHENTICATOR, bytes(16)),
-        (USER_NAME, who.user.encode()),
-        (USER_PASSWORD, _hide(password.encode(), key, authenticator)),
-        (NAS_IP_ADDRESS, socket.inet_aton(device_address)),
-        (NAS_PORT, struct.pack(">I", int(who.port))),
-        (CALLING_STATION_ID, who.remote_address.encode()),
-    ]
-    body = b"".join(bytes([kind, len(value) + 2]) + value for kind, value in attributes)
-    header = struct.pack(">BBH", ACCESS_REQUEST, authenticator[0], 20 + len(body))
-    packet = bytearray(header + authenticator + body)
-    packet[SIGNATURE] = hmac.digest(key, packet, "md5")
-    return bytes(packet)
+    expected = hashlib.md5(reply[:4] + request[4:20] + reply[20:] + key).digest()
+    if reply[4:20] != expected or reply[1] != request[1]:
+        raise Garbled("a wrong identifier or Response Authenticator")
+    return reply
 
 
 def _hide(password, key, authenticator):
@@ -55,17 +86,6 @@ def _hide(password, key, authenticator):
     for at in range(0, len(padded), 16):
         chain += bytes(a ^ b for a, b in zip(padded[at:], hashlib.md5(key + chain[-16:]).digest()))
     return chain[16:]
-
-
-def _verify(reply, request, key):
-    if len(reply) < SIGNATURE.stop or reply[1] != request[1] or reply[20] != MESSAGE_AUTHENTICATOR:
-        raise Garbled("a wrong identifier, or Message-Authenticator is not first")
-    signed = bytearray(reply[:4] + request[4:20] + reply[20:])
-    if hashlib.md5(signed + key).digest() != reply[4:20]:
-        raise Garbled("a wrong Response Authenticator")
-    signed[SIGNATURE] = bytes(16)
-    if hmac.digest(key, signed, "md5") != reply[SIGNATURE]:
-        raise Garbled("a wrong Message-Authenticator")
 
 
 def _attributes(packet):

@@ -4,7 +4,7 @@ import json
 import os
 from pathlib import Path
 
-ENGINEERS, JOBS, DEVICES_OF_A_KIND = 90, 20, 3
+ENGINEERS, JOBS, DEVICES_OF_A_KIND = 90, 40, 3
 
 
 def split(lab_file, ours_file, rest_file):

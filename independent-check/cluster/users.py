@@ -4,11 +4,10 @@ import concurrent.futures
 import threading
 import time
 
-from clients.api import Api
+from clients.api import Api, is_at_work
 from clients.devices import Devices, Use
+from clients.errors import Unsent
 from record import YES, Writer
-
-MEMBER_AT_WORK = ("leader", "follower")
 
 
 def at_once(action, items):
@@ -55,6 +54,15 @@ class Users:
         use = token and Use(token, **how)
         return use if use and self.devices.redeem(server, use).answer == YES else None
 
+    def key_id(self, server, job):
+        """The id of the key with which this job opened a login, or None."""
+        path = f"/v1/logins?principal={job.name}"
+        try:
+            _, page = self.api.send(server, path, None, self.admin.credential)
+        except (OSError, Unsent):
+            return None
+        return next((login["key"] for login in page.get("logins", ())), None)
+
     def member_report(self, member):
         """What the servers of a member's own region say of it."""
         for server in self.fleet.servers_in(member.region):
@@ -63,7 +71,7 @@ class Users:
         return {"state": "unreachable"}
 
     def is_at_work(self, member):
-        return self.member_report(member)["state"] in MEMBER_AT_WORK
+        return is_at_work(self.member_report(member))
 
     def leader(self, members):
         return next((m for m in members if self.member_report(m)["state"] == "leader"), None)

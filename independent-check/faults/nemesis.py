@@ -8,13 +8,13 @@ import math
 import random
 import time
 
+from checker.recovery import PATIENCE_S
 from cluster import disks
 from cluster.users import at_once, poll
 from record import Fault
 
 WARM_UP_S, FIRST_CUT_S, QUIET_S = 6, 18, 8
 LONGEST_CEILING_TO_OUTLAST_S = 60
-RECOVERY_PATIENCE_S = 120  # a member may have to wait out the longest cut
 MEMBER_FAULTS = ["kill", "reboot", "pause", "wipe", "rollback"]
 SERVER_FAULTS = ["kill", "pause", "delete_snapshots", "replay_snapshots", "damage_snapshots"]
 
@@ -123,7 +123,7 @@ class Nemesis:
         return self._users.api.state(server) in ("current", "cut", "stale")
 
     def _note(self, kind, processes, times, is_back):
-        back = poll(lambda: all(map(is_back, processes)), RECOVERY_PATIENCE_S, 0.25)
+        back = poll(lambda: all(map(is_back, processes)), PATIENCE_S, 0.25)
         ids = [process.id for process in processes]
         self._writer.write(Fault(kind, ids, *times, time.time() if back else math.inf))
 

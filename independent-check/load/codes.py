@@ -6,12 +6,16 @@ from cluster.users import at_once
 from load import sessions
 from record import NO, YES
 
+WRONG_CODES = 3  # too few for a lock, which would hide a wrong refusal
+
 
 def engineer_day(stage, rng, engineer):
+    wrong_codes_left = WRONG_CODES
     stage.sleep(rng.uniform(0, totp.STEP_S))
     while stage.running:
         step = totp.current_step()
-        if rng.random() < 0.08:
+        if wrong_codes_left and rng.random() < 0.08:
+            wrong_codes_left -= 1
             stage.api.code_sign_in(rng.choice(stage.fleet.servers), engineer, step=0)
         regions = rng.sample(stage.fleet.regions, rng.choice([1, 1, 2, 3]))
         routes = [

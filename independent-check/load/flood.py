@@ -7,22 +7,22 @@ import secrets
 from cluster.users import at_once
 
 MARKS, BATCHES, LIVE_LOGINS = 20_000, 4, 200
-REST_S = 60
+REST_S = 30
 
 
 def flood_each_cut(stage, rng):
     """The logins are opened beforehand, so that the flood is saved well inside a short cut."""
     victims = {region: [] for region in stage.fleet.regions}
     while stage.sleep(0.2):
-        server = rng.choice(stage.fleet.servers)
-        waiting = victims[server.region]
-        if len(waiting) < LIVE_LOGINS:
-            waiting += _open_logins(stage, rng, server.region)
-        if waiting and stage.api.state(server) == "cut":
-            _flood(stage, rng, server.region, [login.token.id for _, login in waiting])
-            stage.watched += waiting
-            waiting.clear()
-            stage.sleep(REST_S)
+        fewest = min(victims, key=lambda region: (len(victims[region]), rng.random()))
+        if len(victims[fewest]) < LIVE_LOGINS:
+            victims[fewest] += _open_logins(stage, rng, fewest)
+        for region, waiting in victims.items():
+            if waiting and stage.api.state(rng.choice(stage.fleet.servers_in(region))) == "cut":
+                _flood(stage, rng, region, [login.token.id for _, login in waiting])
+                stage.watched += waiting
+                waiting.clear()
+                stage.sleep(REST_S)
 
 
 def _open_logins(stage, rng, region):

@@ -8,7 +8,7 @@ import time
 import traceback
 
 from cluster.fleet import Fleet
-from load import codes, flood, revocations, sessions
+from load import codes, estate, flood, revocations, sessions, watch
 from load.stage import Stage
 
 ARRIVALS_PER_S = {sessions.job_session: 10, revocations.revoke_a_pair: 0.6, revocations.revisit: 30}
@@ -50,9 +50,14 @@ def _run(number, lab_file, folder, seed, ends_at, count, proxy):
 
     for engineer in stage.engineers:
         begin(codes.engineer_day, engineer)
-    begin(revocations.mark_by_name)
-    if number == 0:
-        begin(flood.flood_each_cut)
+    for story in (revocations.mark_by_name, estate.regroup_a_job, estate.leak_a_key):
+        begin(story)
+    for story in (flood.flood_each_cut, estate.replace_devices_in_bulk)[number::count]:
+        begin(story)
+    for server in stage.fleet.servers[number::count]:
+        begin(watch.watch_a_server, server)
+        if server in stage.fleet.servers_in(server.region)[:2]:
+            begin(watch.watch_the_members, server)
     stories, rates = zip(*ARRIVALS_PER_S.items())
     due = time.time()
     while stage.sleep(due - time.time()):

@@ -1,5 +1,6 @@
 """Stories that mark live logins, and then keep asking about them."""
 
+import concurrent.futures
 import time
 
 from clients.api import new_request_id
@@ -9,6 +10,7 @@ from record import NO, UNSENT, YES
 
 PROBE_GAP_S = 0.1
 RECENT = 30
+HOME_SERVERS, LAST_VISITORS = 8, 16
 
 
 def revoke_a_pair(stage, rng):
@@ -35,19 +37,27 @@ def revoke_a_pair(stage, rng):
         _probe_until_denied(stage, [login for _, login in victims])
         if stage.sleep(rng.uniform(0, 30)):
             stage.api.mark(rng.choice(stage.fleet.servers), stage.admin, marks, request_id)
+            _join_the_line(stage, rng, victims[0][1])
 
 
 def mark_by_name(stage, rng):
-    """In turn: revokes this process's own job, revokes its own device, locks and unlocks the job."""
-    job = stage.marked_job
+    """In turn: revokes this process's own job and its own device, then locks and unlocks each."""
+    job, device = stage.marked_job, stage.marked_device
     while stage.running:
         elsewhere = rng.choice(stage.asking_devices)
         _mark(stage, rng, job, elsewhere, ("revoke", "principal", job.name))
-        device = stage.marked_device
         _mark(stage, rng, rng.choice(stage.jobs), device, ("revoke", "device", device.name))
         if lock := _mark(stage, rng, job, elsewhere, ("lock", "principal", job.name)):
             at_once(lambda server: stage.api.key_sign_in(server, job), stage.fleet.servers)
             stage.save([("unlock", "principal", job.name)], rng, lock=lock.index)
+            stage.sleep(2.5)
+        if lock := _mark(
+            stage, rng, rng.choice(stage.jobs), device, ("lock", "device", device.name)
+        ):
+            at_once(
+                lambda server: stage.job_token(server, stage.jobs[0], device), stage.fleet.servers
+            )
+            stage.save([("unlock", "device", device.name)], rng, lock=lock.index)
             stage.sleep(2.5)
 
 
@@ -63,9 +73,27 @@ def revisit(stage, rng):
 
 def last_visit(stage):
     """After the last fault: every watched login, at every server of its region."""
-    for _, login in stage.watched:
-        for server in stage.fleet.servers_in(login.device.region)[:4]:
-            stage.devices.command(server, login)
+    with concurrent.futures.ThreadPoolExecutor(LAST_VISITORS) as pool:
+        visits = _at_home(stage, [login for _, login in stage.watched])
+        list(pool.map(lambda visit: stage.devices.command(*visit), visits))
+
+
+def _at_home(stage, logins):
+    """Each login, with each of the first servers of its region."""
+    homes = [
+        (login, stage.fleet.servers_in(login.device.region)[:HOME_SERVERS]) for login in logins
+    ]
+    return [(server, login) for login, servers in homes for server in servers]
+
+
+def _join_the_line(stage, rng, revoked):
+    """A good login on the revoked one's line would revive it, so the line must be barred."""
+    if revoked.can_be_barred:
+        job = next(job for job in stage.jobs if job.name == revoked.user)
+        server = stage.server_for(revoked.device, rng)
+        if token := stage.job_token(server, job, revoked.device):
+            stage.devices.redeem(server, Use(token, line=revoked.line), joins=revoked.request)
+            stage.devices.command(stage.server_for(revoked.device, rng), revoked)
 
 
 def _mark(stage, rng, job, device, mark):
@@ -81,8 +109,8 @@ def _mark(stage, rng, job, device, mark):
 
 def _fill_caches(stage, rng, login):
     """A cached line is the one that could outlive its mark."""
-    servers = {*stage.fleet.servers_in(login.device.region)[:4], rng.choice(stage.fleet.servers)}
-    at_once(lambda server: stage.devices.command(server, login), list(servers))
+    visits = {*_at_home(stage, [login]), (rng.choice(stage.fleet.servers), login)}
+    at_once(lambda visit: stage.devices.command(*visit), list(visits))
 
 
 def _race_the_mark(stage, rng, token):
@@ -102,5 +130,4 @@ def _probe_until_denied(stage, logins):
 
         poll(over, stage.ends_at - began, PROBE_GAP_S)
 
-    homes = [(login, stage.fleet.servers_in(login.device.region)[:4]) for login in logins]
-    at_once(probe, [(server, login) for login, servers in homes for server in servers])
+    at_once(probe, _at_home(stage, logins))

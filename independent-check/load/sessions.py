@@ -29,7 +29,7 @@ def session(stage, rng, sign_in, device, lingers=True):
     for use, answer in zip(uses, answers):
         if rng.random() < 0.3:
             stage.devices.redeem(rng.choice(stage.fleet.servers), use)
-        if answer == YES and not use.over_radius:
+        if answer == YES:
             _shell(stage, rng, use)
         elif use.asks_per_command:
             stage.devices.command(stage.server_for(device, rng), use)
@@ -66,7 +66,7 @@ def _shell(stage, rng, login):
     def server():
         return stage.server_for(login.device, rng)
 
-    if login.dialect.shell:
+    if login.dialect.shell and not login.over_radius:
         stage.devices.open_shell(server(), login)
     stage.devices.account(server(), login, "start")
     gap_s = rng.choice([0.05, 0.05, 0.3, 3])

@@ -12,13 +12,14 @@ AWAY_SHARE = 0.15
 
 
 class Stage(Users):
-    """Each process has its own engineers, and one job and one device that only it marks by name."""
+    """Each process has its own engineers, and three jobs and a device that only it marks by name."""
 
     def __init__(self, fleet, calls_file, proxy, number, processes, ends_at):
         super().__init__(fleet, calls_file, proxy)
         self._ends_at = ends_at
         self.engineers = fleet.engineers[number::processes]
-        self.marked_job, self.jobs = fleet.jobs[number], fleet.jobs[processes:]
+        own_jobs, self.jobs = fleet.jobs[: 3 * processes], fleet.jobs[3 * processes :]
+        self.marked_job, self.regrouped_job, self.leaked_job = own_jobs[number::processes]
         asking = [device for device in fleet.devices if DIALECTS[device.platform].asks_per_command]
         marked = random.Random(0).sample(asking, processes)
         self.marked_device = marked[number]
@@ -46,6 +47,11 @@ class Stage(Users):
         away = rng.random() < AWAY_SHARE
         return rng.choice(self.fleet.servers if away else self.fleet.servers_in(device.region))
 
+    def job_token(self, server, job, device):
+        """A token minted with a new sign-in, or None."""
+        _, sign_in = self.api.key_sign_in(server, job)
+        return sign_in and self.api.mint(server, sign_in, device)[1]
+
     def job_login(self, job, device, rng):
         """A new sign-in and a login made with it, or None."""
         server = rng.choice(self.fleet.servers_in(device.region))
@@ -54,11 +60,22 @@ class Stage(Users):
         return login and (sign_in, login)
 
     def save(self, marks, rng, request_id=None, servers=None, **extra):
+        def attempt(server, same_id):
+            return self.api.mark(server, self.admin, marks, same_id, **extra)
+
+        return self.until_saved(attempt, rng, request_id, servers)
+
+    def apply(self, records, rng, request_id=None, noted=()):
+        def attempt(server, same_id):
+            return self.api.apply(server, self.admin, records, same_id, noted)
+
+        return self.until_saved(attempt, rng, request_id)
+
+    def until_saved(self, attempt, rng, request_id=None, servers=None):
         """Repeats one change, through any server, until it is saved. Returns that call, or None."""
         request_id = request_id or new_request_id()
         while time.time() < self.ends_at + 10:
-            server = rng.choice(servers or self.fleet.servers)
-            call = self.api.mark(server, self.admin, marks, request_id, **extra)
+            call = attempt(rng.choice(servers or self.fleet.servers), request_id)
             if call.answer == YES:
                 return call
             time.sleep(0.3)

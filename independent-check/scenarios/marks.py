@@ -1,10 +1,9 @@
-"""Revocations, bars and locks in a connected cluster."""
+"""Revocations and locks in a connected cluster."""
 
 import time
 
 from checker.timeline import DENY_S
 from clients import totp
-from clients.devices import Use
 from record import NO, YES
 from scenarios.scene import expect
 
@@ -18,22 +17,6 @@ def revocation_everywhere(scene):
             saved = scene.revoke(through, login).got
             times.append(scene.seconds_to_deny(login, scene.fleet.servers, saved, DENY_S))
     return f"{len(times)} revocations, every server denied within {max(times):.2f} s of saved"
-
-
-def revoked_login_bars_a_shared_line(scene):
-    server = scene.server("west")
-    revoked = scene.redeem(scene.token("west", "nxos"))
-    neighbour = scene.redeem(scene.token("west", "nxos"), line=revoked.line)
-    scene.revoke("west", revoked)
-    time.sleep(DENY_S)
-    for stopped in (revoked, neighbour):
-        newcomer = Use(scene.token("west", "nxos"), line=revoked.line)
-        calls = [scene.devices.redeem(server, newcomer), *scene.commands(neighbour)]
-        expect(all(call.is_verdict for call in calls), "the line to be barred", *calls)
-        stop = scene.devices.account(server, stopped, "stop")
-        expect(stop.answer == YES, "the stop record to be kept", stop)
-    scene.expect_permitted(scene.redeem(scene.token("west", "nxos"), line=revoked.line))
-    return "barred until both shells had stopped, then open"
 
 
 def late_unlock_lifts_no_newer_lock(scene):

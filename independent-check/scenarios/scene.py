@@ -2,8 +2,9 @@
 
 import time
 
+from clients.api import is_at_work
 from clients.devices import Use
-from cluster.users import MEMBER_AT_WORK, Users, at_once, poll
+from cluster.users import Users, at_once, poll
 from record import YES
 
 RECOVERY_S = 60
@@ -123,7 +124,7 @@ class Scene(Users):
             for region in self.fleet.regions:
                 reports = self.api.processes(self.server(region), self.admin)
                 for member in [*stores, *self.fleet.directories.values()]:
-                    if reports.get(member.id, {}).get("state") not in MEMBER_AT_WORK:
+                    if not is_at_work(reports.get(member.id, {})):
                         return False
             return all(self.api.state(server) == "current" for server in self.fleet.servers)
 

@@ -1,3 +1,4 @@
+from record import NO, YES
 from tests.stories import NO_LEASE, REVOKED, Story
 
 
@@ -82,3 +83,40 @@ class Restarts(Story):
         self.fault("delete_snapshots", "west-server", 15, 16)
         self.command(30)
         self.breaks("P9")
+
+
+class Blocks(Story):
+    def test_a_locked_device_gets_no_token_until_its_unlock(self):
+        self.change(10, [("lock", "device", "router")])
+        self.change(20, [("unlock", "device", "router")], index=2)
+        self.mint(15, "", answer=NO)
+        self.mint(23, "u")
+        self.holds("M2")
+        self.mint(16, "v")
+        self.breaks("M2")
+
+    def test_a_revoked_key_is_dead_for_good(self):
+        self.change(10, [("revoke", "key", "alice")])
+        self.call(20, "key_sign_in", answer=NO)
+        self.holds("M3")
+        self.call(90, "key_sign_in", sign_in="again")
+        self.breaks("M3")
+
+    def test_a_withdrawn_role_stops_an_open_login_until_it_is_granted(self):
+        self.change(10, [("withdraw", "principal", "alice")])
+        self.change(20, [("grant", "principal", "alice")], index=2)
+        self.command(15, answer=NO)
+        self.command(23)
+        self.holds("M4")
+        self.command(16)
+        self.breaks("M4")
+        self.command(24, answer=NO)
+        self.breaks("M4", "S1")
+
+    def test_a_revoked_login_bars_its_line(self):
+        self.revoke(10)
+        self.mint(15, "u")
+        self.redeem(16, "q", "u", joins="r", answer=NO)
+        self.holds("M5")
+        self.record.calls[-1].answer = YES
+        self.breaks("M5")

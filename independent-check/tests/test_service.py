@@ -3,7 +3,7 @@ import io
 import math
 
 from checker import report
-from record import GARBLED, NO
+from record import GARBLED, NO, SILENT, Fault
 from tests.stories import NO_LEASE, USED, Story
 
 
@@ -37,6 +37,17 @@ class Service(Story):
         self.fault("wipe", "west-store-0", 10, 11, recovered=math.inf)
         self.breaks("P11b")
 
+    def test_a_fault_that_does_not_say_ends_when_the_load_saw_it_end(self):
+        self.record.faults.append(Fault("wipe", ["west-store-0", "west-server"], 10, 10, 11, 11))
+        self.call(12, "members", text="west-store-1 west-store-2")
+        self.call(13, "status", reason="current")
+        self.breaks("P11b")
+        self.call(14, "members", text="west-store-0 west-store-1")
+        self.command(14.5, answer=SILENT)
+        self.holds("P11b")
+        self.command(17, answer=SILENT)
+        self.breaks("D3", "S1")
+
 
 class Devices(Story):
     def test_a_forbidden_command_must_be_denied(self):
@@ -62,3 +73,10 @@ class Devices(Story):
     def test_an_error_for_a_command_is_a_fault(self):
         self.command(2, answer=GARBLED)
         self.breaks("D3", "D4", "S1")
+
+    def test_an_acknowledged_record_must_be_in_that_servers_audit_log(self):
+        self.call(2, "start", device="router", token="t", request="r")
+        self.record.audited = {("west-server", "start", "r")}
+        self.holds("A1")
+        self.record.audited = {("east-server", "start", "r")}
+        self.breaks("A1")

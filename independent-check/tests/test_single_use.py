@@ -66,3 +66,11 @@ class Codes(Story):
     def test_a_wrong_code_must_not_sign_in(self):
         self.code(1, "a", step=0, sign_in="x")
         self.breaks("C1")
+
+    def test_only_five_wrong_codes_explain_the_refusal_of_a_right_one(self):
+        for at in range(4):
+            self.code(at, f"wrong {at}", step=0, answer=NO)
+        self.code(9, "right", answer=NO)
+        self.breaks("S1")
+        self.code(5, "fifth", step=0, answer=NO)
+        self.breaks()
