@@ -9,11 +9,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import latchkey.feed.Mirror;
 import latchkey.model.Digest;
 import latchkey.model.Line;
@@ -42,7 +41,7 @@ final class Lines {
 
   private final Mirror mirror;
   private final Map<Line, OpenLine> lines = new HashMap<>();
-  private final NavigableMap<Long, Login> logins = new TreeMap<>();
+  private final LoginTable logins = new LoginTable();
   private final SequencedMap<Line, OpenLine.Bar> bars = new LinkedHashMap<>();
   private final SequencedMap<Digest, SeenStop> stops = new LinkedHashMap<>();
   private long lastNumber;
@@ -98,7 +97,7 @@ final class Lines {
         if (old.mintNumber() < mintNumber) {
           formerTask = old.task();
           open.remove(old);
-          logins.remove(old.number());
+          logins.remove(old);
         }
       }
     }
@@ -114,7 +113,7 @@ final class Lines {
             "",
             formerTask);
     open.add(login, mirror.index());
-    logins.put(login.number(), login);
+    logins.put(login);
   }
 
   void start(Line line, String task) {
@@ -149,15 +148,20 @@ final class Lines {
   void close(Line line) {
     OpenLine open = lines.remove(line);
     if (open != null) {
-      open.logins.forEach(login -> logins.remove(login.number()));
+      open.logins.forEach(logins::remove);
       bars.remove(line);
     }
   }
 
   /** Drops at most {@code budget} each of the logins, bars and stop records whose time is up. */
   void expire(long nowMs, int budget) {
-    Oldest.drop(
-        logins, login -> login.expiresAtMs() <= nowMs, budget, login -> expire(login, nowMs));
+    for (int i = 0; i < budget; i++) {
+      List<Login> oldest = logins.after(0, 1);
+      if (oldest.isEmpty() || nowMs < oldest.getFirst().expiresAtMs()) {
+        break;
+      }
+      expire(oldest.getFirst(), nowMs);
+    }
     Oldest.drop(bars, bar -> bar.untilMs() <= nowMs, budget, bar -> close(bar.line()));
     Oldest.drop(stops, seen -> seen.seenAtMs() + STOP_MEMORY_MS <= nowMs, budget, _ -> {});
   }
@@ -172,7 +176,7 @@ final class Lines {
     }
     sweptAtMs = nowMs;
     sweptIndex = sweptNumber == 0 ? mirror.index() : sweptIndex;
-    Iterator<Login> rest = logins.tailMap(sweptNumber, false).values().iterator();
+    Iterator<Login> rest = logins.after(sweptNumber, SWEEP_BATCH + 1).iterator();
     for (int i = 0; i < SWEEP_BATCH && rest.hasNext(); i++) {
       Login login = rest.next();
       sweptNumber = login.number();
@@ -185,7 +189,7 @@ final class Lines {
 
   /** At most {@code limit} logins, from the one after this number on. */
   List<Login> loginsAfter(long number, int limit) {
-    return logins.tailMap(number, false).values().stream().limit(limit).toList();
+    return logins.after(number, limit);
   }
 
   /** Barred lines that no login would lead an operator to. */
@@ -197,6 +201,7 @@ final class Lines {
   }
 
   private void expire(Login login, long nowMs) {
+    logins.remove(login);
     if (!bars.containsKey(login.line())) {
       noteCommand(login.line(), nowMs);
     }
@@ -237,19 +242,21 @@ final class Lines {
 
   private void replace(OpenLine open, int at, Login login) {
     open.logins.set(at, login);
-    logins.put(login.number(), login);
+    logins.put(login);
   }
 
   FrozenPart freeze() {
+    Supplier<List<Login>> frozen = logins.freeze();
     return FrozenPart.all(
         FrozenPart.ofLongs(lastNumber, sweptAtMs, sweptNumber, sweptIndex),
-        FrozenPart.of(LOGINS, logins.values()),
+        out -> LOGINS.writeAll(frozen.get(), out),
         FrozenPart.of(BARS, bars.values()),
         FrozenPart.of(STOPS, stops.values()));
   }
 
   void restore(DataInputStream in) throws IOException {
-    List.of(lines, logins, bars, stops).forEach(Map::clear);
+    List.of(lines, bars, stops).forEach(Map::clear);
+    logins.clear();
     lastNumber = in.readLong();
     sweptAtMs = in.readLong();
     sweptNumber = in.readLong();
@@ -258,7 +265,7 @@ final class Lines {
       OpenLine open = lines.computeIfAbsent(login.line(), OpenLine::new);
       open.logins.add(login);
       open.stopped += login.stopped() ? 1 : 0;
-      logins.put(login.number(), login);
+      logins.put(login);
     }
     for (OpenLine.Bar bar : BARS.readAll(in)) {
       setBar(
