@@ -28,15 +28,17 @@ The waits in a one-machine drill are still mostly the generator's own lateness. 
 other machines, and a 3 ms round trip to it, half the peak had a p99 of 22 ms through member faults.
 
 A cold start is the weak point. A step from nothing to the peak, on cold JVMs with little CPU to
-spare, still leaves some mints unsent in the first ten seconds. A rehearsal that runs C2 under real
-load, so that its profiles are worth replaying, is the next thing to try.
+spare, still leaves some mints unsent in the first ten seconds. A [rehearsal under
+load](starting-many-jvms.md#later-a-rehearsal-under-load) later cut most of that.
 
 ## 300 servers
 
 With the usual flags, 300 servers taking in a million marks as deltas grew to 480 MB each, a store
 leader to 9.9 GB, and the machine ran out of memory. Each mark copies a 4 KB bucket, and G1 answers
 garbage by growing. 814adc4 caps the members' young generation, and gives servers in a crowded lab a
-small serial heap without C2. Sorting a batch into its buckets once would remove most of the garbage.
+small serial heap without C2. We thought that sorting a batch into its buckets once would remove the
+garbage. It would not: a thousand marks land in about as many of the 4,096 buckets. 08da41d gives each
+bucket a side list of 16 marks, which cuts the copying by about six times.
 
 The storm then fitted in 82 GB, and showed that 32 CPUs cannot carry it (seed 484963496, 200 sessions
 a second). No revocation was lifted in 28,710 cases. But the machine was starved before the first

@@ -46,3 +46,25 @@ tells it the first half of the demo. That adds about 15 s to a build.
   A flag that helps the start has to be measured at peak as well.
 - We expected commands to gain as much as processes. picocli is not cached: it still loads from its
   jar. The three process commands skip it when their arguments have the usual form.
+
+## Later: a rehearsal under load
+
+The choice above left a new process slow for its first 10 to 20 s under load. In a step from nothing to
+the peak, the compilers used 10 of 25 cores, and the other threads ran profiling code meanwhile.
+
+So the rehearsal now keeps both compilers and runs 15 s of a drill's load, and every process replays its
+profiles (23f6c58). Methods then go from lightly instrumented code straight to the second compiler.
+
+The first 12 s of the peak on 18 new processes and 25 CPUs, alternating, p99 in ms:
+
+| | Authorize | Mint | Redeem |
+|---|---|---|---|
+| No profiles (992a071) | 1,786 and 713 | 3,310 and 2,556 | 514 and 287 |
+| No profiles, less inlining (`MaxInlineLevel=6`, `FreqInlineSize=120`, `InlineSmallCode=1000`) | 319 | 1,573 | 213 |
+| **Profiles from a rehearsal under load** | 139 and 109 | 537 and 253 | 150 and 139 |
+
+The build takes 25 s longer, and the cache grows from 63 to 80 MB. A machine with under 16 CPUs rehearses
+with less load. A method that the rehearsal did not make hot is profiled late, but not never.
+
+We nearly dropped this. Our first trial was a restart under true overload, where it made no difference
+that we could see, because there the CPUs and not the compilers' order were the limit.
