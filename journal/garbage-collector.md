@@ -1,0 +1,42 @@
+# The garbage collector
+
+## The problem
+
+At the peak the median wait to authorize is 0.3 ms, and the p99 is 6 to 20 ms. Safepoint logs from a run
+with the whole peak in one region, each process pinned, showed why:
+
+| | Pauses in 25 s | Median | Longest | Share of the time |
+|---|---|---|---|---|
+| A server | 67 to 80 | 5 ms | 13 ms | 1.6% |
+| A store member | 13 to 17 | 16 to 20 ms | 60 ms | 1.2% |
+| A load process | 19 to 21 | 13 ms | 32 ms | 1.1% |
+
+Anything over 1% of the time is the p99. An idle CPU beside them woke within 0.2 ms at p99.
+
+## Options
+
+Single 45-second runs on 24 or 25 CPUs, the same flags for every process, load included. The machine was
+near its limit in all of them, so a collector that needs more CPU loses for that reason alone.
+
+| | p99 to authorize, ms | CPU-s: servers, stores | Servers' PSS | |
+|---|---|---|---|---|
+| **G1, as it was** | 15 and 23 | 269 and 275, 113 and 120 | 3.8 and 4.4 GB | |
+| ZGC, soft limit 768 MB | 243 | 305, 143 | 5.4 GB | Pauses of 0.3 ms. It cannot use the start-up cache |
+| Generational Shenandoah | 489 | 299, 155 | 7.3 GB | Pauses of 0.5 ms |
+| G1, 5 ms goal, promote early, huge pages | 97 | 298, 130 | 4.4 GB | Pauses no shorter. The host withheld CPU |
+| G1, 4 ms goal, young generation down to 16 MB | 225 | 321, 131 | 5.9 GB | 20 pauses a second of 5 ms each. The host withheld a whole CPU |
+
+The waits in the last two rows mean little, but their pauses do: a pause costs about 2 ms before it copies
+anything, so a small young generation only multiplies them.
+
+## What helped instead
+
+An allocation profile put 38% of a server's garbage in Argon2, at twelve sign-ins a second: 19 MB for each,
+alive through any collection that came during the hash, and so copied and promoted. 7f1aa5a reuses that
+memory. The six servers' PSS after a cold step fell from 4.3 to 2.9 GB. We had guessed at the request path.
+
+## Mapped files
+
+We did not build cached state in mapped files. A million marks are 16 MB in 4,096 arrays, which a young
+collection never visits, and a server with those and 45,000 devices has 44 MB alive. The pauses come from
+short-lived objects, and most of a new server's memory is the JVM's own.
