@@ -6,7 +6,7 @@ from record import NO, UNSENT, YES
 
 RECEIPT_S = 60
 EXPIRY_SLACK_S = 1
-WRONG_CODE_LIMIT = 5
+WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
 
 
@@ -66,7 +66,8 @@ def _code_sign_in(history, call):
     if any(rival.answer not in (NO, UNSENT) for rival in rivals):
         return False
     # A lock is refused in the same words as a wrong code, so only the count can explain one.
-    wrong = [o for o in earlier if o.answer not in (YES, UNSENT) and _may_be_wrong(o)]
+    recent = [other for other in earlier if other.got > call.sent - CODE_LOCK_S]
+    wrong = [o for o in recent if o.answer not in (YES, UNSENT) and _may_be_wrong(o)]
     return not _may_be_wrong(call) and len(wrong) < WRONG_CODE_LIMIT
 
 

@@ -41,6 +41,7 @@ class Service(Story):
         self.record.faults.append(Fault("wipe", ["west-store-0", "west-server"], 10, 10, 11, 11))
         self.call(12, "members", text="west-store-1 west-store-2")
         self.call(13, "status", reason="current")
+        self.call(42, "members", text="west-store-0")
         self.breaks("P11b")
         self.call(14, "members", text="west-store-0 west-store-1")
         self.command(14.5, answer=SILENT)
