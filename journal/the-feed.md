@@ -57,3 +57,16 @@ cache. If another edit passes between the chunks the draft starts again, three c
 
 The same test with drafts (f7d7c21; 300 mints and 10 marks a second, one run, on a machine with a load
 average of 70 to 110): the longest mint took 0.25 s and the longest revocation 0.70 s, and none failed.
+
+## Later: pages from the nearest member
+
+On separate machines, a region 80 and 150 ms from the others lost its lease for over 12 s while a million
+marks were written at 50,000 a second (992a071). Nothing in any log said why. A transfer stayed with
+whichever member offered first, which is usually a far one, because the local follower applies later. One
+256 KB page for each round trip is 1.6 MB/s. Once 8 MB behind, the witness took a whole 18 MB image that way.
+
+One machine had hidden it: there the writers are slower than the feed.
+
+Dropping the far transfer whenever the local member has something would let a slow local member set the
+pace. So the source is chosen for each page: the local member if it has that page, and otherwise the one
+that offered. An image starts again at the local member once that is as new.

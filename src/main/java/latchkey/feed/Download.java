@@ -14,16 +14,19 @@ public final class Download {
   }
 
   private final class Transfer {
-    final String source;
+    final String offerer;
+    String source;
     long target;
 
-    Transfer(String source, long target) {
-      this.source = source;
+    Transfer(String offerer, long target) {
+      this.offerer = offerer;
+      this.source = offerer;
       this.target = target;
     }
 
     void next() {
       Want want = mirror.want();
+      source = sourceFor(want);
       fetch
           .page(source, want)
           .thenCompose(page -> this == running ? accept.apply(page) : completedFuture(null))
@@ -36,18 +39,41 @@ public final class Download {
                   next();
                 } else {
                   running = null;
+                  if (failure != null) {
+                    abandon(source);
+                  }
                 }
               });
+    }
+
+    /** An image comes from one source, so a change of source starts it again. */
+    private String sourceFor(Want want) {
+      if (near == null) {
+        return offerer;
+      }
+      boolean begunNear = want.image() != 0 && source.equals(near);
+      return begunNear || (nearIndex > want.after() && nearIndex >= want.image()) ? near : offerer;
     }
   }
 
   private final Mirror mirror;
   private final Fetch fetch;
   private final Function<Page, CompletableFuture<?>> accept;
+  private final @Nullable String near;
+  private long nearIndex;
   private @Nullable Transfer running;
 
-  /** {@code accept} puts a page into the mirror, which for a member means through its log. */
-  public Download(Mirror mirror, Fetch fetch, Function<Page, CompletableFuture<?>> accept) {
+  /**
+   * @param accept puts a page into the mirror, which for a member means through its log
+   * @param near a source that is asked for every page that it has, since a page from any other
+   *     costs a round trip between regions
+   */
+  public Download(
+      Mirror mirror,
+      Fetch fetch,
+      Function<Page, CompletableFuture<?>> accept,
+      @Nullable String near) {
+    this.near = near;
     this.mirror = mirror;
     this.fetch = fetch;
     this.accept = accept;
@@ -55,6 +81,9 @@ public final class Download {
 
   /** Notes that the source has reached this index. After a failure, say so again. */
   public void offer(String source, long index) {
+    if (source.equals(near)) {
+      nearIndex = index;
+    }
     if (running != null) {
       running.target = Math.max(running.target, index);
     } else if (index > mirror.index()) {
@@ -65,6 +94,9 @@ public final class Download {
 
   /** Stops waiting for a source that has gone quiet, so that another can take over. */
   public void abandon(String source) {
+    if (source.equals(near)) {
+      nearIndex = 0;
+    }
     if (running != null && running.source.equals(source)) {
       running = null;
     }

@@ -45,7 +45,7 @@ public final class Follower {
     this.witness = witness;
     this.mirror = mirror;
     this.owner = owner;
-    download = new Download(mirror, witness::fetch, owner::accept);
+    download = new Download(mirror, witness::fetch, owner::accept, null);
   }
 
   /** Call it once, on the loop. */

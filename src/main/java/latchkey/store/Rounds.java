@@ -10,6 +10,8 @@ import latchkey.feed.Mirror;
 import latchkey.model.Layout;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How the witness's leader follows the directory, and until when that lets servers serve (P6).
@@ -19,6 +21,7 @@ import latchkey.runtime.Loop;
  * s after that send therefore ends before the deadline of any mark that the round missed.
  */
 final class Rounds {
+  private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
   private static final long PERIOD_MS = 250;
   private static final long ROUND_TIMEOUT_MS = 500;
   private static final long LEASE_MS = 1700;
@@ -51,6 +54,7 @@ final class Rounds {
   private long finished;
   private int misses;
   private boolean watching;
+  private boolean behind;
 
   /** {@code progress} must be rechecked whenever the mirror moves. */
   Rounds(
@@ -68,7 +72,10 @@ final class Rounds {
     localMember = Layout.directoryMember(around.self().region());
     download =
         new Download(
-            mirror, directory::fetch, page -> replica.submit(new StoreCommand.Accept(page)));
+            mirror,
+            directory::fetch,
+            page -> replica.submit(new StoreCommand.Accept(page)),
+            localMember);
   }
 
   void start() {
@@ -170,6 +177,11 @@ final class Rounds {
     }
 
     void confirm(boolean caughtUp) {
+      if (!caughtUp && !behind && replica.isLeader()) {
+        LOG.warn(
+            "This region is over 10 s behind the directory, and gives no lease until it has caught up");
+      }
+      behind = !caughtUp;
       if (caughtUp && sentInReign == replica.reign()) {
         replica
             .submit(new StoreCommand.Confirm(sentAtGroupMs))
