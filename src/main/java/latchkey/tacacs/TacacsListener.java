@@ -13,12 +13,19 @@ import latchkey.linux.Sockets.Option;
 /**
  * A TCP port, and the threads that serve it.
  *
- * <p>Each thread has a listening socket of its own, and the kernel deals connections among them. So
- * threads share no queue, and their queues add up when every device reconnects at once.
+ * <p>Each thread has listening sockets of its own, and the kernel deals connections among them.
+ * Their queues add up when every device turns to this server at once. A queue that overflowed would
+ * leave some devices retrying until they timed out, while later ones were served.
  */
 public final class TacacsListener implements AutoCloseable {
+  /** The usual net.core.somaxconn, which caps each queue. */
+  private static final int QUEUE_LENGTH = 4096;
+
+  private static final int QUEUED_CONNECTIONS = 65_536;
+
   private final Sockets sockets = new Sockets();
   private final List<Worker> workers = new ArrayList<>();
+  private final List<Integer> unserved = new ArrayList<>();
   private int port;
 
   private TacacsListener(int port) {
@@ -33,8 +40,13 @@ public final class TacacsListener implements AutoCloseable {
     var listener = new TacacsListener(address.getPort());
     try {
       InetAddress host = listener.sockets.widened(address.getAddress());
+      int socketsEach = Math.ceilDiv(QUEUED_CONNECTIONS, QUEUE_LENGTH * threads);
       for (int i = 0; i < threads; i++) {
-        listener.workers.add(new Worker("tacacs-" + i, listener.listen(host), clients, admission));
+        while (listener.unserved.size() < socketsEach) {
+          listener.unserved.add(listener.listen(host));
+        }
+        listener.workers.add(new Worker("tacacs-" + i, listener.unserved, clients, admission));
+        listener.unserved.clear();
       }
       return listener;
     } catch (UncheckedIOException e) {
@@ -51,6 +63,8 @@ public final class TacacsListener implements AutoCloseable {
   @Override
   public void close() {
     workers.forEach(Worker::stop);
+    unserved.forEach(sockets::close);
+    unserved.clear();
   }
 
   private int listen(InetAddress host) {
@@ -60,7 +74,7 @@ public final class TacacsListener implements AutoCloseable {
       sockets.set(fd, Option.NO_DELAY); // accepted sockets inherit it
       // The first socket binds before it agrees to share. Otherwise a second server that was given
       // the same port would start, and quietly take half of the devices.
-      if (!workers.isEmpty()) {
+      if (!workers.isEmpty() || !unserved.isEmpty()) {
         sockets.set(fd, Option.REUSE_PORT);
       }
       sockets.bind(fd, new InetSocketAddress(host, port));

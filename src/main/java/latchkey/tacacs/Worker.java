@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
@@ -12,7 +13,7 @@ import latchkey.linux.Sockets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One thread, its listening socket, and the connections that it accepted. */
+/** One thread, its listening sockets, and the connections that it accepted. */
 final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
@@ -30,16 +31,15 @@ final class Worker {
   final Sockets sockets = new Sockets();
   final Clients clients;
   final Admission admission;
-  private final int listening;
+  private final List<Door> doors;
   private final Thread thread;
-  private boolean moreToAccept;
   private boolean stopping;
 
-  Worker(String name, int listening, Clients clients, Admission admission) {
-    this.listening = listening;
+  Worker(String name, List<Integer> listening, Clients clients, Admission admission) {
+    this.doors = listening.stream().map(Door::new).toList();
     this.clients = clients;
     this.admission = admission;
-    watchPort(true);
+    doors.forEach(door -> door.watch(true));
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
     thread.start();
   }
@@ -61,10 +61,7 @@ final class Worker {
     try (poller) {
       long sweepAtMs = monotonicMs() + SWEEP_MS;
       while (!stopping) {
-        poller.poll(moreToAccept ? 0 : MILLISECONDS.toMicros(SWEEP_MS));
-        if (moreToAccept) {
-          acceptSome();
-        }
+        poller.poll(MILLISECONDS.toMicros(SWEEP_MS));
         giveWay();
         if (monotonicMs() >= sweepAtMs) {
           sweepAtMs = monotonicMs() + SWEEP_MS;
@@ -86,22 +83,6 @@ final class Worker {
     }
   }
 
-  private void acceptSome() {
-    for (int i = 0; i < ACCEPTS_PER_TURN; i++) {
-      int fd = sockets.accept(listening);
-      if (fd >= 0) {
-        take(fd, sockets.peer());
-      } else if (fd != -Linux.ECONNABORTED) {
-        moreToAccept = false;
-        if (fd != -Linux.EAGAIN) {
-          LOG.warn("TACACS+: no new connections for a second: {}", Linux.describe(-fd));
-          watchPort(false);
-        }
-        return;
-      }
-    }
-  }
-
   /** The request has mostly come already, and is then answered without ever joining the poll. */
   private void take(int fd, InetAddress sender) {
     if (admission.admit(sender)) {
@@ -112,7 +93,7 @@ final class Worker {
   }
 
   private void sweep() {
-    watchPort(true);
+    doors.forEach(door -> door.watch(true));
     poller.forEach(
         watcher -> {
           if (watcher instanceof DeviceSocket socket) {
@@ -121,7 +102,37 @@ final class Worker {
         });
   }
 
-  private void watchPort(boolean wanted) {
-    poller.watch(listening, () -> moreToAccept = true, wanted, false);
+  /** One listening socket, with the connections that the kernel has queued on it. */
+  private final class Door implements Poller.Watcher {
+    private final int listening;
+
+    /** How many are probably queued. An accept that finds none costs more than another poll. */
+    private int expected = 1;
+
+    Door(int listening) {
+      this.listening = listening;
+    }
+
+    @Override
+    public void ready() {
+      for (int taken = 0; taken < expected; taken++) {
+        int fd = sockets.accept(listening);
+        if (fd >= 0) {
+          take(fd, sockets.peer());
+        } else if (fd != -Linux.ECONNABORTED) {
+          expected = Math.max(1, taken / 2);
+          if (fd != -Linux.EAGAIN) {
+            LOG.warn("TACACS+: no new connections for a second: {}", Linux.describe(-fd));
+            watch(false);
+          }
+          return;
+        }
+      }
+      expected = Math.min(2 * expected, Math.ceilDiv(ACCEPTS_PER_TURN, doors.size()));
+    }
+
+    void watch(boolean wanted) {
+      poller.watch(listening, this, wanted, false);
+    }
   }
 }
