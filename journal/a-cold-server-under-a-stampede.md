@@ -50,3 +50,13 @@ before, at the price of one more round trip for each denial.
 
 A server whose machine has no CPU to give still loses its lease and denies. Three hundred new servers
 at the full peak on 104 cores do that ([separate machines](separate-machines.md)).
+
+## Then: time-outs from a full accept queue
+
+The next full `restart-storm` (23f6c58, seed 696892395) had no wrong denial, and failed on 128 time-outs
+in the six seconds after a storm. The waits bunched just above 1, 2 and 3 s, which are TCP's retries of a
+SYN, and the kernel's `ListenOverflows` had risen. Three threads had three queues of 4,096. Most requests
+got in and waited a few hundred milliseconds, while the unlucky were turned away three times.
+
+`net.core.somaxconn` caps a queue, and a server cannot raise it. Accepting early into a queue of our own
+would need a descriptor for each. So each thread listens on several sockets, for 65,536 places in all (e66667c).
