@@ -32,7 +32,7 @@ public record Packet(Code code, int identifier, byte[] authenticator, List<Attri
     return new Packet(code, identifier, authenticator, attributes);
   }
 
-  private static List<Attribute> readAttributes(ByteBuffer in) throws MalformedPacketException {
+  static List<Attribute> readAttributes(ByteBuffer in) throws MalformedPacketException {
     var attributes = new ArrayList<Attribute>();
     while (in.hasRemaining()) {
       int type = in.get() & 0xff;

@@ -146,11 +146,14 @@ class InteropIT {
             "Proxy-State = 0xbeef");
     assertThat(radclient(device("ios"), "auth", login))
         .containsSubsequence("Received Access-Reject", "used already");
-    assertThat(
-            radclient(
-                device("ios"), "acct", "Acct-Status-Type=Stop,Acct-Session-Id=from-radclient"))
-        .contains("Received Accounting-Response");
-    assertThat(audit()).contains("from-radclient");
+    String pasted = mint(device("ios").name());
+    String stop =
+        "Acct-Status-Type=Stop,Acct-Session-Id=from-radclient,Acct-Input-Octets=77,Cisco-AVPair="
+            + pasted;
+    assertThat(radclient(device("ios"), "acct", stop)).contains("Received Accounting-Response");
+    assertThat(audit())
+        .contains("from-radclient", "Acct-Input-Octets=77", "Vendor-9.1=\\\"[token]\\\"")
+        .doesNotContain(pasted);
   }
 
   @ParameterizedTest

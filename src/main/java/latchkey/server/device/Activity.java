@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import latchkey.radius.Attribute;
 import latchkey.radius.Packet;
+import latchkey.radius.Transcript;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
 
@@ -14,8 +15,15 @@ import latchkey.tacacs.Arguments;
  * @param task the device's name for the shell, or empty
  * @param details its other fields, less any that differ between copies of one record
  * @param elapsedMs how long the shell has run, or 0 if the device does not say
+ * @param attributes the whole of a RADIUS record (RFC 2866 §4.1), or empty
  */
-record Activity(Kind kind, String command, String task, List<String> details, long elapsedMs) {
+record Activity(
+    Kind kind,
+    String command,
+    String task,
+    List<String> details,
+    long elapsedMs,
+    String attributes) {
   enum Kind {
     START,
     STOP,
@@ -30,7 +38,7 @@ record Activity(Kind kind, String command, String task, List<String> details, lo
     Arguments arguments = record.arguments();
     if (record.flags() == AccountingRequest.WATCHDOG) {
       // It only says that a task still runs, so nothing is read from it (RFC 8907 §7.2).
-      return new Activity(Kind.OTHER, "", "", arguments.all(), 0);
+      return new Activity(Kind.OTHER, "", "", arguments.all(), 0, "");
     }
     String command = arguments.command();
     boolean shell = profile.mayBeShellRecord(arguments.first("service"));
@@ -52,7 +60,7 @@ record Activity(Kind kind, String command, String task, List<String> details, lo
             ? 1000 * Long.parseLong(elapsed)
             : 0;
     return new Activity(
-        kind, command, arguments.first("task_id"), arguments.withoutCommand(), elapsedMs);
+        kind, command, arguments.first("task_id"), arguments.withoutCommand(), elapsedMs, "");
   }
 
   static Activity of(Packet record) {
@@ -68,7 +76,7 @@ record Activity(Kind kind, String command, String task, List<String> details, lo
     record
         .integer(Attribute.ACCT_TERMINATE_CAUSE)
         .ifPresent(cause -> details.add("terminate_cause=" + cause));
-    return new Activity(kind, "", task, details, 1000 * elapsed.orElse(0));
+    return new Activity(kind, "", task, details, 1000 * elapsed.orElse(0), Transcript.of(record));
   }
 
   private static boolean isNoneOr(String expected, String command) {

@@ -34,7 +34,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
             Names.fold(activity.kind().name()),
             asker,
             activity.command(),
-            String.join(" ", activity.details()));
+            String.join(" ", activity.details()),
+            activity.attributes());
     if (activity.kind() == Activity.Kind.START) {
       broker.logins().shellStarted(asker, activity.task());
     }
@@ -52,11 +53,17 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   void auditUnsupported(String event, Asker asker, String details) {
     String user = broker.loggable(asker.user());
     var named = new Asker(device, user, asker.port(), asker.remoteAddress(), asker.overRadius());
-    audit(event, "outcome", "unsupported", named, "", details);
+    audit(event, "outcome", "unsupported", named, "", details, "");
   }
 
   private CompletableFuture<Void> audit(
-      String event, String name, String value, Asker asker, String command, String details) {
+      String event,
+      String name,
+      String value,
+      Asker asker,
+      String command,
+      String details,
+      String attributes) {
     return broker
         .audit()
         .record(
@@ -76,6 +83,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
             "command",
             command,
             "details",
-            details);
+            details,
+            "attributes",
+            attributes);
   }
 }
