@@ -158,6 +158,7 @@ class OperatorCommandsIT {
 
       run(0, "revoke job-7 --no-report");
       port.answer(port.take(), Code.DISCONNECT_NAK, Attribute.integer(Attribute.ERROR_CAUSE, 503));
+      port.answer(port.take(), Code.DISCONNECT_NAK, Attribute.integer(Attribute.ERROR_CAUSE, 503));
 
       awaitAudit("central", "\"disconnect\",\"outcome\":\"nak\"", "job-7", "Error-Cause 503");
       assertThat(run(0, "logins --unstoppable --user job-7")).containsPattern("21 +unstoppable\\*");

@@ -35,7 +35,7 @@ public final class Disconnector implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration STANDBY_PERIOD = Duration.ofSeconds(5);
 
-  /** With the waits, this also bounds the open sockets, at 385. */
+  /** With the waits, this also bounds the open sockets, at 770. */
   private static final Duration GAP = Duration.ofMillis(20);
 
   private static final List<Duration> WAITS =

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<Duration> waits) {
   /** How it ended, in the audit log's words. */
   record Result(String outcome, String details) {
+    static final String NAK = "nak";
     static final Result ACKNOWLEDGED = new Result("ok", "");
     static final Result SILENCE = new Result("no_answer", "");
   }
@@ -39,12 +40,22 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
 
   private record Signed(Secret secret, Packet request) {}
 
-  /** During a rotation the device may hold either secret, so each copy goes out under both. */
+  /**
+   * Names the device by its address (§3). One that knows itself by another, as behind NAT, refuses
+   * that, and need not say why. So after any refusal it is asked once more, unnamed.
+   */
   Result disconnect(Line line) {
     if (line.devicePort().indexOf('\uFFFD') >= 0) {
       return new Result("unsupported", "the port's name was not UTF-8, and cannot be repeated");
     }
-    List<Attribute> attributes = identify(line);
+    List<Attribute> named = identify(line);
+    named.add(Attribute.nasAddress(to.getAddress()));
+    Result result = send(named);
+    return result.outcome().equals(Result.NAK) ? send(identify(line)) : result;
+  }
+
+  /** During a rotation the device may hold either secret, so each copy goes out under both. */
+  private Result send(List<Attribute> attributes) {
     var requests = new ArrayList<Signed>();
     int identifier = ThreadLocalRandom.current().nextInt(256);
     for (byte[] key : keys) {
@@ -120,7 +131,7 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     return switch (reply.code()) {
       case DISCONNECT_ACK -> Result.ACKNOWLEDGED;
       case DISCONNECT_NAK ->
-          new Result("nak", cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
+          new Result(Result.NAK, cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
       default -> null;
     };
   }

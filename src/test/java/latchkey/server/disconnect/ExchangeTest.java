@@ -58,9 +58,27 @@ class ExchangeTest {
     device.send(request, wrong.toBytes());
     device.send(request, new byte[3]);
     device.answer(request, Code.DISCONNECT_NAK, Attribute.integer(Attribute.ERROR_CAUSE, 503));
+    device.answer(
+        device.take(), Code.DISCONNECT_NAK, Attribute.integer(Attribute.ERROR_CAUSE, 503));
 
     assertThat(request.packet().text(Attribute.NAS_PORT_ID)).isEqualTo("tty2");
     assertThat(result.join()).isEqualTo(new Exchange.Result("nak", "Error-Cause 503"));
+  }
+
+  @Test
+  void aDeviceIsNamedByItsAddressAndIfItRefusesIsAskedUnnamed() throws Exception {
+    var result = start("7", PATIENT, "held");
+
+    DisconnectPort.Request named = device.take();
+    device.answer(named, Code.DISCONNECT_NAK, Attribute.integer(Attribute.ERROR_CAUSE, 403));
+    DisconnectPort.Request unnamed = device.take();
+    device.answer(unnamed, Code.DISCONNECT_ACK);
+
+    assertThat(named.packet().first(Attribute.NAS_IP_ADDRESS)).containsExactly(127, 0, 0, 1);
+    assertThat(unnamed.packet().first(Attribute.NAS_IP_ADDRESS)).isNull();
+    assertThat(unnamed.packet().text(Attribute.USER_NAME)).isEqualTo("alice");
+    assertThat(unnamed.packet().integer(Attribute.NAS_PORT)).hasValue(7);
+    assertThat(result.join()).isEqualTo(Exchange.Result.ACKNOWLEDGED);
   }
 
   @Test
