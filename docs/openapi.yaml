@@ -336,6 +336,7 @@ components:
         second_secret: {type: string}
         require_message_authenticator: {type: boolean, default: true}
         disconnect_port: {type: integer}
+        change_secret_by: {type: string, format: date, description: From this day (UTC) the reply warns. Not stored.}
     RoleSpec:
       type: object
       required: [name, privilege, rules]
@@ -381,6 +382,7 @@ components:
         removed: {type: integer}
         unchanged: {type: integer}
         entries: {type: array, description: Up to 1000 of each action., items: {$ref: "#/components/schemas/Entry"}}
+        warnings: {type: array, description: Of device secrets that are due for a change or shared., items: {type: string}}
     Entry:
       type: object
       required: [action, kind, name, fields]

@@ -4,7 +4,7 @@ The independent clients in the tests send what a well-behaved device sends, so t
 therefore read the texts beside the code: RFC 8907 §3 to §10 and RFC 6238 §3 to §6 whole, and in RFC 2865, 2866, 5080 and
 5176 the paragraphs with a MUST or SHOULD that bind a server, or a client that sends Disconnect-Requests.
 
-Each **fixed** row has a test (b95ff31, f90020a), except the jitter. Each **departs** row is in
+Each **fixed** row has a test (most in b95ff31 and f90020a), except the jitter. Each **departs** row is in
 [the manual](../docs/devices.md#departures-from-the-standards).
 
 ## RFC 8907, TACACS+
@@ -36,10 +36,25 @@ Each **fixed** row has a test (b95ff31, f90020a), except the jitter. Each **depa
 | 8.2, 8.3, 9 | `timeout` in minutes; no assumed form for `task_id`; levels 0 to 15 | `TacacsDevice`, `Activity` | Holds |
 | 10.5.1 | A key for each client, of 32 characters and more, in no log | `Specs`, `Complaints` | Holds |
 | 10.5.1 | A policy for the least complexity of keys | `shortest_device_secret` | **Fixed.** There was none. It is off by default, because devices come with their secrets |
-| 10.5.1 | Track key lifetimes and remind; warn of shared keys | | **Departs**, and no device is the reason: a secret's age needs a new stored format |
+| 10.5.1 | Track key lifetimes and remind; warn of shared keys | `SecretWarnings` | **Fixed**, [with no stored date](#a-secrets-age) |
 | 10.5.2 | Only known clients | `Admission` | Holds |
 | 10.5.3 | A CHAP-only mode | `Dialogue` | **Departs**: tokens are stored as hashes |
 | 10.5.3, 10.5.5 | No SENDAUTH, no FOLLOW | `Dialogue`, the `Status` types | Holds |
+
+### A secret's age
+
+We first thought that this needed a new stored format. The text asks it of the "management system", and ours includes the
+operator's files.
+
+| Option | Why not |
+|---|---|
+| The directory dates each change of a secret | A migration, and every secret would look new on the day of it, or of its import |
+| A last-changed date in the file, and a setting for the longest age | Two things to set |
+| Check in the command alone | Misses a secret shared with a device of another file, and API users |
+| **A due date in the record, checked by the server and then dropped** | Chosen. It reminds only those who run `apply` |
+
+Only the last was built. Sharing is found by comparing sealed bytes, so between a new sealing key and `reseal` it is missed
+for devices that the request leaves out.
 
 ## RFC 2865, 2866 and 5080, RADIUS
 
@@ -53,7 +68,7 @@ Each **fixed** row has a test (b95ff31, f90020a), except the jitter. Each **depa
 | 2865 §5.2, §5.26 | Password hiding; vendor attributes; no empty text | `Secret`, `Dialect` | Holds |
 | 2865 §5.33 | Proxy-State comes back in order | `Responder.sign` | Holds |
 | 2866 §3, 5080 §2.3.3 | A record's authenticator is checked | `Secret.verifiesRequest` | Holds |
-| 2866 §4.1 | Reply only once the packet is recorded | `KnownDevice.keep` | Holds for the reply. **Departs** in keeping only the attributes that we read |
+| 2866 §4.1 | Reply only once the packet is recorded | `KnownDevice.keep`, `Transcript` | **Fixed.** Only the attributes that we read were kept. The rest have a field of their own, since `details` also tells one stop record from another, and Acct-Delay-Time differs between copies |
 | 5080 §2.2.2 | Duplicates in progress are dropped; a bad signature affects nothing | `Responder.answer` | Holds |
 | 5080 §2.2.2 | Replies are cached | | **Departs**: the store's receipt answers a resend at any server. The decision is the same; a role changed in between can alter its attributes |
 | 5080 §2.5 | Unknown attributes are ignored; vendor attributes go only to their vendor | `Dialect` | Holds |
@@ -80,7 +95,8 @@ Only the last was built. Its speed was not compared with Netty's.
 | 2.3 | A reply with another code is dropped | `Exchange.read` | **Fixed.** It counted as a NAK |
 | 5080 §2.2.1 | Resends back off, with jitter | `Exchange` | **Fixed.** There was no jitter |
 | 3 | Only identifying attributes; User-Name | `Exchange.identify` | Holds |
-| 3 | The device's address, and Acct-Session-Id | | **Departs**: [why](radius-disconnect.md) |
+| 3 | The device's address (SHOULD) | `Exchange.disconnect` | **Fixed.** We know only the address that its requests come from, and a wrong one must get a NAK. So a NAK is followed by the request as it was before |
+| 3 | Acct-Session-Id (SHOULD) | | **Departs**: it is [not stored](radius-disconnect.md). Without it the device must end every matching session, which is what closing the line on an ACK assumes |
 | 3.4, 3.5 | Message-Authenticator both ways; Error-Cause is logged | `Secret`, `Exchange.read` | Holds |
 | 6.3 | Event-Timestamp is sent, kept in resends, and checked in replies | `Exchange` | **Fixed.** Replies were not checked |
 
@@ -89,7 +105,7 @@ Only the last was built. Its speed was not compared with Netty's.
 | § | Requirement | Where checked | Verdict |
 |---|---|---|---|
 | 3, 4.2 | HOTP over 30 s steps from the epoch, in 64 bits | `Totp` | Holds |
-| 3 R5, R6 | A random secret for each engineer | `Totp.newSecret` | Holds for those that we make. One that an operator supplies is checked only for length |
+| 3 R5, R6 | A random secret for each engineer | `Totp.newSecret`, `CodeSecrets` | **Fixed.** A supplied secret could be another engineer's. Servers check, as only they can open secrets, so an enrolment that races another change can still slip by. Randomness cannot be checked |
 | 5.1 | Secrets stored encrypted, and opened only to check a code | `Enrolment`, `SignIns.spend` | Holds. The key is a file, and not in hardware |
 | 5.2 | One step of delay at most; a code works once | `CodeSteps` | Holds |
 | 6 | A limit to drift | `CodeSteps` | Holds: one step either way, and no drift is learnt |

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param secondSecret also accepted, during a rotation
  * @param requireMessageAuthenticator for RADIUS; true if absent
  * @param disconnectPort where it takes a RADIUS Disconnect-Request, if it does
+ * @param changeSecretBy an ISO date from which applying this record warns; it is not stored
  */
 public record DeviceSpec(
     String name,
@@ -20,7 +21,8 @@ public record DeviceSpec(
     String secret,
     @Nullable String secondSecret,
     @Nullable Boolean requireMessageAuthenticator,
-    @Nullable Integer disconnectPort) {
+    @Nullable Integer disconnectPort,
+    @Nullable String changeSecretBy) {
 
   public static DeviceSpec of(
       String name,
@@ -29,7 +31,7 @@ public record DeviceSpec(
       String region,
       List<String> groups,
       String secret) {
-    return new DeviceSpec(name, address, platform, region, groups, secret, null, null, null);
+    return new DeviceSpec(name, address, platform, region, groups, secret, null, null, null, null);
   }
 
   @Override

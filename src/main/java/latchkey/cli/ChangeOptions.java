@@ -3,8 +3,10 @@ package latchkey.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.Diff;
 import latchkey.api.Outcome;
@@ -113,6 +115,10 @@ final class ChangeOptions {
     output.report(
         new Report(outcome, requestId, reply.index(), reply.diff(), reply.detail(), enforcement),
         reply.diff() == null ? verdict : describe(reply.diff()) + verdict);
+    Stream.ofNullable(reply.diff())
+        .flatMap(diff -> Stream.ofNullable(diff.warnings()))
+        .flatMap(List::stream)
+        .forEach(warning -> warn("Warning: " + warning));
     return exitCode(outcome);
   }
 

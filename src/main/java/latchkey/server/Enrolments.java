@@ -10,8 +10,10 @@ import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.CodeSecrets;
 import latchkey.model.Digest;
 import latchkey.model.Enrolment;
+import latchkey.model.Estate;
 import latchkey.model.Invitation;
 import latchkey.model.Names;
 import latchkey.model.Passwords;
@@ -72,16 +74,7 @@ public final class Enrolments {
 
   /** The invitation, if it can be used now. */
   public CompletableFuture<Invitation> check(String text) {
-    return core.loop.call(
-        () -> {
-          Invitation invitation = verified(text);
-          return present()
-              .thenApply(
-                  now -> {
-                    invitation.checkOpen(now.view().estate(), now.view().marks(), now.timeMs());
-                    return invitation;
-                  });
-        });
+    return core.loop.call(() -> ifOpen(verified(text)));
   }
 
   /**
@@ -124,8 +117,13 @@ public final class Enrolments {
     if (!Totp.isCode(choice.code())) {
       throw new Refused(Refusal.BAD_CREDENTIALS, "A code is six digits.");
     }
+    Estate estate = core.view().estate();
     return signIns
-        .offLoop(() -> enrolmentOf(choice, secret))
+        .offLoop(() -> unlessShared(invitation.user(), enrolmentOf(choice, secret), estate))
+        .thenCompose(
+            own ->
+                own.map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> refuseShared(invitation)))
         .thenCompose(
             enrolment ->
                 core.directory
@@ -147,6 +145,26 @@ public final class Enrolments {
   private Enrolment enrolmentOf(Choice choice, byte[] secret) {
     byte[] salt = Digest.sha256((choice.requestId() + ' ' + choice.codeSecret()).getBytes(UTF_8));
     return Enrolment.of(Passwords.hash(choice.password(), salt), secret, core.keyring);
+  }
+
+  private Optional<Enrolment> unlessShared(String user, Enrolment enrolment, Estate estate) {
+    boolean shared = new CodeSecrets(estate, core.keyring).isShared(user, enrolment);
+    return shared ? Optional.empty() : Optional.of(enrolment);
+  }
+
+  /** The holder of a dead invitation learns nothing of others' secrets. */
+  private CompletableFuture<Enrolment> refuseShared(Invitation invitation) {
+    return ifOpen(invitation)
+        .thenCompose(_ -> CompletableFuture.failedFuture(CodeSecrets.refusal()));
+  }
+
+  private CompletableFuture<Invitation> ifOpen(Invitation invitation) {
+    return present()
+        .thenApply(
+            now -> {
+              invitation.checkOpen(now.view().estate(), now.view().marks(), now.timeMs());
+              return invitation;
+            });
   }
 
   private Invitation verified(String text) {

@@ -212,6 +212,22 @@ class UserCommandsIT {
   }
 
   @Test
+  void applyWarnsOfOldAndSharedSecrets() throws Exception {
+    Path file = home.resolve("old.csv");
+    Files.writeString(
+        file,
+        """
+        name,address,platform,region,secret,Change secret by
+        o1,203.0.113.11,ios,west,twin,2020-01-31
+        o2,203.0.113.12,ios,west,twin,
+        """);
+
+    assertThat(run(0, "apply --lab LAB --dry-run " + file).err())
+        .contains("due for a change: o1.", "another device has too: o1, o2.")
+        .doesNotContain("twin");
+  }
+
+  @Test
   void aCutRegionRefusesAndCannotSettleARetry() throws Exception {
     lab.cut("east");
     try {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
 import static latchkey.simulation.world.Outcome.BAD_INVITATION;
 import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.INVALID;
 import static latchkey.simulation.world.Outcome.NO_MAJORITY;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
@@ -91,6 +92,18 @@ class EnrolmentTest {
     assertThat(alice.enrolAt(east, -6).await()).isEqualTo(SAVED);
     assertThat(east.view().index()).isEqualTo(index);
     assertThat(alice.signInAt(east, 0)).isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void anotherEngineersCodeSecretIsRefusedAndOnlyAnOpenInvitationHearsWhy(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST).server();
+    assertThat(Invitee.invitedAt(west, ALICE).rival(7).enrolAt(west, 0).await()).isEqualTo(SAVED);
+    var bob = Invitee.invitedAt(west, BOB);
+
+    assertThat(bob.rival(7).enrolAt(west, 0).await()).isEqualTo(INVALID);
+    assertThat(bob.rival(8).enrolAt(west, 0).await()).isEqualTo(SAVED);
+    assertThat(bob.rival(7).enrolAt(west, 1).await()).isEqualTo(BAD_INVITATION);
   }
 
   @InWorlds

@@ -23,10 +23,16 @@ final class Columns {
   /** The columns that are read as they stand, by their names without punctuation. */
   private static final Map<String, String> VERBATIM =
       Map.of(
-          "name", "name",
-          "secret", "secret",
-          "secondsecret", "second_secret",
-          "disconnectport", "disconnect_port");
+          "name",
+          "name",
+          "secret",
+          "secret",
+          "secondsecret",
+          "second_secret",
+          "disconnectport",
+          "disconnect_port",
+          "changesecretby",
+          "change_secret_by");
 
   /** NetBox gives an address with the mask of its subnet, which is not the device's own. */
   private static final List<String> INTERFACE_ADDRESSES =

@@ -7,6 +7,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +130,8 @@ final class ChangeEndpoints implements AutoCloseable {
             content,
             request.dryRun(),
             view -> {
-              var plan = new ChangePlan(request, view.estate(), specs);
+              var plan =
+                  new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC));
               if (request.dryRun()) {
                 // Of a real change the directory checks this, once it knows the change to be no
                 // retry.
@@ -150,7 +153,8 @@ final class ChangeEndpoints implements AutoCloseable {
             view -> {
               var plan = Resealing.of(view.estate(), broker.keyring());
               return new Planned(
-                  plan.edits(), new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of()));
+                  plan.edits(),
+                  new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of(), List.of()));
             }));
   }
 

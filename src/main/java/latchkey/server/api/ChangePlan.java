@@ -2,6 +2,7 @@ package latchkey.server.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -13,8 +14,10 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
 import latchkey.api.RecordKind;
 import latchkey.api.Removals;
+import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Enrolment;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Grant;
@@ -32,10 +35,12 @@ final class ChangePlan {
   private final Map<RecordKind, Map<String, String>> named = new EnumMap<>(RecordKind.class);
 
   private final Map<Prefix, String> addresses = new HashMap<>();
+  private final SecretWarnings warnings;
   private final Estate after;
 
-  ChangePlan(ChangesRequest request, Estate before, Specs specs) {
+  ChangePlan(ChangesRequest request, Estate before, Specs specs, LocalDate today) {
     this.before = before;
+    warnings = new SecretWarnings(today);
     put(request, specs);
     remove(requireNonNullElse(request.remove(), new Removals(null, null, null, null)));
     flaws.rejectIfAny();
@@ -45,6 +50,7 @@ final class ChangePlan {
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
     after = editor.done();
+    checkCodeSecrets(request, specs);
   }
 
   /** Only those that change something, so the estate must have been the latest. */
@@ -57,7 +63,7 @@ final class ChangePlan {
   }
 
   Diff diff() {
-    return Differences.between(before, after, kind -> names(kind).keySet());
+    return Differences.between(before, after, kind -> names(kind).keySet(), warnings.in(after));
   }
 
   private void put(ChangesRequest request, Specs specs) {
@@ -68,7 +74,14 @@ final class ChangePlan {
           edits.addAll(specs.principal(spec));
           claim(RecordKind.PRINCIPAL, Names.fold(spec.name()), at);
         });
-    flaws.each("/devices", request.devices(), (spec, at) -> put(specs.device(spec), at));
+    flaws.each(
+        "/devices",
+        request.devices(),
+        (spec, at) -> {
+          Device device = specs.device(spec);
+          put(device, at);
+          warnings.note(device, spec.changeSecretBy());
+        });
     flaws.each(
         "/roles",
         request.roles(),
@@ -96,6 +109,31 @@ final class ChangePlan {
       throw Refused.invalid("There is no role " + grant.role() + ".");
     }
     edits.add(new Edit.PutGrant(grant));
+  }
+
+  /** Only new enrolments count, so that a secret shared from before holds up no other change. */
+  private void checkCodeSecrets(ChangesRequest request, Specs specs) {
+    var enrolled = new HashMap<String, Enrolment>();
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.PutEnrolment(String name, Enrolment enrolment)) {
+        enrolled.put(name, enrolment);
+      }
+    }
+    if (enrolled.isEmpty()) {
+      return;
+    }
+    CodeSecrets secrets = specs.codeSecrets(after);
+    flaws.each(
+        "/principals",
+        request.principals(),
+        (spec, _) -> {
+          String name = Names.fold(spec.name());
+          Enrolment enrolment = enrolled.get(name);
+          if (enrolment != null && secrets.isShared(name, enrolment)) {
+            throw CodeSecrets.refusal();
+          }
+        });
+    flaws.rejectIfAny();
   }
 
   private void remove(Removals removals) {

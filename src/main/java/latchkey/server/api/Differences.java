@@ -60,14 +60,15 @@ final class Differences {
   }
 
   /** How the records with these names differ. */
-  static Diff between(Estate before, Estate after, Function<RecordKind, Set<String>> names) {
+  static Diff between(
+      Estate before, Estate after, Function<RecordKind, Set<String>> names, List<String> warnings) {
     var all = new Differences(names);
     all.compare(RecordKind.PRINCIPAL, before.accounts()::get, after.accounts()::get, PRINCIPAL);
     all.compare(RecordKind.ROLE, before.policy().roles()::get, after.policy().roles()::get, ROLE);
     all.compare(
         RecordKind.GRANT, before.policy().grants()::get, after.policy().grants()::get, GRANT);
     all.compare(RecordKind.DEVICE, before.devices()::get, after.devices()::get, DEVICE);
-    return new Diff(all.added, all.changed, all.removed, all.unchanged, all.entries);
+    return new Diff(all.added, all.changed, all.removed, all.unchanged, all.entries, warnings);
   }
 
   private <T> void compare(

@@ -20,9 +20,11 @@ import latchkey.api.PrincipalSpec;
 import latchkey.api.RoleSpec;
 import latchkey.api.SubjectKind;
 import latchkey.feed.View;
+import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
+import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.JobKey;
 import latchkey.model.Keyring;
@@ -146,6 +148,10 @@ final class Specs {
       edits.add(new Edit.PutKeys(principal.name(), keys));
     }
     return edits;
+  }
+
+  CodeSecrets codeSecrets(Estate estate) {
+    return new CodeSecrets(estate, keyring);
   }
 
   private static JobKey.Stored key(String job, PrincipalSpec.Key spec) {

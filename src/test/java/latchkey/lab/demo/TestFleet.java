@@ -56,7 +56,8 @@ public final class TestFleet implements AutoCloseable {
             it.secret(),
             null,
             null,
-            port);
+            port,
+            null);
     var change =
         ChangesRequest.upserting(
             Client.newRequestId(), List.of(), List.of(spec), List.of(), List.of());

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.ByteArrayInputStream;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
 import latchkey.api.Json;
+import latchkey.api.Problem.Flaw;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Keyring;
@@ -25,11 +28,12 @@ class ChangePlanTest {
   private static final Layout LAYOUT =
       new Layout(
           Stream.of("west", "central", "east").map(name -> new Layout.Region(name, 1)).toList());
-  private static final Keyring KEYRING = Keyring.generate(new Random(0));
+  private static final LocalDate TODAY = LocalDate.of(2030, 6, 15);
   private static final String R1 = device("r1", "192.0.2.1");
   private static final String R2 = device("r2", "192.0.2.2");
 
   private Estate estate = Estate.EMPTY;
+  private Keyring keyring = Keyring.generate(new Random(0));
   private int shortestSecret = 1;
 
   @Test
@@ -62,7 +66,58 @@ class ChangePlanTest {
                 List.of(
                     new Diff.Entry("change", "device", "r2", List.of("platform", "secret")),
                     new Diff.Entry("add", "device", "r4", List.of()),
-                    new Diff.Entry("remove", "device", "r3", List.of()))));
+                    new Diff.Entry("remove", "device", "r3", List.of())),
+                List.of("Devices whose secret another device has too: r1, r4.")));
+  }
+
+  @Test
+  void aSecretIsWarnedOfFromItsDateOnThoughNothingChanges() {
+    String dated = R1.replace("'s'", "'s', 'change_secret_by': '%s'");
+
+    assertThat(apply("'devices': [" + dated + "]", "2030-06-16").warnings()).isEmpty();
+    assertThat(apply("'devices': [" + dated + "]", "2030-06-15").warnings())
+        .containsExactly("Devices whose secret is due for a change: r1.");
+    assertThatThrownBy(() -> apply("'devices': [" + dated + "]", "6/15/30"))
+        .hasMessageContaining("written like 2030-12-31");
+  }
+
+  @Test
+  void aSecretThatAnEarlierDeviceHasIsWarnedOfUntilItIsRotatedOut() {
+    assertThat(apply("'devices': [%s]", R1.replace("'s'", "'s', 'second_secret': 's'")).warnings())
+        .isEmpty();
+    assertThat(
+            apply("'devices': [%s]", R2.replace("'s'", "'own', 'second_secret': 's'")).warnings())
+        .containsExactly("Devices whose secret another device has too: r2.");
+    assertThat(apply("'devices': [%s]", R2.replace("'s'", "'own'")).warnings()).isEmpty();
+  }
+
+  @Test
+  void aWarningNamesTenDevicesAndCountsTheRest() {
+    List<String> many =
+        IntStream.range(0, 12).mapToObj(n -> device("d" + n, "192.0.2." + n)).toList();
+
+    assertThat(apply("'devices': %s", many).warnings())
+        .singleElement()
+        .asString()
+        .endsWith("d8, d9 and 2 more.");
+  }
+
+  @Test
+  void noTwoEngineersGetOneCodeSecretHoweverItIsSpeltOrSealed() {
+    String alice = engineer("alice", "B".repeat(32));
+    String bob = engineer("Bob", "bbbb ".repeat(8));
+
+    Rejection both =
+        catchThrowableOfType(Rejection.class, () -> apply("'principals': [%s, %s]", alice, bob));
+    assertThat(both.problem().errors().stream().map(Flaw::pointer))
+        .containsExactly("/principals/0", "/principals/1");
+
+    apply("'principals': [%s]", alice);
+    keyring = Keyring.parse(Keyring.generate(new Random(1)).format() + keyring.format());
+    assertThatThrownBy(() -> apply("'principals': [%s]", bob))
+        .hasMessageContaining("Another engineer has this code secret");
+    assertThat(apply("'principals': [%s, %s]", bob, engineer("alice", "C".repeat(32))).added())
+        .isOne();
   }
 
   @Test
@@ -128,6 +183,11 @@ class ChangePlanTest {
             "/remove/devices/0 The device r1 is also at /devices/0.");
   }
 
+  private static String engineer(String name, String codeSecret) {
+    return "{'name': '%s', 'kind': 'engineer', 'password_hash': '%s', 'totp_secret': '%s'}"
+        .formatted(name, Passwords.DECOY, codeSecret);
+  }
+
   private static String device(String name, String address) {
     return "{'name': '%s', 'address': '%s', 'platform': 'ios', 'region': 'west', 'secret': 's'}"
         .formatted(name, address);
@@ -138,7 +198,7 @@ class ChangePlanTest {
     String json = ("{" + fields.formatted(values) + "}").replace('\'', '"');
     ChangesRequest request =
         Json.readRequest(new ByteArrayInputStream(json.getBytes(UTF_8)), ChangesRequest.class);
-    var plan = new ChangePlan(request, estate, new Specs(KEYRING, LAYOUT, shortestSecret));
+    var plan = new ChangePlan(request, estate, new Specs(keyring, LAYOUT, shortestSecret), TODAY);
     var editor = new EstateEditor(estate);
     plan.edits().forEach(editor::apply);
     estate = editor.done();

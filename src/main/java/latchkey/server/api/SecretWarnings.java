@@ -1,0 +1,84 @@
+package latchkey.server.api;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.Estate;
+import latchkey.model.Refused;
+import latchkey.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the devices of a request whose secret is due for a change or shared (RFC 8907 §10.5.1). */
+final class SecretWarnings {
+  private static final int MOST_NAMED = 10;
+
+  private final LocalDate today;
+  private final List<Device> devices = new ArrayList<>();
+  private final List<Device> due = new ArrayList<>();
+
+  SecretWarnings(LocalDate today) {
+    this.today = today;
+  }
+
+  void note(Device device, @Nullable String changeSecretBy) {
+    devices.add(device);
+    if (changeSecretBy != null && !date(changeSecretBy).isAfter(today)) {
+      due.add(device);
+    }
+  }
+
+  List<String> in(Estate after) {
+    return Stream.concat(
+            warning("Devices whose secret is due for a change", due),
+            warning("Devices whose secret another device has too", sharing(after)))
+        .toList();
+  }
+
+  /** One key seals equal secrets equally, so none is opened. */
+  private List<Device> sharing(Estate after) {
+    if (devices.isEmpty()) {
+      return List.of();
+    }
+    Set<Bytes> given = devices.stream().flatMap(SecretWarnings::secrets).collect(toSet());
+    Map<Bytes, Long> holders =
+        after
+            .devices()
+            .values()
+            .flatMap(SecretWarnings::secrets)
+            .filter(given::contains)
+            .collect(groupingBy(secret -> secret, counting()));
+    return devices.stream()
+        .filter(device -> secrets(device).anyMatch(secret -> holders.getOrDefault(secret, 0L) > 1))
+        .toList();
+  }
+
+  private static Stream<Bytes> secrets(Device device) {
+    return device.sealedSecrets().stream().distinct();
+  }
+
+  private static Stream<String> warning(String subject, List<Device> found) {
+    List<String> names = found.stream().limit(MOST_NAMED).map(Device::name).toList();
+    String rest =
+        found.size() > names.size() ? " and " + (found.size() - names.size()) + " more" : "";
+    return found.isEmpty()
+        ? Stream.empty()
+        : Stream.of(subject + ": " + String.join(", ", names) + rest + ".");
+  }
+
+  private static LocalDate date(String text) {
+    try {
+      return LocalDate.parse(text);
+    } catch (DateTimeParseException e) {
+      throw Refused.invalid("'change_secret_by' is a date, written like 2030-12-31.");
+    }
+  }
+}
