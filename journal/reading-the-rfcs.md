@@ -27,7 +27,7 @@ Each **fixed** row has a test (most in b95ff31 and f90020a), except the jitter. 
 | 5.4.2.1 | Data in an ASCII START is ignored | `Dialogue.begin` | **Departs** for IOS XR, which puts the password there |
 | 5.4.3 | An abort ends the session | `Exchanges.resume` | Holds |
 | 6.1 | `authen_method` decides nothing; a name ends at the first separator | `AuthorizationRequest`, `Arguments` | Holds |
-| 6.1 | The receiver handles each mandatory argument | `TacacsDevice.authorize` | **Departs.** We know no complete list for any platform, and a wrong one would deny every shell there |
+| 6.1, 6.2 | The receiver handles each mandatory argument | `MandatoryArguments` | **Fixed.** PASS_ADD also granted those that we ignored. FAIL is asked only of clients, and with no complete list for any platform it could deny every shell there. PASS_REPL, which a client must obey, drops them. No request that we know a device to send gets it |
 | 7.2 | SUCCESS only once recorded; ERROR for invalid flags | `KnownDevice.keep`, `AccountingRequest` | Holds |
 | 7.2 | A watchdog without START has its arguments ignored | `Activity.of` | **Fixed.** Its `cmd` was audited as a command that ran |
 | 8.1 | A number's length is checked first | `Activity.of` | Holds |

@@ -51,7 +51,7 @@ public record Arguments(List<String> all) {
     return isNamed(argument, "cmd-arg") ? "cmd-arg=".length() : 0;
   }
 
-  private static boolean isNamed(String argument, String name) {
+  static boolean isNamed(String argument, String name) {
     return argument.startsWith(name)
         && (argument.startsWith("=", name.length()) || argument.startsWith("*", name.length()));
   }

@@ -118,7 +118,8 @@ final class Exchanges {
       case AuthenticationStart start ->
           proceed(
               header, request.key(), Dialogue.begin(start, client.sendsPasswordInStart()), client);
-      case AuthorizationRequest authorization -> client.authorize(authorization);
+      case AuthorizationRequest authorization ->
+          MandatoryArguments.authorize(authorization, client);
       case AccountingRequest record when record.hasValidFlags() -> client.account(record);
       default -> completedFuture(undecided(header, "The request is not valid."));
     };

@@ -84,6 +84,8 @@ class InteropIT {
     assertThat(scapy(ios, "tty2", "ascii", token)).isEqualTo("fail");
     assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd*"))
         .isEqualTo("pass add priv-lvl=15 timeout=480");
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd*", "autocmd=reload"))
+        .isEqualTo("pass repl service=shell cmd* priv-lvl=15 timeout=480");
     assertThat(scapy(ios, "tty1", "start", "task_id=1", "service=shell")).isEqualTo("success");
     assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=reload", "cmd-arg=<cr>"))
         .isEqualTo("fail");
