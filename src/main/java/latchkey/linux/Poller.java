@@ -103,6 +103,12 @@ public final class Poller implements Executor, AutoCloseable {
    * milliseconds needs Linux 5.11.
    */
   public void poll(long timeoutUs) {
+    pollDescriptors(timeoutUs);
+    runTasks();
+  }
+
+  /** The first half of {@link #poll}. A task ends the wait, but is not run. */
+  public void pollDescriptors(long timeoutUs) {
     // Raised before the tasks are looked at, so a task is either seen here or sounds the alarm.
     asleep.set(true);
     int ready = await(tasks.isEmpty() ? timeoutUs : 0);
@@ -113,10 +119,9 @@ public final class Poller implements Executor, AutoCloseable {
         watcher.ready();
       }
     }
-    runTasks();
   }
 
-  /** The same without waiting, and without looking at any descriptor. */
+  /** The second half, which never waits. */
   public void runTasks() {
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();

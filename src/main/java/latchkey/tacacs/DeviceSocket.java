@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Joins one socket to a {@link Connection}.
  *
- * <p>What the connection asks for in one step is done when the step ends. So replies share a system
+ * <p>What the connection asks for is done in the next {@link #write}. So replies share a system
  * call, and the last one shares a packet with the close.
  */
 final class DeviceSocket implements Transport, Poller.Watcher {
@@ -41,11 +41,12 @@ final class DeviceSocket implements Transport, Poller.Watcher {
 
   @Override
   public void ready() {
-    step(this::read);
+    worker.batch.add(this);
   }
 
   void checkTime() {
-    step(connection::checkTime);
+    run(connection::checkTime);
+    write();
   }
 
   @Override
@@ -54,9 +55,11 @@ final class DeviceSocket implements Transport, Poller.Watcher {
         () -> {
           if (!connection.awaitsInput()) {
             // Nobody watched the socket. A close over unread bytes resets the connection.
-            ready();
+            read();
+            decide();
           }
-          step(task);
+          run(task);
+          write();
         });
   }
 
@@ -77,20 +80,32 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     return Worker.monotonicMs();
   }
 
-  private void step(Runnable work) {
+  /** Takes what the kernel holds, for {@link #decide}. */
+  void read() {
+    if (closing) {
+      return;
+    }
+    int count = worker.sockets.receive(fd);
+    if (count > 0) {
+      unread.add(worker.sockets.received());
+    } else if (count == 0) {
+      inputEnded = true;
+    } else if (count != -Linux.EAGAIN) {
+      close();
+    }
+  }
+
+  void decide() {
+    run(this::offer);
+  }
+
+  /** Does what the connection has asked for since the last call. */
+  void write() {
     if (closed) {
       return;
     }
-    try {
-      work.run();
-      flush();
-      if (!closing) {
-        worker.poller.watch(fd, this, !inputEnded && connection.awaitsInput(), !unsent.isEmpty());
-      }
-    } catch (RuntimeException e) {
-      LOG.error("Closing the TACACS+ connection from {}", sender.getHostAddress(), e);
-      closing = true;
-    }
+    flush();
+    run(this::watch);
     if (closing) {
       closed = true;
       worker.admission.release(sender);
@@ -98,28 +113,30 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     }
   }
 
-  private void read() {
-    int count = worker.sockets.receive(fd);
-    if (count > 0) {
-      offer(worker.sockets.received());
-    } else if (count == 0) {
-      inputEnded = true;
-      connection.endOfInput();
-    } else if (count != -Linux.EAGAIN) {
+  private void run(Runnable work) {
+    if (closing) {
+      return;
+    }
+    try {
+      work.run();
+    } catch (RuntimeException e) {
+      LOG.error("Closing the TACACS+ connection from {}", sender.getHostAddress(), e);
       close();
     }
   }
 
-  private void offer(ByteBuffer received) {
-    if (unread.isEmpty()) {
-      connection.receive(received);
-      unread.add(received);
-    } else {
-      unread.add(received);
+  private void offer() {
+    if (inputEnded) {
+      connection.endOfInput();
+    } else if (!unread.isEmpty()) {
       ByteBuffer all = unread.peek();
       connection.receive(all);
       unread.drop(unread.size() - all.remaining());
     }
+  }
+
+  private void watch() {
+    worker.poller.watch(fd, this, !inputEnded && connection.awaitsInput(), !unsent.isEmpty());
   }
 
   private void flush() {

@@ -29,6 +29,7 @@ final class Worker {
 
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
+  final Batch batch = new Batch();
   final Clients clients;
   final Admission admission;
   private final List<Door> doors;
@@ -61,7 +62,9 @@ final class Worker {
     try (poller) {
       long sweepAtMs = monotonicMs() + SWEEP_MS;
       while (!stopping) {
-        poller.poll(MILLISECONDS.toMicros(SWEEP_MS));
+        poller.pollDescriptors(MILLISECONDS.toMicros(SWEEP_MS));
+        batch.serve();
+        poller.runTasks();
         giveWay();
         if (monotonicMs() >= sweepAtMs) {
           sweepAtMs = monotonicMs() + SWEEP_MS;

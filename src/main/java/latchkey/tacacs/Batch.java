@@ -1,0 +1,36 @@
+package latchkey.tacacs;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The sockets that one thread is about to serve. It reads them all, decides for all, and then
+ * writes to all, because the kernel's code and ours push each other out of the CPU's caches.
+ */
+final class Batch {
+  /** The first reply waits for this many reads and decisions: about a tenth of a millisecond. */
+  private static final int MAX_SOCKETS = 32;
+
+  private final List<DeviceSocket> sockets = new ArrayList<>(MAX_SOCKETS);
+
+  /** At most once for each socket between two calls of {@link #serve}. */
+  void add(DeviceSocket socket) {
+    sockets.add(socket);
+    if (sockets.size() == MAX_SOCKETS) {
+      serve();
+    }
+  }
+
+  void serve() {
+    for (DeviceSocket socket : sockets) {
+      socket.read();
+    }
+    for (DeviceSocket socket : sockets) {
+      socket.decide();
+    }
+    for (DeviceSocket socket : sockets) {
+      socket.write();
+    }
+    sockets.clear();
+  }
+}
