@@ -11,4 +11,9 @@ public interface Audit {
    * @return completes once the record is on disk, and fails if it never will be
    */
   CompletableFuture<Void> record(String event, String... fields);
+
+  /** The same for a record that nobody waits for. It may reach the disk a moment later. */
+  default void note(String event, String... fields) {
+    record(event, fields);
+  }
 }

@@ -120,7 +120,7 @@ public final class Authorizer {
       permits.increment();
     }
     if (answer instanceof Authorization.Deny || core.settings.auditCommands()) {
-      core.audit.record(
+      core.audit.note(
           "authorize",
           "outcome",
           answer instanceof Authorization.Deny(Refusal reason) ? reason.code() : "ok",

@@ -62,6 +62,12 @@ public final class AuditFile implements Audit, Closeable {
   }
 
   @Override
+  public void note(String event, String... fields) {
+    var entry = new Entry(System.currentTimeMillis(), event, fields);
+    commit.add(entry, entry.bytes());
+  }
+
+  @Override
   public void close() throws IOException {
     try (var _ = file;
         var _ = syslog) {

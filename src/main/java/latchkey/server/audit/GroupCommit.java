@@ -1,6 +1,7 @@
 package latchkey.server.audit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +26,9 @@ final class GroupCommit<T> implements AutoCloseable {
 
   /** Between groups. It caps syncs at 500 a second, however fast the disk is. */
   private static final long PAUSE_NS = MILLISECONDS.toNanos(2);
+
+  /** How long a group that nobody waits for stays open. A sync costs much CPU time. */
+  private static final long UNAWAITED_NS = MILLISECONDS.toNanos(20);
 
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
@@ -52,20 +56,31 @@ final class GroupCommit<T> implements AutoCloseable {
 
   /** Completes, on the writer's thread, once the item is on disk, and fails if it may not be. */
   synchronized CompletableFuture<Void> submit(T item, long bytes) {
+    if (!add(item, bytes)) {
+      return CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
+    }
+    var waiter = new CompletableFuture<Void>();
+    queued.waiters.add(waiter);
+    if (queued.waiters.size() == 1) {
+      notifyAll();
+    }
+    return waiter;
+  }
+
+  /** Queues an item that nobody waits for. False if it is refused. */
+  synchronized boolean add(T item, long bytes) {
     if (closed || queued.bytes >= maxQueuedBytes) {
       if (queued.refused++ == 0 && !closed) {
         LOG.error("The audit log's disk is too slow, so accounting is refused");
       }
-      return CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
+      return false;
     }
-    var waiter = new CompletableFuture<Void>();
     queued.items.add(item);
-    queued.waiters.add(waiter);
     queued.bytes += bytes;
     if (queued.items.size() == 1) {
       notifyAll();
     }
-    return waiter;
+    return true;
   }
 
   /** Waits for what is queued to be written, unless the disk hangs. */
@@ -96,6 +111,10 @@ final class GroupCommit<T> implements AutoCloseable {
   private synchronized Group<T> take() throws InterruptedException {
     while (queued.items.isEmpty() && !closed) {
       wait();
+    }
+    long endNs = System.nanoTime() + UNAWAITED_NS;
+    while (queued.waiters.isEmpty() && !closed && endNs - System.nanoTime() > 0) {
+      NANOSECONDS.timedWait(this, endNs - System.nanoTime());
     }
     Group<T> group = queued;
     queued = new Group<>();

@@ -84,12 +84,22 @@ public final class CountingAudit implements Audit {
 
   @Override
   public CompletableFuture<Void> record(String event, String... fields) {
+    count(event, fields);
+    return log.record(event, fields);
+  }
+
+  @Override
+  public void note(String event, String... fields) {
+    count(event, fields);
+    log.note(event, fields);
+  }
+
+  private void count(String event, String[] fields) {
     Family family = families.get(event);
     // Permits are seldom audited, so the authorizer counts them itself.
     if (family != null && !(event.equals("authorize") && fields[1].equals("ok"))) {
       family.counter(event.equals("sign_in") ? publicOutcome(fields[1]) : fields[1]).increment();
     }
-    return log.record(event, fields);
   }
 
   /** Anyone may read metrics, and a lock counted apart would confirm a guessed password. */
