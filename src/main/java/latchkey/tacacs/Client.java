@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
  * on any thread; if it fails, the device is told that nothing was decided.
  */
 public interface Client {
+  /** False once the inventory has changed. Asked for every packet. */
+  boolean isCurrent();
+
   /** Its key, or both during a rotation. Never empty. */
   List<byte[]> keys();
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a TACACS+ listener asks of its owner. Called on I/O threads, so nothing here may block. */
 public interface Clients {
-  /** The device at this address as it is now. Asked again for every packet. */
+  /** The device at this address as it is now. Asked again once that one is not current. */
   @Nullable Client at(InetAddress address);
 
   /** Whether this sender may name the device in a PROXY header. */

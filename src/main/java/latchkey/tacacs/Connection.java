@@ -2,6 +2,7 @@ package latchkey.tacacs;
 
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server's side of one TCP connection: bytes in, bytes out (RFC 8907 §4.3 and §4.4).
@@ -35,6 +36,7 @@ public final class Connection {
   private final Transport transport;
   private final Exchanges exchanges;
   private InetAddress address;
+  private @Nullable Client lastClient;
   private Phase phase = Phase.OPENED;
   private boolean midPacket = true;
   private long deadlineMs;
@@ -126,10 +128,7 @@ public final class Connection {
     if (header.has(Header.UNENCRYPTED)) {
       throw new MalformedPacketException("a packet has the unencrypted flag");
     }
-    Client client = clients.at(address);
-    if (client == null) {
-      throw new MalformedPacketException("no device has this address");
-    }
+    Client client = client();
     if (!header.fromClient() || header.sequence() == LAST_SEQUENCE) {
       throw new MalformedPacketException("a packet is out of sequence");
     }
@@ -148,6 +147,16 @@ public final class Connection {
     } else {
       throw new MalformedPacketException("a second exchange without single-connection mode");
     }
+  }
+
+  private Client client() throws MalformedPacketException {
+    if (lastClient == null || !lastClient.isCurrent()) {
+      lastClient = clients.at(address);
+    }
+    if (lastClient == null) {
+      throw new MalformedPacketException("no device has this address");
+    }
+    return lastClient;
   }
 
   private void closeIfFinished() {

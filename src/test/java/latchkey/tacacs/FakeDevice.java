@@ -37,6 +37,11 @@ final class FakeDevice implements Clients, Client {
   }
 
   @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
   public boolean isBalancer(InetAddress sender) {
     return sender.equals(BALANCER);
   }

@@ -1,5 +1,7 @@
 package latchkey.server.device;
 
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -15,22 +17,29 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Inventory<D extends KnownDevice> {
   static final class OverTacacs extends Inventory<TacacsDevice> implements latchkey.tacacs.Clients {
     OverTacacs(Broker broker, Predicate<InetAddress> balancers) {
-      super("TACACS+", broker, balancers, TacacsDevice::new);
+      super("TACACS+", broker, balancers, (device, keys, estate) -> new TacacsDevice(broker, device, keys, estate));
     }
   }
 
   static final class OverRadius extends Inventory<RadiusDevice> implements latchkey.radius.Clients {
     OverRadius(Broker broker, Predicate<InetAddress> balancers) {
-      super("RADIUS", broker, balancers, RadiusDevice::new);
+      super("RADIUS", broker, balancers, (device, keys, _) -> new RadiusDevice(broker, device, keys));
     }
   }
 
   private interface Maker<D> {
-    D make(Broker broker, Device device, List<byte[]> keys);
+    D make(Device device, List<byte[]> keys, Reference<Estate> estate);
   }
 
-  /** What was found in one estate. Any change to the estate starts afresh. */
-  private record Found<D>(Estate estate, Map<InetAddress, D> byAddress) {}
+  /**
+   * What was found in one estate. Any change to the estate starts afresh. The reference is weak so
+   * that the devices of idle connections keep no old estate alive.
+   */
+  private record Found<D>(Reference<Estate> estate, Map<InetAddress, D> byAddress) {
+    Found(Estate estate) {
+      this(new WeakReference<>(estate), new ConcurrentHashMap<>());
+    }
+  }
 
   private static final int MAX_FOUND = 65_536;
 
@@ -38,7 +47,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
   private final Predicate<InetAddress> balancers;
   private final Maker<D> maker;
   private final Complaints complaints;
-  private volatile Found<D> found = new Found<>(Estate.EMPTY, new ConcurrentHashMap<>());
+  private volatile Found<D> found = new Found<>(Estate.EMPTY);
 
   private Inventory(
       String protocol, Broker broker, Predicate<InetAddress> balancers, Maker<D> maker) {
@@ -51,22 +60,21 @@ abstract sealed class Inventory<D extends KnownDevice> {
   public @Nullable D at(InetAddress address) {
     Estate estate = broker.view().estate();
     Found<D> known = found;
-    D device = known.estate() == estate ? known.byAddress().get(address) : null;
-    if (device != null) {
-      return device;
+    if (!known.estate().refersTo(estate) || known.byAddress().size() >= MAX_FOUND) {
+      known = new Found<>(estate);
+      found = known;
     }
-    device = find(estate, address);
-    if (device != null) {
-      if (known.estate() != estate || known.byAddress().size() >= MAX_FOUND) {
-        known = new Found<>(estate, new ConcurrentHashMap<>());
-        found = known;
+    D device = known.byAddress().get(address);
+    if (device == null) {
+      device = find(estate, known.estate(), address);
+      if (device != null) {
+        known.byAddress().put(address, device);
       }
-      known.byAddress().put(address, device);
     }
     return device;
   }
 
-  private @Nullable D find(Estate estate, InetAddress address) {
+  private @Nullable D find(Estate estate, Reference<Estate> weakly, InetAddress address) {
     Device device = estate.deviceAt(Prefix.of(address));
     if (device == null) {
       return null;
@@ -76,7 +84,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
       complain(address, "this server's keyring does not open the secret of " + device.name());
       return null;
     }
-    return maker.make(broker, device, keys);
+    return maker.make(device, keys, weakly);
   }
 
   public boolean isSwamped() {

@@ -3,12 +3,14 @@ package latchkey.server.device;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.model.Device;
+import latchkey.model.Estate;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
@@ -39,8 +41,16 @@ final class TacacsDevice extends KnownDevice implements Client {
       new AccountingReply(
           AccountingReply.Status.ERROR, "The record may not be stored. Send it again.");
 
-  TacacsDevice(Broker broker, Device device, List<byte[]> keys) {
+  private final Reference<Estate> foundIn;
+
+  TacacsDevice(Broker broker, Device device, List<byte[]> keys, Reference<Estate> foundIn) {
     super(broker, device, keys);
+    this.foundIn = foundIn;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return foundIn.refersTo(broker.view().estate());
   }
 
   @Override
