@@ -1,11 +1,12 @@
 package latchkey.tacacs;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /** Arguments in their order, each {@code name=value} or, if optional, {@code name*value} (§6.1). */
 public record Arguments(List<String> all) {
   public static final Arguments NONE = new Arguments(List.of());
+
+  private static final int TYPICAL_COMMAND_LENGTH = 64;
 
   public static Arguments of(String... all) {
     return new Arguments(List.of(all));
@@ -26,21 +27,35 @@ public record Arguments(List<String> all) {
    * the shell itself (§8.2).
    */
   public String command() {
-    var words = new ArrayList<String>();
-    boolean named = false;
-    for (String argument : all) {
-      int start = wordStart(argument);
-      if (start > 0 && start < argument.length()) {
-        boolean name = !named && isNamed(argument, "cmd");
-        words.add(name ? 0 : words.size(), argument.substring(start));
-        named |= name;
+    var line = new StringBuilder(TYPICAL_COMMAND_LENGTH);
+    int nameAt = 0;
+    while (nameAt < all.size() && !isName(all.get(nameAt))) {
+      nameAt++;
+    }
+    if (nameAt < all.size()) {
+      addWord(all.get(nameAt), line);
+    }
+    for (int i = 0; i < all.size(); i++) {
+      if (i != nameAt) {
+        addWord(all.get(i), line);
       }
     }
-    return String.join(" ", words);
+    return line.toString();
   }
 
   public List<String> withoutCommand() {
     return all.stream().filter(argument -> wordStart(argument) == 0).toList();
+  }
+
+  private static boolean isName(String argument) {
+    return isNamed(argument, "cmd") && argument.length() > "cmd=".length();
+  }
+
+  private static void addWord(String argument, StringBuilder line) {
+    int start = wordStart(argument);
+    if (start > 0 && start < argument.length()) {
+      line.append(line.isEmpty() ? "" : " ").append(argument, start, argument.length());
+    }
   }
 
   /** Where the value starts in an argument that is part of the command, and 0 in any other. */
