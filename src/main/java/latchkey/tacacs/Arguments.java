@@ -1,5 +1,6 @@
 package latchkey.tacacs;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** Arguments in their order, each {@code name=value} or, if optional, {@code name*value} (§6.1). */
@@ -44,7 +45,9 @@ public record Arguments(List<String> all) {
   }
 
   public List<String> withoutCommand() {
-    return all.stream().filter(argument -> wordStart(argument) == 0).toList();
+    var others = new ArrayList<>(all);
+    others.removeIf(argument -> wordStart(argument) > 0);
+    return others;
   }
 
   private static boolean isName(String argument) {

@@ -2,7 +2,6 @@ package latchkey.tacacs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,9 +39,13 @@ final class FieldWriter {
   }
 
   byte[] toBytes() {
-    var body = ByteBuffer.allocate(fieldBytes + textBytes).put(fields, 0, fieldBytes);
-    texts.forEach(body::put);
-    return body.array();
+    byte[] body = Arrays.copyOf(fields, fieldBytes + textBytes);
+    int at = fieldBytes;
+    for (byte[] text : texts) {
+      System.arraycopy(text, 0, body, at, text.length);
+      at += text.length;
+    }
+    return body;
   }
 
   private int append(String text) {

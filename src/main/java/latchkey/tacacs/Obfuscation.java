@@ -14,32 +14,44 @@ final class Obfuscation {
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final ThreadLocal<MessageDigest> MD5 = ThreadLocal.withInitial(Obfuscation::md5);
+  private static final ThreadLocal<Obfuscation> OF_THREAD =
+      ThreadLocal.withInitial(Obfuscation::new);
+
+  private final MessageDigest md5 = md5();
+
+  /** What is hashed: a seed, and after the first time also the last pad. */
+  private ByteBuffer input = ByteBuffer.allocate(0);
 
   private Obfuscation() {}
 
   /** XORs the body with its pad, in place, and returns it. Its own inverse. */
   static byte[] apply(Header header, byte[] key, byte[] body) {
-    // What is hashed: a seed, and after the first time also the last pad.
+    OF_THREAD.get().pad(header, key, body);
+    return body;
+  }
+
+  private void pad(Header header, byte[] key, byte[] body) {
     int padAt = Integer.BYTES + key.length + 2;
-    byte[] input =
-        ByteBuffer.allocate(padAt + PAD_BYTES)
+    if (input.capacity() < padAt + PAD_BYTES) {
+      input = ByteBuffer.allocate(padAt + PAD_BYTES);
+    }
+    byte[] bytes =
+        input
+            .clear()
             .putInt(header.sessionId())
             .put(key)
             .put((byte) header.version())
             .put((byte) header.sequence())
             .array();
-    MessageDigest md5 = MD5.get();
     for (int start = 0; start < body.length; start += PAD_BYTES) {
-      md5.update(input, 0, start == 0 ? padAt : input.length);
+      md5.update(bytes, 0, start == 0 ? padAt : padAt + PAD_BYTES);
       try {
-        md5.digest(input, padAt, PAD_BYTES);
+        md5.digest(bytes, padAt, PAD_BYTES);
       } catch (DigestException e) {
         throw new AssertionError("a pad is as long as a digest", e);
       }
-      xor(input, padAt, body, start);
+      xor(bytes, padAt, body, start);
     }
-    return body;
   }
 
   private static void xor(byte[] pad, int padAt, byte[] body, int start) {

@@ -71,6 +71,16 @@ class ConnectionTest {
   }
 
   @Test
+  void aRemovedDeviceLosesItsOpenConnection() throws Exception {
+    assertThat(wire.feed(opening(SHOW, 1, true)).reply()).isEqualTo(PERMIT);
+
+    device.removed = true;
+    wire.feed(opening(SHOW, 2, true));
+    assertThat(wire.closed).isTrue();
+    assertThat(device.complaints).containsExactly("no device has this address");
+  }
+
+  @Test
   void aRetiredKeyStopsWorkingOnAnOpenConnectionWhichClosesOnceItsRepliesAreOut() throws Exception {
     wire.feed(opening(STOP, 1, true));
     device.keys = List.of(OTHER_KEY);

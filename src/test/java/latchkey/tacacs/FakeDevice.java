@@ -28,17 +28,18 @@ final class FakeDevice implements Clients, Client {
   final CompletableFuture<AccountingReply> disk = new CompletableFuture<>();
   List<byte[]> keys = List.of(KEY);
   boolean passwordInStart;
+  boolean removed;
   volatile boolean swamped;
   Supplier<CompletableFuture<AuthorizationReply>> decision = () -> completedFuture(PERMIT);
 
   @Override
   public Client at(InetAddress address) {
-    return address.equals(ADDRESS) ? this : null;
+    return address.equals(ADDRESS) && !removed ? this : null;
   }
 
   @Override
   public boolean isCurrent() {
-    return true;
+    return !removed;
   }
 
   @Override

@@ -36,9 +36,18 @@ final class JsonLines {
           .build();
   private static final DateTimeFormatter MILLISECONDS =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
-  private static final int TYPICAL_LINE_BYTES = 320;
+
+  /** A larger buffer, which only a backlog needs, is not kept. */
+  private static final int MAX_KEPT_BYTES = 1 << 20;
+
+  private static final class Buffer extends ByteArrayOutputStream {
+    ByteBuffer contents() {
+      return ByteBuffer.wrap(buf, 0, count);
+    }
+  }
 
   private final String server;
+  private Buffer out = new Buffer();
   private long formattedMs = Long.MIN_VALUE;
   private String formatted = "";
 
@@ -46,8 +55,12 @@ final class JsonLines {
     this.server = server;
   }
 
+  /** The block is valid until the next call. */
   Block format(List<Entry> entries) {
-    var out = new ByteArrayOutputStream(entries.size() * TYPICAL_LINE_BYTES);
+    if (out.size() > MAX_KEPT_BYTES) {
+      out = new Buffer();
+    }
+    out.reset();
     var ends = new ArrayList<Integer>(entries.size());
     try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
       for (Entry entry : entries) {
@@ -55,7 +68,7 @@ final class JsonLines {
         ends.add(out.size() + json.streamWriteOutputBuffered());
       }
     }
-    return new Block(ByteBuffer.wrap(out.toByteArray()), ends);
+    return new Block(out.contents(), ends);
   }
 
   /** RFC 3339, in UTC. */

@@ -3,6 +3,7 @@ package latchkey.server.device;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import latchkey.model.Names;
 import latchkey.radius.Attribute;
 import latchkey.radius.Packet;
 import latchkey.radius.Transcript;
@@ -28,7 +29,9 @@ record Activity(
     START,
     STOP,
     COMMAND,
-    OTHER
+    OTHER;
+
+    final String word = Names.fold(name());
   }
 
   private static final Pattern SECONDS = Pattern.compile("[0-9]{1,10}");

@@ -17,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Inventory<D extends KnownDevice> {
   static final class OverTacacs extends Inventory<TacacsDevice> implements latchkey.tacacs.Clients {
     OverTacacs(Broker broker, Predicate<InetAddress> balancers) {
-      super("TACACS+", broker, balancers, (device, keys, estate) -> new TacacsDevice(broker, device, keys, estate));
+      super(
+          "TACACS+",
+          broker,
+          balancers,
+          (device, keys, estate) -> new TacacsDevice(broker, device, keys, estate));
     }
   }
 
   static final class OverRadius extends Inventory<RadiusDevice> implements latchkey.radius.Clients {
     OverRadius(Broker broker, Predicate<InetAddress> balancers) {
-      super("RADIUS", broker, balancers, (device, keys, _) -> new RadiusDevice(broker, device, keys));
+      super(
+          "RADIUS", broker, balancers, (device, keys, _) -> new RadiusDevice(broker, device, keys));
     }
   }
 

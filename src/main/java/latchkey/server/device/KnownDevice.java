@@ -3,7 +3,6 @@ package latchkey.server.device;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Device;
-import latchkey.model.Names;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
 
@@ -31,7 +30,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
         audit(
             "account",
             "record",
-            Names.fold(activity.kind().name()),
+            activity.kind().word,
             asker,
             activity.command(),
             String.join(" ", activity.details()),

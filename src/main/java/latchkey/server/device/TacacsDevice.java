@@ -34,6 +34,7 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   private static final AuthorizationReply TOO_SLOW =
       AuthorizationReply.fail(Refusal.OVERLOADED.message());
+  private static final AuthorizationReply PERMITTED = AuthorizationReply.pass(Arguments.NONE);
   private static final AuthenticationReply PASS = new AuthenticationReply(Status.PASS, "");
   private static final AccountingReply KEPT =
       new AccountingReply(AccountingReply.Status.SUCCESS, "");
@@ -89,8 +90,10 @@ final class TacacsDevice extends KnownDevice implements Client {
     }
     String command = request.arguments().command();
     return command.isEmpty()
-        ? reply(broker.authorizer().exec(asker), this::execArguments)
-        : reply(broker.authorizer().command(asker, command), _ -> Arguments.NONE);
+        ? reply(
+            broker.authorizer().exec(asker),
+            rights -> AuthorizationReply.pass(execArguments(rights)))
+        : reply(broker.authorizer().command(asker, command), _ -> PERMITTED);
   }
 
   @Override
@@ -100,17 +103,20 @@ final class TacacsDevice extends KnownDevice implements Client {
   }
 
   private static CompletableFuture<AuthorizationReply> reply(
-      CompletableFuture<Authorization> decision, Function<Rights, Arguments> arguments) {
-    return decision
-        .thenApply(
-            authorization ->
-                switch (authorization) {
-                  case Authorization.Permit(Rights rights) ->
-                      AuthorizationReply.pass(arguments.apply(rights));
-                  case Authorization.Deny(Refusal reason) ->
-                      AuthorizationReply.fail(reason.message());
-                })
-        .completeOnTimeout(TOO_SLOW, DENY_ANYWAY_MS, MILLISECONDS);
+      CompletableFuture<Authorization> decision, Function<Rights, AuthorizationReply> permit) {
+    return decision.isDone()
+        ? completedFuture(reply(decision.join(), permit))
+        : decision
+            .thenApply(authorization -> reply(authorization, permit))
+            .completeOnTimeout(TOO_SLOW, DENY_ANYWAY_MS, MILLISECONDS);
+  }
+
+  private static AuthorizationReply reply(
+      Authorization authorization, Function<Rights, AuthorizationReply> permit) {
+    return switch (authorization) {
+      case Authorization.Permit(Rights rights) -> permit.apply(rights);
+      case Authorization.Deny(Refusal reason) -> AuthorizationReply.fail(reason.message());
+    };
   }
 
   private Arguments execArguments(Rights rights) {

@@ -36,6 +36,20 @@ class GroupCommitTest {
   }
 
   @Test
+  void anItemThatNobodyWaitsForIsWrittenByItselfAndInOrder() throws Exception {
+    syncs.release(4);
+    try (var commit = new GroupCommit<String>(this::write, 2)) {
+      commit.add("alone", 1);
+      assertThat(groups.take()).containsExactly("alone");
+
+      commit.add("a", 1);
+      commit.submit("b", 1).join();
+      commit.add("last", 1);
+    }
+    assertThat(groups.stream().flatMap(List::stream)).containsExactly("a", "b", "last");
+  }
+
+  @Test
   void aFailedWriteFailsItsGroupOnly() {
     syncs.release(2);
     try (var commit = new GroupCommit<String>(this::write, 2)) {
