@@ -24,6 +24,8 @@ enum Call {
   ACCEPT4(288, 242),
   EVENTFD2(290, 19),
   EPOLL_CREATE1(291, 20),
+  IO_URING_SETUP(425, 425),
+  IO_URING_ENTER(426, 426),
   EPOLL_PWAIT2(441, 441);
 
   final long number;

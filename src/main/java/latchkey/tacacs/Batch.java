@@ -2,16 +2,18 @@ package latchkey.tacacs;
 
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.linux.Ring;
 
 /**
  * The sockets that one thread is about to serve. It reads them all, decides for all, and then
  * writes to all, because the kernel's code and ours push each other out of the CPU's caches.
  */
-final class Batch {
+final class Batch implements AutoCloseable {
   /** The first reply waits for this many reads and decisions: about a tenth of a millisecond. */
-  private static final int MAX_SOCKETS = 32;
+  private static final int MAX_SOCKETS = Ring.ENTRIES;
 
   private final List<DeviceSocket> sockets = new ArrayList<>(MAX_SOCKETS);
+  private final Ring ring = new Ring();
 
   /** At most once for each socket between two calls of {@link #serve}. */
   void add(DeviceSocket socket) {
@@ -29,8 +31,17 @@ final class Batch {
       socket.decide();
     }
     for (DeviceSocket socket : sockets) {
+      socket.addTo(ring);
+    }
+    ring.send();
+    for (DeviceSocket socket : sockets) {
       socket.write();
     }
     sockets.clear();
+  }
+
+  @Override
+  public void close() {
+    ring.close();
   }
 }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import latchkey.linux.ByteQueue;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
+import latchkey.linux.Ring;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,6 +98,13 @@ final class DeviceSocket implements Transport, Poller.Watcher {
 
   void decide() {
     run(this::offer);
+  }
+
+  /** The last reply is left to {@link #write}, to share a packet with the close. */
+  void addTo(Ring ring) {
+    if (!closing) {
+      ring.add(fd, unsent);
+    }
   }
 
   /** Does what the connection has asked for since the last call. */

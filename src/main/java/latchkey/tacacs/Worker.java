@@ -59,7 +59,8 @@ final class Worker {
   }
 
   private void run() {
-    try (poller) {
+    try (poller;
+        batch) {
       long sweepAtMs = monotonicMs() + SWEEP_MS;
       while (!stopping) {
         poller.pollDescriptors(MILLISECONDS.toMicros(SWEEP_MS));
