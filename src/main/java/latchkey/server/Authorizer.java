@@ -1,6 +1,7 @@
 package latchkey.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -21,16 +22,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a shell may open and a command may run. Any thread may call it.
  *
- * <p>Every result completes normally within 2 s.
+ * <p>Every result completes normally within 2 s, and is complete already if the line is cached.
  */
 public final class Authorizer {
 
   private final Core core;
+  private final LineCache cache;
   private final Map<Layout.Shard, LineReads> reads = new HashMap<>();
   private final LongAdder permits = new LongAdder();
 
   Authorizer(Core core, LineCache cache) {
     this.core = core;
+    this.cache = cache;
     core.shards.forEach((shard, client) -> reads.put(shard, new LineReads(core, client, cache)));
   }
 
@@ -53,11 +56,20 @@ public final class Authorizer {
 
   private CompletableFuture<Authorization> authorize(Asker asker, @Nullable String command) {
     Line line = asker.line();
-    return later(
-        asker,
-        command,
-        readsOf(asker.device()).read(line),
-        summary -> byLine(summary, line, command));
+    long nowMs = core.loop.monotonicMs();
+    LineCache.Entry live = core.lease.standing().serves() ? cache.get(line, nowMs) : null;
+    if (live == null) {
+      return later(
+          asker,
+          command,
+          readsOf(asker.device()).read(line),
+          summary -> byLine(summary, line, command));
+    }
+    if (live.claimRefresh(nowMs)) {
+      readsOf(asker.device()).refresh(line);
+    }
+    return completedFuture(
+        audited(asker, command, byRules(live.rights(core.view().estate(), line), command)));
   }
 
   private LineReads readsOf(Device device) {

@@ -128,6 +128,8 @@ final class LineReads {
 
   private void answer(Read read, Optional<LineSummary> live, long askedAtMs) {
     CompletableFuture<LineSummary> answer = read.answer();
+    live.ifPresentOrElse(
+        summary -> cache.put(read.line(), summary, askedAtMs), () -> cache.forget(read.line()));
     if (answer != null) {
       live.ifPresentOrElse(answer::complete, () -> confirm(read, answer));
     }
