@@ -96,8 +96,9 @@ final class Rounds {
     return leaseEndMs;
   }
 
-  boolean isCut() {
-    return misses >= MISSES_FOR_A_CUT;
+  /** A new leader has missed no round yet, but the log tells it that the last leader did. */
+  boolean isCut(long confirmationAgeMs) {
+    return misses >= MISSES_FOR_A_CUT || confirmationAgeMs > LEASE_MS;
   }
 
   /** How many rounds have renewed the lease. */

@@ -81,7 +81,7 @@ final class Witness {
                     publisher.deltas(poll.markIndex(), NEWS_BYTES),
                     rounds.leaseEndMs() - arrivedAtMs,
                     confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
-                    rounds.isCut(),
+                    rounds.isCut(confirmationAgeMs()),
                     replica.nowMs()));
   }
 
@@ -108,7 +108,10 @@ final class Witness {
                 new RegionReport.Server(
                     id, polled.standing(), polled.markIndex(), now - polled.atMs())));
     Standing standing =
-        Standing.of(now < rounds.leaseEndMs(), confirmationAgeMs() >= ceilingMs, rounds.isCut());
+        Standing.of(
+            now < rounds.leaseEndMs(),
+            confirmationAgeMs() >= ceilingMs,
+            rounds.isCut(confirmationAgeMs()));
     return new RegionReport(standing, state.mirror.index(), confirmationAgeMs(), listed);
   }
 

@@ -72,6 +72,20 @@ class CeilingTest {
   }
 
   @InWorlds
+  void anElectionInACutRegionNeverMakesItLookCurrent(long seed) {
+    var world = World.threeRegions(seed);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(20));
+
+    world.leaderOf(world.witness(WEST)).kill();
+
+    for (int look = 0; look < 100; look++) {
+      world.runFor(ofMillis(50));
+      assertThat(world.region(WEST).server().status().standing()).isEqualTo(Standing.CUT);
+    }
+  }
+
+  @InWorlds
   void restartingTheWholeRegionDoesNotRenewTheCeiling(long seed) {
     var world = World.threeRegions(seed, Map.of("staleness_ceiling", "60s"));
     var shell = world.region(WEST).logIn(ALICE, ROUTER);
