@@ -1,10 +1,15 @@
 package latchkey.interop;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,9 +22,17 @@ import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import latchkey.client.ProblemException;
+import latchkey.config.Endpoint;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
+import latchkey.model.Refusal;
+import latchkey.tacacs.Arguments;
+import latchkey.tacacs.AuthorizationReply;
+import latchkey.tacacs.AuthorizationRequest;
+import latchkey.tacacs.Caller;
+import latchkey.tacacs.Header;
+import latchkey.tacacs.Packet;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,11 +64,7 @@ class InteropIT {
     server = lab.file().region(REGION).servers().getFirst();
     transport = new HttpsTransport(Path.of(lab.file().ca()), 1);
     client = new Client(transport, List.of(URI.create(server.api())));
-    var change =
-        ChangesRequest.upserting(
-            Client.newRequestId(), List.of(), List.of(LOCALHOST), List.of(), List.of());
-    assertThat(client.apply(signIn(lab.file().adminKey()), change).join().outcome())
-        .isEqualTo(Outcome.SAVED);
+    put(LOCALHOST);
     LabFile.Job operator =
         lab.file().jobs().stream()
             .filter(job -> job.role().equals("operator"))
@@ -132,6 +141,29 @@ class InteropIT {
     // Its session id comes from the clock's second. Any sooner, this would be a resend.
     Thread.sleep(Duration.ofMillis(1100));
     assertThat(Tool.PERL.run("", login)).isEqualTo("fail");
+  }
+
+  @Test
+  void aHeldConnectionFollowsItsDevicesNewSecret() throws Exception {
+    var request =
+        new AuthorizationRequest(new Caller(user, "tty1", ""), Arguments.of("service=shell"));
+    var target = Endpoint.parse(server.tacacs()).resolve();
+    InetAddress source = InetAddress.ofLiteral("127.250.0.1");
+    try (var held = new Socket()) {
+      for (String secret : List.of("the first of its secrets", "the second of its secrets")) {
+        put(DeviceSpec.of("held", source.getHostAddress(), "ios", REGION, List.of(), secret));
+        if (!held.isConnected()) {
+          held.bind(new InetSocketAddress(source, 0));
+          held.connect(target);
+        }
+        byte[] key = secret.getBytes(UTF_8);
+        held.getOutputStream()
+            .write(Packet.seal(Header.opening(request, 1, true), request, key).toBytes());
+        var bytes = ByteBuffer.allocate(Packet.MAX_BYTES);
+        Packet reply = Packet.read(bytes.limit(held.getInputStream().read(bytes.array())));
+        assertThat(reply.open(key)).isEqualTo(AuthorizationReply.fail(Refusal.NO_LOGIN.message()));
+      }
+    }
   }
 
   @Test
@@ -318,6 +350,14 @@ class InteropIT {
         .filter(device -> device.region().equals(REGION) && device.platform().equals(platform))
         .findFirst()
         .orElseThrow();
+  }
+
+  private static void put(DeviceSpec device) {
+    var change =
+        ChangesRequest.upserting(
+            Client.newRequestId(), List.of(), List.of(device), List.of(), List.of());
+    assertThat(client.apply(signIn(lab.file().adminKey()), change).join().outcome())
+        .isEqualTo(Outcome.SAVED);
   }
 
   private static String signIn(String key) {
