@@ -38,7 +38,7 @@ The price is that the server needs Linux on x86-64 or 64-bit Arm, and Arm has no
 - **`shutdown` before `close`.** The first version sent with `MSG_MORE` and closed. A test showed
   that one stray unread byte makes the close drop the reply, and on silence a device may run the command.
 - **No `TCP_DEFER_ACCEPT`.** A silent stranger would not be closed at once, and the 10 s for a first packet
-  would not count from the connect. It was not measured, nor were a shared listening socket and io_uring.
+  would not count from the connect. It was not measured, nor was a shared listening socket.
 
 ## The rest of the path
 
@@ -53,6 +53,56 @@ The first three were timed together against 6d4e0a4: 254, 222 and 257 thousand a
 connections, against 217, 246 and 277. That is no gain, so the runs went. The device cache stays on the
 profile's word alone. G1 took under 1% of the CPU, so no other collector was tried.
 
+## The second pass
+
+Held connections stood at 1.6 and 1.3 times tac_plus-ng, against targets of 2 and 1.5. A profile gave
+63% to system calls for sockets, 7% to MD5, 7% to the audit of denials and 9% to look-ups.
+
+The machine's speed drifted by a third within a minute, which is more than any one change. So each
+variant was a server of one lab, all pinned to the same four CPUs, and they took the load in turn for about a
+second each. Figures are thousands a second: the mean, then the worst and the best.
+
+| Five rounds; each row includes those above | Commit | 256 held | 15,000 held |
+|---|---|---|---|
+| Before | | 230 (182, 278) | 177 (164, 201) |
+| Read 32 sockets, decide for all, write to all | e6eac91 | 234 (192, 281) | 183 (172, 191) |
+| A denial waits up to 20 ms for its sync | 635983e | 247 (212, 281) | 197 (189, 211) |
+| A connection keeps its device; a command is joined in one buffer | cf59de8, 9e1e787 | 251 (207, 302) | 186 (171, 200) |
+| `-XX:+UseTransparentHugePages` | not kept | 264 (220, 306) | 194 (178, 202) |
+| The limit | | 338 (274, 395) | 271 (263, 277) |
+
+| Ten rounds, or three for the last column | Commit | 256 held | 15,000 held | One for each request |
+|---|---|---|---|---|
+| Before | | 214 (185, 247) | 185 (150, 220) | 86 (81, 94) |
+| The changes above, and less garbage | 9811b36 | 243 (219, 280) | 216 (168, 241) | 102 (97, 106) |
+| That, with huge pages | not kept | 248 (208, 296) | 207 (174, 228) | 106 (105, 108) |
+| That, with a batch's sends in one io_uring call | a55e92f | 261 (226, 329) | 234 (177, 269) | 100 (96, 104) |
+| The limit | | 314 (239, 367) | 286 (259, 320) | 130 (128, 131) |
+
+The commits are those changes as they landed, on top of other work. Together they gained 22%, 26%
+and 16%. No single step is outside the range of the one before, so each stays on its mean and on the profile's
+word: the audit fell from 7% to 2%, and finding the device from 2% to nothing. Huge pages showed no
+gain the second time. The sync helps only a load with little accounting, since a record
+that a device waits for still syncs at once. Its price is that a crash can lose 20 ms of denials.
+
+### Which use of io_uring
+
+A throwaway C server, with 1.5 µs of spinning for each request, tried the designs before any was
+written in Java. These are medians of six runs.
+
+| | 256 held | 15,000 held |
+|---|---|---|
+| epoll, `recv`, `send` | 347 | 338 |
+| The same, with the sends after the whole pass | 345 | 336 |
+| Sends in one ring call | 368 | 345 |
+| Reads in one ring call too | 346 | 352 |
+| No epoll: multishot reads into provided buffers | 365 | 325 |
+
+The cost is in TCP and in waking the peer, not in entering the kernel, so the boldest design was no better than
+the smallest. The smallest also needs no second listener: `Ring` is a short cut in front of the
+ordinary `send`, and whatever it leaves, for any reason, goes the old way. A connection's last reply does too, to share
+its packet with the FIN.
+
 ## Wrong guesses
 
 - That capping the young generation would cap the memory. G1 still committed 2.9 GB around 90 MB of
@@ -61,9 +111,12 @@ profile's word alone. G1 took under 1% of the CPU, so no other collector was tri
   instead of 20 gave 12 to 19% more, and a generator that never sleeps 2 to 30% more again.
 - That 256 held connections were 1.9x tac_plus-ng. It was using three cores, since its dispatcher still
   counted connections from the run with time-outs. Restarted, it made the ratio 1.3x.
+- That futures and their time-outs made the cached path slow. They were under 1% of the profile.
+- That MD5 could be cut by sharing the pad's prefix. The prefix is shorter than one block, and four fifths of
+  the cost is the JDK's intrinsic, waiting on its own last step.
+- That the batch had made the server four times slower. The lab had told every server but the first that it had one CPU.
 
 ## What is left
 
-Held connections miss their targets by the 3.4 µs that a request costs above the limit. Next would be
-io_uring, to batch the two system calls of each request, and syncing the audit log less often while no device
-waits for it. The second would help only a load with no accounting, which no carrier has.
+A held request costs 1.8 µs above the limit, and half of that is MD5. Only hashing several requests'
+pads side by side would cut it. That needs our own MD5 and a codec that works on batches, and was not tried.
