@@ -62,3 +62,7 @@ cause of run 2's wrong denial is inferred, not shown.
 
 Following the deployment page found a real fault: a new cluster's servers hold leases before the directory has its first
 admin, and called that admin's key wrong. They now answer 503.
+
+Later, [a starved server learnt to hold requests back](a-cold-server-under-a-stampede.md), and new processes to warm up sooner.
+At ca3ef17, on the same 7 CPUs, the test had no violation in 52,214 answers, and it is back in the suite. That one run
+does not prove the cause of run 2's denial, which came at a far lower load than the stampede's.

@@ -180,7 +180,7 @@ final class Rounds {
     void confirm(boolean caughtUp) {
       if (!caughtUp && !behind && replica.isLeader()) {
         LOG.warn(
-            "This region is over 10 s behind the directory, and gives no lease until it has caught up");
+            "This region has not caught up with the directory in 10 s, and its leases may lapse");
       }
       behind = !caughtUp;
       if (caughtUp && sentInReign == replica.reign()) {

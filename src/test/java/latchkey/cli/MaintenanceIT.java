@@ -18,17 +18,11 @@ import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * The runbook's rolling restart, replacement and rotations, under a checked load. It runs only when
- * named, as in {@code ./latchkey test -Dit.test=MaintenanceIT}: it starts over 50 JVMs, and one
- * that a busy machine starves loses its lease, which the checker counts.
- */
-@EnabledIfSystemProperty(named = "it.test", matches = ".*MaintenanceIT.*")
+/** The runbook's rolling restart, replacement and rotations, under a checked load. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class MaintenanceIT {
   private static final String WORKLOAD = "src/test/resources/workloads/maintenance.json";

@@ -27,6 +27,7 @@ public final class World {
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.floor", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.GroupClock", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.server.snapshot", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.Rounds", "error");
   }
 
   private final Scheduler scheduler;
