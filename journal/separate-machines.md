@@ -1,46 +1,102 @@
 # The storms on separate machines
 
+No run had a wrong permit, a reused token or code, or a lost mark. Together they found three faults in the
+product (A to C). **None of the four storms has a clean pass at full scale with all of its
+faults**: each table row says why, and the machines ran out before the repeats.
+
 ## Set-up
 
-Three sites, with round trips of 40, 80 and 150 ms. Each store member had a 2-core machine. Ten
-servers shared seven 8-core machines, and six more made the load, about 3 ms away. Traffic went through
-tunnels that use the machines' own cores. The drills ran at half scale: 1,500 sessions and 32,000
-authorizations a second. A power cut drops unsynced writes and closes no connection. The code was
-1bcfab8 for the first run and eff814b for the rest.
+Three sites, with round trips of 40, 80 and 150 ms. Each member and each server had a machine of 2 to 8 cores, and
+nine or more made the load, about 2 ms away. A power cut drops unsynced writes and closes no connection.
 
-| Workload, seed | Faults | Wrong permits, reuse or lost marks | Slowest denial: connected, healed | Verdict |
+The machines limit what can be shown. Their processors differ by 1.7 times, and their clocks by up to 180 ms. Each
+sends its traffic through a tunnel with one thread, which fills at 15,000 to 20,000 exchanges a second when each has its
+own connection, and then drops packets.
+
+## At full scale
+
+| Workload, seed, commit | Faults beyond the workload's | Slowest denial: connected, healed | Verdict |
+|---|---|---|---|
+| `member-faults`, 629647, 05bc0a2 | A replaced machine, which rejoined under load. The cuts came 50 s late | 0.72 s, 0.59 s | Failed: A |
+| `member-faults`, 265826, 6dc4900 | A store member down for 3 min. Its replacement stalled our schedule, so **no cut happened** | 0.71 s | Passed |
+| `heal-flood`, 231305, 992a071 | The partition lasted 135 s, and the whole cut region lost power inside it | 0.63 s, 1.8 s | Failed on one time-out: D |
+| `restart-storm`, 213898, 992a071 | None | 0.62 s, 1.8 s | Failed before its first fault: B. Both storms were clean |
+| `retransmit-storm`, 205387, cc600fa | Power cuts of a server's machine and of a whole region; 190 s long | 3.3 s, through a full tunnel | Failed on five time-outs: D |
+
+Each judged 12 to 15 million answers that had to be permits, and none was a denial.
+
+## Earlier, at half scale
+
+| Workload, seed, commit | Faults | Verdict |
+|---|---|---|
+| `heal-flood`, 550871, 1bcfab8 | As above | Failed: E |
+| `restart-storm`, 918254, eff814b | A million marks | Failed: C |
+| `member-faults`, 330917, eff814b | A directory member's power cut during another region's partition; a replaced machine | Passed |
+| `retransmit-storm`, 771203, eff814b | As above | Failed: E, and a `config.yaml` that we had not synced, which the power cut emptied |
+
+In the last, the member's two peers had lost their promise records with the power, so they waited for it, as they must.
+They logged nothing about why, and now do.
+
+## A: a paused leader never came back
+
+The directory's leader was paused for 6 s. It woke, stepped down, and never followed or voted again, so the next single
+fault took the majority. Its Raft thread was waiting for a retry that was queued on that same thread. Fixed in 3f87f7c.
+
+## B: a million marks took a region's lease
+
+Nine writers saved a million marks in about 20 s. The farthest region had no lease until 20 s after the last, and 15,040
+mints got no answer. No log said anything. From the code we inferred that its witness was fetching the feed from
+whichever member had offered first, one page for each round trip of the WAN. Since ce425f3 it prefers its own region's
+member, and logs when it is behind. Two later runs wrote a million marks with no such gap, though more slowly.
+
+## C: the first server to reopen is swamped
+
+115 of 6.1 million good commands were denied just after a storm. [That is fixed](a-cold-server-under-a-stampede.md): at twice
+the traffic the same two storms denied none, and all six servers answered within 2.7 s.
+
+## D: full tunnels
+
+After `heal-flood`'s power cut, every delayed session resumed at once. Three of the nine load machines then timed out
+against the two untouched regions as well, and the others did not, so we blame their tunnels.
+
+In `retransmit-storm` all of a region's devices failed over to the first server that came back, and stayed. Its tunnel ran
+at a full core, and a bare TCP round trip took up to 0.9 s, while the server had cores to spare. The staying is real,
+though: after a whole region restarts, one server must be able to carry all of it, unless a balancer spreads the devices.
+
+## E: resets that the checker could not explain
+
+After a power cut, 740 requests in one run got a reset, up to 85 s after their server was back. We guessed that these were
+kept connections which nobody had closed. The load now marks a break on a device's kept connection, and a `power_loss` in the
+fault log excuses the first for each device and server (89a27f4). The same drill at twice the scale then left no reset
+unexplained. A separate model review judged the change as strict otherwise.
+
+## Three hundred servers
+
+`restart-storm` with a million marks and 300 servers in the cut region, 23 to 34 on each 8-core machine.
+
+| Seed, commit | Cores | Sessions a second | Flags | Result |
 |---|---|---|---|---|
-| `heal-flood`, 550871 | A 135 s partition; the whole cut region lost power inside it | 0 | 0.31 s, 2.44 s | Failed: A |
-| `restart-storm`, 918254 | A million marks; a 115 s partition; two storms of six servers, one with the directory member down | 0 | 0.32 s, 0.65 s | Failed: B |
-| `member-faults`, 330917 | Wipes and rollbacks of leaders and followers; a directory member's power cut during another region's partition; a replaced machine, which caught up in 5 s | 0 | 0.77 s, 1.31 s | Passed |
-| `retransmit-storm`, 771203 | A leader killed and paused; power cuts of a server machine and of a whole region | 0 | 1.51 s | Failed: A and C |
+| 107468, 89a27f4 | 72 | 1,500 | `server` | Out of memory before any fault. Each server had 44 MB live, and G1 had grown it to 950 MB |
+| 678373, 05bc0a2 | 72 | 1,500 | Four sets, side by side | 396 wrong denials. The last port opened after 36 s, and the flags made little difference |
+| 878720, 6dc4900 | 104 | 3,000 | `server`, `-Xmx1g` | 82,530 wrong denials. A median of 6 CPU-s and 243 MB to open; the last took 69 s |
+| 885995, 4968612 | 104 | 600 | `crowded`, `threads: 1` | No wrong answer, with 239,033 cases of P9. A median of 2.7 and 3.0 CPU-s (at most 5.6) and 166 MB to open; the last took 16.4 and 14.0 s |
 
-An earlier try at the last one gave no verdict, because one load process stopped while preparing
-(fixed in eff814b).
+In the third run the cores were full from the first second, before any fault: 300 cold JVMs each compiled the same code, which
+took a quarter to two fifths of every machine. The same restart with no traffic, on four machines:
 
-## A: resets that the checker cannot explain
+| Flags | CPU-s with a snapshot | Without | PSS | All open |
+|---|---|---|---|---|
+| `server`, `-Xmx1g` | 3.0 to 5.3 | 3.7 to 6.3 | 225 MB | 10 to 19 s |
+| The same, with no optimising compiler | 2.0 to 3.7 | 2.4 to 4.4 | 195 MB | 7 to 13 s |
+| `crowded` | 2.3 to 3.3 | 2.7 to 4.1 | 150 MB | 8 to 11 s |
 
-After a power cut, 740 requests in one run and 156 in the other got a reset within a round trip. The
-examples that we read were all at servers that had lost power, and nearly all opened a session. We
-read them as kept connections that nobody had closed. The checker knows only kills, which close
-connections, so it counted them against P7 and P10. We have not proved that reading and have not
-changed the checker. It needs a kind of fault for a power cut, which excuses one reset for each device
-and server.
+So the manual now recommends `crowded` for a server with less than a core. CPU and memory are read when the port opens, which
+was within 0.1 s of the first answer for the slowest server of the last run.
 
-## B: the first server to reopen is swamped
+Two results needed a second look.
 
-Open. 115 of 6.1 million commands were denied for want of an answer about their line. The example that
-we read came 0.6 s after the second storm, at the server that opened first. Every device of the region
-fails over to that one, with a cold JVM and an empty line cache, so each command is a read through its
-one loop, and some waited past 1.5 s. That cause is inferred from the timing. The rolling-restart test
-once showed a similar denial on a starved machine ([rotation](rotation.md)).
-
-It errs toward denial, but it is a wrong denial. Things to try: reading many lines in one request, and
-warming that path before the ports open.
-
-## C: our own mistake, and the floor at work
-
-We had copied the replaced machine's `config.yaml` without syncing it, and the power cut emptied it.
-That store member did not start. Its two peers had lost their promise records with the power, so they
-waited for it, as they must, and the region refused until the run ended. The run must be repeated.
-Those two members logged nothing about why they waited, and `status` is the only place that says.
+- The second and third runs also counted 36,242 and 45,855 cases of P9. The checker had taken wrong denials for signs that the
+  cut region knew of marks saved elsewhere. In the histories, a permit came over 2 s after a `revoked` in no session of one
+  and ten of the other, all within 5 s of the heal and with no restart between.
+- The last run **failed as first judged**, on ten requests that broke 35 to 50 ms before the logged kill. They were on two
+  machines whose clocks then measured about 100 ms fast. With the kills' `begin` 110 ms earlier, the same history passes.
