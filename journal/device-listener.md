@@ -103,6 +103,32 @@ the smallest. The smallest also needs no second listener: `Ring` is a short cut 
 ordinary `send`, and whatever it leaves, for any reason, goes the old way. A connection's last reply does too, to share
 its packet with the FIN.
 
+## Against the baseline
+
+The tag `baseline` (6d4e0a4) and ca3ef17, in three alternating runs each on a 32-CPU VM that ran nothing
+else. They differ in much more than the listener. Each figure is a run's mean over its last two rounds, in thousands a second.
+
+| | One for each request | 15,000 held | 256 held |
+|---|---|---|---|
+| `baseline` | 78, 88, 103 | 189, 194, 224 | 191, 232, 235 |
+| ca3ef17 | 99, 107, 111 | 276, 291, 296 | 249, 293, 303 |
+
+Each run went on to the whole peak in one region, for 70 s of which 40 were warm-up, with `--wan-rtt 80ms`.
+All six passed, with no time-out. "Withheld" is how long the VM's CPUs waited for their host's. Waits are p50, p99 and p99.9 in ms.
+
+| | Seed | Withheld s | Authorize | Mint | Redeem | Load's lateness, p99 | CPU-s: servers, stores | PSS GB: servers, stores |
+|---|---|---|---|---|---|---|---|---|
+| `baseline` | 31542 | 143 | 12, 264, 483 | 17, 272, 504 | 17, 83, 117 | 393 | 549, 205 | 6.0, 4.8 |
+| | 7472 | 116 | 2.9, 101, 247 | 8.8, 96, 251 | 9.2, 75, 137 | 207 | 528, 200 | 9.8, 4.3 |
+| | 18576 | 50 | 1.6, 40, 74 | 6.5, 44, 79 | 6.6, 39, 60 | 53 | 541, 198 | 9.9, 4.5 |
+| ca3ef17 | 25881 | 12 | 0.8, 17, 30 | 5.2, 26, 40 | 5.0, 22, 42 | 15 | 548, 193 | 3.0, 4.5 |
+| | 18568 | 7 | 0.7, 13, 26 | 4.7, 22, 33 | 4.5, 17, 36 | 8 | 540, 188 | 3.0, 4.0 |
+| | 25376 | 42 | 1.5, 33, 69 | 6.2, 38, 77 | 6.1, 29, 50 | 41 | 536, 195 | 3.2, 4.3 |
+
+The waits follow the withheld time, and the baseline had more of it. In the one fair pair the p99 to authorize
+is 33 ms against 40. The servers' memory fell to a third or a half, but their CPU time at the peak did not fall. That
+is probably because a thread that is not saturated finds few sockets to batch, and the peak's accounting keeps the syncs coming.
+
 ## Wrong guesses
 
 - That capping the young generation would cap the memory. G1 still committed 2.9 GB around 90 MB of
