@@ -37,3 +37,12 @@ free, and the log's interface shrinks to one operation, which the simulation can
 A follower learns of a commit only with the next append, so the leader appends an empty entry at once
 and asks both peers to say when they have applied the change. With the majority check before it, a
 revocation costs three round trips from the leader's region, and five from another.
+
+## Later: two faults in what a server says of itself
+
+The independent check found both.
+
+- In a cut region, every server called itself `current` for half a second after an election in the witness, because the new
+  leader had missed no round yet. It now also goes by the age of the last confirmation in its log (ca3ef17).
+- A server that started past the ceiling knew that it was `stale`, but kept its device ports closed for up to 5 s more, as if
+  another server might do better. None can, and devices that reach no server follow their own configuration. It now opens at once.

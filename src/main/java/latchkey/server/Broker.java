@@ -207,7 +207,8 @@ public final class Broker {
     @Override
     public void renewed(Renewal renewal, long sentAtMs) {
       core.lease.renew(renewal, sentAtMs);
-      if (core.lease.standing().serves()) {
+      // Past the ceiling no other server would do better, and a closed port refuses nothing.
+      if (core.lease.standing() != Standing.UNSURE) {
         opening.complete(null);
       }
     }

@@ -137,7 +137,8 @@ class OperationsIT {
               "Message-Authenticator",
               "User-Name=b'job-1'",
               "NAS-Port=7",
-              "Event-Timestamp");
+              "Event-Timestamp",
+              "NAS-IP-Address='" + device.address() + "'");
       awaitMetric("central", "latchkey_disconnects_total{outcome=\"ok\"} 1");
     } finally {
       port.destroy();

@@ -86,6 +86,21 @@ class CeilingTest {
   }
 
   @InWorlds
+  void aServerThatStartsPastTheCeilingOpensAtOnceToRefuse(long seed) {
+    var world = World.threeRegions(seed, Map.of("staleness_ceiling", "60s"));
+    var shell = world.region(WEST).logIn(ALICE, ROUTER);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(70));
+
+    world.servers(WEST).forEach(Node::kill);
+    world.servers(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(2));
+
+    assertThat(world.servers(WEST)).allMatch(server -> server.isReady());
+    assertThat(shell.run("show version")).isEqualTo(STALE);
+  }
+
+  @InWorlds
   void restartingTheWholeRegionDoesNotRenewTheCeiling(long seed) {
     var world = World.threeRegions(seed, Map.of("staleness_ceiling", "60s"));
     var shell = world.region(WEST).logIn(ALICE, ROUTER);
