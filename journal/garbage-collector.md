@@ -29,6 +29,21 @@ near its limit in all of them, so a collector that needs more CPU loses for that
 The waits in the last two rows mean little, but their pauses do: a pause costs about 2 ms before it copies
 anything, so a small young generation only multiplies them.
 
+ZGC then had three alternating runs against G1 on a 32-CPU VM: 8dd6e69, with and without the flags of 367c259. Each was
+70 s of the peak in one region, and all passed. "Withheld" is how long the VM's CPUs waited for their host's.
+
+| | Withheld s | p99 ms: authorize, mint, redeem | CPU-s: servers, stores | PSS GB: servers, stores |
+|---|---|---|---|---|
+| G1 | 125 | 137, 143, 54 | 509, 179 | 3.2, 4.5 |
+| | 176 | 216, 222, 83 | 509, 183 | 3.2, 4.4 |
+| | 282 | 475, 463, 198 | 517, 192 | 3.3, 4.6 |
+| ZGC | 77 | 109, 110, 55 | 539, 204 | 4.3, 5.7 |
+| | 79 | 75, 84, 42 | 543, 206 | 4.2, 5.8 |
+| | 155 | 326, 326, 98 | 529, 217 | 4.2, 5.7 |
+
+ZGC cost the servers 6% more CPU and the stores 13%, and both about 30% more memory. Its waits were
+shorter, but so was its withheld time, which the waits follow. Whether it helps on a quiet machine is still unknown.
+
 ## What helped instead
 
 An allocation profile put 38% of a server's garbage in Argon2, at twelve sign-ins a second: 19 MB for each,
