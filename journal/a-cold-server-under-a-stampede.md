@@ -51,6 +51,12 @@ before, at the price of one more round trip for each denial.
 A server whose machine has no CPU to give still loses its lease and denies. Three hundred new servers
 at the full peak on 104 cores do that ([separate machines](separate-machines.md)).
 
+So did the fifteen-minute [independent check](checking-from-outside.md) at ca3ef17: 426 wrong denials in 64 million
+answers. Every example was 3 to 11 s after that server's own restart, on a machine at 88 to 99% CPU, most with
+four cores and a network tunnel to feed. Pausing the device threads does not stop the compilers, the API's threads or
+another process from starving the loop. **This is not fixed.** Two things to try: refuse mints while the loop lags, so
+that clients move on; and let a new server exercise its own request path before it opens its ports.
+
 ## Then: time-outs from a full accept queue
 
 The next full `restart-storm` (23f6c58, seed 696892395) had no wrong denial, and failed on 128 time-outs
