@@ -40,3 +40,112 @@ given. A reworded reason makes the check fail, not pass.
 
 A separate model review: the first two are as strict. The last two had each lost something, now put
 back: nothing asserted that an earlier *sign-in* ends at an override, and the flood's live marks were no longer shuffled among the rest.
+
+## Listing the promises again
+
+A second reading of the design and the docs, by a model that wrote none of the code, found these
+promised and not checked from outside. 4f99161 added them.
+
+| Promise | Now checked by |
+|---|---|
+| An acknowledged accounting record is on disk. Only a kill had tested it, and a kill keeps the page cache | A1, under power losses |
+| A bulk change is all or nothing | P8c |
+| A server's index never falls, and its status admits a cut | F1, F2 |
+| Device locks, revoked keys, withdrawn roles and bars hold under faults | M2 to M5 |
+| Only admins change things; an invitation works once; lifetimes end and locks do not; closing a line; a port's own rule | Five scenarios |
+
+A separate model review found two new excuses too wide: wrong codes counted for ever, and a start
+could take 120 s. fe76db3 bounds both.
+
+To show that the rules can fail, we took a real record, falsified one entry of a case that had held,
+and judged it again, once for each rule. All 29 rules that had a case in that record broke.
+
+## At the peak, on separate machines
+
+**Method.** 39 machines: one for each of 3 directory members (2 cores), 9 store members (4 cores, one
+of them 2) and 18 servers (10, 5 and 3 a region; six had 4 cores, the rest 8), and 9 for the load.
+The regions were 40, 80 and 150 ms apart, and the load a few ms from every server. Traffic went through
+tunnels that take up to a core of each machine. The ceiling was 75 s.
+
+Nine drill processes made the peak, and the drill's checker judged their history. Beside them this
+check ran six processes on principals and devices of its own. The workload was the peak's, except that
+the regions' shares were 55, 28 and 17%, and half the devices picked a server for each exchange.
+Without that, devices that had failed over piled onto one machine and saturated its tunnel, as a
+rehearsal showed.
+
+Faults came from a seeded schedule, in lanes that overlap: the network, each Raft group, and each
+region's servers. A wipe or rollback became a kill unless the whole group was seen at work, so no
+group ever lacked two disks. The machines' clocks were first set by one of them, and each fault's edges
+widened by 0.2 s.
+
+|  | First run |
+|---|---|
+| Commit, seed | ca3ef17, 636309 |
+| Faults | 155 in 909 s |
+| Kills, pauses, power losses | 58, 34, 18 |
+| Wipes, rollbacks, clock jumps | 14, 11, 4 |
+| Cuts of a region, a link, one member | 8, 4, 4 |
+| Answered a second: redemptions, authorizations, records | 2,928, 64,828, 55,557 |
+| Slowest denial in the drill: connected, healed | 1.75 s, 2.81 s |
+| Verdict: this check, the drill | failed, failed |
+
+Each run cut the power of two whole regions, restarted all of a region's servers twice, and held one
+cut past the ceiling. Servers lost, replayed or had damaged snapshots. Cases, with the broken ones in bold:
+
+|  | First run: this check | First run: drill |
+|---|--:|--:|
+| P1 | 31,284 | 13,324 |
+| P2 | 41,091 | 163,426 |
+| P3 | 2,381 | 892 |
+| P4 | 837 | 2,334 |
+| P5 | 128,550 | 4,588,676 |
+| P6 | 189,184 | 4,983,310 |
+| P7 | 40,914 | 6,233,409 |
+| P8 | 13,908 | 758,246, **1** |
+| P9 | 80,535 | 2,722,958 |
+| P10 | 11,531 | 1,257,870 |
+| P11 | 170,295 | 40,858,633, **426** |
+| Must be denied | 106,531 | 8,933,792 |
+| Must be served (S1) | 692,960, **16** | 63,947,111, **426** |
+| Answered in 2 s (D3) | 756,453, **194** |  |
+| Records kept (A1) | 113,061 |  |
+| Status (F1, F2) | 151,181 |  |
+| Changes, locks, bars (M1 to M5) | 27,675 |  |
+| Retried and wrong codes (C1) | 2,540 |  |
+| Well formed (D4) | 1,438,353 |  |
+
+### What it found
+
+- **A server that has just restarted still denies good commands.** In the first run all 194 late
+  answers came from a server 3 to 11 s after its own launch, while its machine was 88 to 99% busy and
+  dropped no packets. Eight of the nine episodes were on 4 cores. The seven wrong denials whose details
+  the drill keeps fall in those episodes. One restart is enough when devices spread their requests,
+  because the server gets its whole share as soon as it opens. That its uncompiled code is the cause is
+  inferred. Open. It errs toward denial, but an answer after 2 s is later than a device is promised.
+- **A cut region said `current`** for half a second after its witness lost a member (F2, in the
+  rehearsal). Fixed in ca3ef17.
+- **A server that restarted past the ceiling kept its ports closed** for up to 5 s (D3, on one
+  machine). Fixed in c94c30b.
+
+The first run's 16 unserved requests:
+
+| Cases | What | Reading |
+|---|---|---|
+| 2 | No lease, in one of those episodes | The fault above |
+| 7 | West asked about east's devices, for 1.4 s, just after central was cut off | Probably east lacked west's index during the directory's election. No rule excuses that, and the drill saw it too |
+| 2 | A redemption met silence for 5 s; another copy passed | Not traced. A lost RADIUS packet would look the same |
+| 3 | A resend got "cut off for too long" from a healthy region | The check is wrong: the first copy went to a stale server, and P2 demands the same answer |
+| 2 | A change got `conflict`, and was retried | The check is wrong: the docs allow it after five overtakings |
+
+The rules were left as they were, so those last five still count.
+
+### Wrong guesses and failed runs
+
+- Three runs on seven shared CPUs, at load averages of 30 to 100, each left a promise untested, and
+  two had late or undecided answers. None had a wrong permit. They show nothing about service.
+- The rehearsal (fe76db3, 190 s of faults) failed. Besides F2, it had five late denials at one server,
+  four while its tunnel was saturated, and one reset that the drill could not explain. Then our script
+  stopped the cluster 50 s before the load ended.
+
+Not covered there: a second shard, failing or full disks, packet loss, replaced machines, overrides,
+rotations, RADIUS disconnects, servers' clocks, and the real 4-hour ceiling.
