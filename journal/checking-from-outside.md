@@ -78,7 +78,7 @@ region's servers. A wipe or rollback became a kill unless the whole group was se
 group ever lacked two disks. The machines' clocks were first set by one of them, and each fault's edges
 widened by 0.2 s.
 
-|  | First run |
+| | The run |
 |---|---|
 | Commit, seed | ca3ef17, 636309 |
 | Faults | 155 in 909 s |
@@ -89,10 +89,10 @@ widened by 0.2 s.
 | Slowest denial in the drill: connected, healed | 1.75 s, 2.81 s |
 | Verdict: this check, the drill | failed, failed |
 
-Each run cut the power of two whole regions, restarted all of a region's servers twice, and held one
+The run cut the power of two whole regions, restarted all of a region's servers twice, and held one
 cut past the ceiling. Servers lost, replayed or had damaged snapshots. Cases, with the broken ones in bold:
 
-|  | First run: this check | First run: drill |
+| | This check | The drill |
 |---|--:|--:|
 | P1 | 31,284 | 13,324 |
 | P2 | 41,091 | 163,426 |
@@ -116,7 +116,7 @@ cut past the ceiling. Servers lost, replayed or had damaged snapshots. Cases, wi
 
 ### What it found
 
-- **A server that has just restarted still denies good commands.** In the first run all 194 late
+- **A server that has just restarted still denies good commands.** All 194 late
   answers came from a server 3 to 11 s after its own launch, while its machine was 88 to 99% busy and
   dropped no packets. Eight of the nine episodes were on 4 cores. The seven wrong denials whose details
   the drill keeps fall in those episodes. One restart is enough when devices spread their requests,
@@ -127,7 +127,7 @@ cut past the ceiling. Servers lost, replayed or had damaged snapshots. Cases, wi
 - **A server that restarted past the ceiling kept its ports closed** for up to 5 s (D3, on one
   machine). Fixed in c94c30b.
 
-The first run's 16 unserved requests:
+The 16 unserved requests:
 
 | Cases | What | Reading |
 |---|---|---|
@@ -146,6 +146,8 @@ The rules were left as they were, so those last five still count.
 - The rehearsal (fe76db3, 190 s of faults) failed. Besides F2, it had five late denials at one server,
   four while its tunnel was saturated, and one reset that the drill could not explain. Then our script
   stopped the cluster 50 s before the load ended.
+- A second run, on c94c30b, was stopped a minute before its end and never judged, since that commit
+  has no fix for the denials. It shows nothing.
 
 Not covered there: a second shard, failing or full disks, packet loss, replaced machines, overrides,
 rotations, RADIUS disconnects, servers' clocks, and the real 4-hour ceiling.
