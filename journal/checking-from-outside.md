@@ -137,7 +137,7 @@ The 16 unserved requests:
 | 3 | A resend got "cut off for too long" from a healthy region | The check is wrong: the first copy went to a stale server, and P2 demands the same answer |
 | 2 | A change got `conflict`, and was retried | The check is wrong: the docs allow it after five overtakings |
 
-The rules were left as they were, so those last five still count.
+Those last five still count in this run. The check has since learnt the first of the two cases, and not the second.
 
 ### Wrong guesses and failed runs
 

@@ -29,7 +29,19 @@ def is_excused(history, call):
     if call.op == "redeem" and has_receipt(history, call) and settled.covers(call.sent, call.got):
         return False
     stale = timeline.maybe_stale
+    if call.op == "redeem" and _repeats_a_stale_refusal(history, call):
+        return True
     return any(stale(each).touches(history.asked_at(call), call.got) for each in (region, home))
+
+
+def _repeats_a_stale_refusal(history, call):
+    """P2 makes a healthy server repeat the refusal that a copy got through a stale one."""
+    return "too long" in call.reason and any(
+        copy.sent < call.got
+        and copy.answer not in (YES, UNSENT)
+        and history.timeline.maybe_stale(history.region(copy)).touches(copy.sent, copy.got)
+        for copy in history.redemptions(call)
+    )
 
 
 def has_receipt(history, call):

@@ -28,6 +28,17 @@ class Service(Story):
         self.command(21, **NO_LEASE)
         self.breaks("S1")
 
+    def test_a_healthy_server_may_repeat_only_a_stale_ones_refusal(self):
+        stale = {"answer": NO, "reason": "This region has been cut off for too long."}
+        self.fault("cut", "east", 10, 200)
+        self.mint(150, "u")
+        self.redeem(151, "resent", "u", server="east", **stale)
+        self.redeem(152, "resent", "u", **stale)
+        self.holds("S1")
+        self.mint(153, "v")
+        self.redeem(154, "alone", "v", **stale)
+        self.breaks("S1")
+
     def test_no_fault_excuses_a_forgotten_login(self):
         self.fault("wipe", "west-store-0", 10, 11)
         self.command(11, answer=NO, reason="There is no live login on this line.")
