@@ -36,12 +36,17 @@ def is_excused(history, call):
 
 def _repeats_a_stale_refusal(history, call):
     """P2 makes a healthy server repeat the refusal that a copy got through a stale one."""
-    return "too long" in call.reason and any(
-        copy.sent < call.got
-        and copy.answer not in (YES, UNSENT)
-        and history.timeline.maybe_stale(history.region(copy)).touches(copy.sent, copy.got)
-        for copy in history.redemptions(call)
-    )
+    if "too long" not in call.reason or has_receipt(history, call):
+        return False
+    timeline, home = history.timeline, history.home(call)
+
+    def may_have_left_it(copy):
+        region = history.region(copy)
+        cut_off = region != home and timeline.surely_cut(region).covers(copy.sent, call.got)
+        arrived = copy.sent < call.got and copy.answer not in (YES, UNSENT) and not cut_off
+        return arrived and timeline.maybe_stale(region).touches(copy.sent, copy.got)
+
+    return any(may_have_left_it(copy) for copy in history.redemptions(call))
 
 
 def has_receipt(history, call):

@@ -6,6 +6,8 @@ from checker import report
 from record import GARBLED, NO, SILENT, Fault
 from tests.stories import NO_LEASE, USED, Story
 
+STALE = {"answer": NO, "reason": "This region has been cut off for too long."}
+
 
 class Service(Story):
     def test_denying_everything_fails(self):
@@ -29,15 +31,28 @@ class Service(Story):
         self.breaks("S1")
 
     def test_a_healthy_server_may_repeat_only_a_stale_ones_refusal(self):
-        stale = {"answer": NO, "reason": "This region has been cut off for too long."}
+        self.fault("cut", "east", 10, 200)
+        self.mint(200.1, "u")
+        self.redeem(200.2, "resent", "u", server="east", **STALE)
+        self.redeem(201, "resent", "u", **STALE)
+        self.holds("S1")
+        self.mint(202, "v")
+        self.redeem(203, "alone", "v", **STALE)
+        self.breaks("S1")
+
+    def test_a_copy_that_never_left_a_cut_region_excuses_no_refusal(self):
         self.fault("cut", "east", 10, 200)
         self.mint(150, "u")
-        self.redeem(151, "resent", "u", server="east", **stale)
-        self.redeem(152, "resent", "u", **stale)
-        self.holds("S1")
-        self.mint(153, "v")
-        self.redeem(154, "alone", "v", **stale)
+        self.redeem(151, "resent", "u", server="east", answer=SILENT)
+        self.redeem(152, "resent", "u", **STALE)
         self.breaks("S1")
+
+    def test_a_stale_copy_excuses_no_refusal_after_an_acceptance(self):
+        self.fault("cut", "east", 10, 200)
+        self.log_in(199, "u", "resent")
+        self.redeem(200.2, "resent", "u", server="east", answer=SILENT)
+        self.redeem(201, "resent", "u", **STALE)
+        self.assertTrue(self.tally("S1").violations)
 
     def test_no_fault_excuses_a_forgotten_login(self):
         self.fault("wipe", "west-store-0", 10, 11)
