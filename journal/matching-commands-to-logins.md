@@ -55,3 +55,17 @@ sends its own read, and that answer is final.
 
 One lost stop record on a shared line that is never idle leaves it one short for good, so the next bar
 there lasts a login lifetime unless an operator closes the line.
+
+## Later: shells that outlive their logins
+
+Open. The first run in which logins expired under load (30 minutes with a 5-minute lifetime, c94c30b, seed 1011256414) had
+13,284 permits for expired logins and 2 wrong denials. The five examples that the report kept were all on shared lines.
+
+A stop record on a shared line is counted against the oldest login, and the line lives until its newest expires. So when a
+short shell opens and closes beside a long one, the long one inherits the later expiry. We chose that to avoid denying a good
+shell, and never weighed what it does to lifetimes. The denials look like the reverse: a login expires and is forgotten, and
+its shell's stop record is then counted against a newer login, which closes the line. Both causes are read from one example
+each and the code.
+
+A stop record usually carries the shell's elapsed time, which would pick the right login. That changes how a logged command is
+applied, so members on different releases would need to agree on when to start.
