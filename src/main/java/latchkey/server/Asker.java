@@ -1,5 +1,6 @@
 package latchkey.server;
 
+import java.util.Arrays;
 import latchkey.model.Device;
 import latchkey.model.Line;
 
@@ -10,5 +11,32 @@ public record Asker(
     return overRadius
         ? Line.overRadius(device, user, port)
         : Line.of(device, user, remoteAddress, port);
+  }
+
+  public String protocol() {
+    return overRadius ? "radius" : "tacacs";
+  }
+
+  /**
+   * An audit record's fields: one that leads, then this line's, then the rest.
+   *
+   * @param shownUser {@link #user}, or nothing where that may be a mistyped secret
+   */
+  public String[] auditFields(String name, String value, String shownUser, String... rest) {
+    String[] head = {
+      name,
+      value,
+      "device",
+      device.name(),
+      "user",
+      shownUser,
+      "port",
+      port,
+      "remote_address",
+      remoteAddress
+    };
+    String[] all = Arrays.copyOf(head, head.length + rest.length);
+    System.arraycopy(rest, 0, all, head.length, rest.length);
+    return all;
   }
 }

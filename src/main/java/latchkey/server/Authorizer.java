@@ -120,20 +120,15 @@ public final class Authorizer {
       permits.increment();
     }
     if (answer instanceof Authorization.Deny || core.settings.auditCommands()) {
+      String outcome = answer instanceof Authorization.Deny(Refusal reason) ? reason.code() : "ok";
       core.audit.note(
           "authorize",
-          "outcome",
-          answer instanceof Authorization.Deny(Refusal reason) ? reason.code() : "ok",
-          "device",
-          asker.device().name(),
-          "user",
-          core.loggable(asker.user()),
-          "port",
-          asker.port(),
-          "remote_address",
-          asker.remoteAddress(),
-          "command",
-          command == null ? "" : command);
+          asker.auditFields(
+              "outcome",
+              outcome,
+              core.loggable(asker.user()),
+              "command",
+              command == null ? "" : command));
     }
     return answer;
   }

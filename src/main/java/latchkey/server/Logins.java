@@ -121,22 +121,16 @@ public final class Logins {
             : Refused.reasonOf(requireNonNull(failure));
     core.audit.record(
         "redeem",
-        "outcome",
-        refusal == null ? "ok" : refusal.code(),
-        "device",
-        asker.device().name(),
-        "user",
-        core.loggable(asker.user()),
-        "port",
-        asker.port(),
-        "remote_address",
-        asker.remoteAddress(),
-        "protocol",
-        asker.overRadius() ? "radius" : "tacacs",
-        "token",
-        redemption == null ? "" : redemption.tokenId(),
-        "resend",
-        redemption != null && redemption.resend() ? "true" : "");
+        asker.auditFields(
+            "outcome",
+            refusal == null ? "ok" : refusal.code(),
+            core.loggable(asker.user()),
+            "protocol",
+            asker.protocol(),
+            "token",
+            redemption == null ? "" : redemption.tokenId(),
+            "resend",
+            redemption != null && redemption.resend() ? "true" : ""));
   }
 
   private static Digest sameness(Asker asker, byte[] rest) {

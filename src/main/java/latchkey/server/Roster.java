@@ -13,7 +13,6 @@ import latchkey.consensus.Done;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
-import latchkey.model.SignIn;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.store.StoreClient;
@@ -58,6 +57,8 @@ public final class Roster {
         credential,
         "list_logins",
         () -> ask(query, markIndex, cursor(query, after), limit),
+        "sign_in",
+        signInId(credential),
         "user",
         core.loggable(query.principal()),
         "device",
@@ -77,20 +78,16 @@ public final class Roster {
         credential,
         "close_line",
         () -> close(core.around.layout().homeOf(asker.device()), asker.line()),
-        "device",
-        asker.device().name(),
-        "user",
-        asker.user(),
-        "port",
-        asker.port(),
-        "remote_address",
-        asker.remoteAddress(),
-        "protocol",
-        asker.overRadius() ? "radius" : "tacacs",
-        "reason",
-        reason,
-        "source",
-        source);
+        asker.auditFields(
+            "sign_in",
+            signInId(credential),
+            asker.user(),
+            "protocol",
+            asker.protocol(),
+            "reason",
+            reason,
+            "source",
+            source));
   }
 
   /** One shard's page, for this server's own use. */
@@ -112,15 +109,16 @@ public final class Roster {
   /** The sign-in is judged under a lease, so that a revoked admin cannot lift its own bars. */
   private <T> CompletableFuture<T> asAdmin(
       String credential, String event, Supplier<CompletableFuture<T>> work, String... fields) {
-    SignIn by = core.signInOf(credential);
     CompletableFuture<T> result =
         core.loop
             .call(() -> core.lease.require(Core.HOLD_MS))
             .thenApply(_ -> signIns.authenticateAdmin(credential))
             .thenComposeAsync(_ -> work.get(), core.loop);
-    var all = new ArrayList<>(List.of("sign_in", by.subject().id()));
-    all.addAll(List.of(fields));
-    return core.audited(result, event, _ -> List.of(), all.toArray(String[]::new));
+    return core.audited(result, event, _ -> List.of(), fields);
+  }
+
+  private String signInId(String credential) {
+    return core.signInOf(credential).subject().id();
   }
 
   private LoginCursor cursor(LoginQuery query, String after) {

@@ -27,14 +27,22 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   /** Completes once the record is on disk and, if it ends a shell, the device's shard has it. */
   CompletableFuture<?> keep(Asker asker, Activity activity) {
     CompletableFuture<?> onDisk =
-        audit(
-            "account",
-            "record",
-            activity.kind().word,
-            asker,
-            activity.command(),
-            String.join(" ", activity.details()),
-            activity.attributes());
+        broker
+            .audit()
+            .record(
+                "account",
+                asker.auditFields(
+                    "record",
+                    activity.kind().word,
+                    asker.user(),
+                    "protocol",
+                    asker.protocol(),
+                    "command",
+                    activity.command(),
+                    "details",
+                    String.join(" ", activity.details()),
+                    "attributes",
+                    activity.attributes()));
     if (activity.kind() == Activity.Kind.START) {
       broker.logins().shellStarted(asker, activity.task());
     }
@@ -51,39 +59,11 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   /** Records a request of a kind that is always refused, so that the broker never saw it. */
   void auditUnsupported(String event, Asker asker, String details) {
     String user = broker.loggable(asker.user());
-    var named = new Asker(device, user, asker.port(), asker.remoteAddress(), asker.overRadius());
-    audit(event, "outcome", "unsupported", named, "", details, "");
-  }
-
-  private CompletableFuture<Void> audit(
-      String event,
-      String name,
-      String value,
-      Asker asker,
-      String command,
-      String details,
-      String attributes) {
-    return broker
+    broker
         .audit()
         .record(
             event,
-            name,
-            value,
-            "device",
-            device.name(),
-            "user",
-            asker.user(),
-            "port",
-            asker.port(),
-            "remote_address",
-            asker.remoteAddress(),
-            "protocol",
-            asker.overRadius() ? "radius" : "tacacs",
-            "command",
-            command,
-            "details",
-            details,
-            "attributes",
-            attributes);
+            asker.auditFields(
+                "outcome", "unsupported", user, "protocol", asker.protocol(), "details", details));
   }
 }
