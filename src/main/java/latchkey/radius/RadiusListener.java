@@ -3,9 +3,9 @@ package latchkey.radius;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import latchkey.linux.Poller;
+import latchkey.linux.PollingThread;
 import latchkey.linux.UdpPort;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,19 +17,19 @@ public final class RadiusListener implements AutoCloseable {
   /** After this many, the replies that are ready get their turn. */
   private static final int DATAGRAMS_PER_TURN = 64;
 
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(1);
+  private static final long IDLE_US = TimeUnit.MINUTES.toMicros(1);
 
   private final Poller poller = new Poller();
   private final UdpPort socket;
   private final Responder responder;
-  private final Thread thread;
-  private boolean stopping;
+  private final PollingThread thread;
 
   private RadiusListener(UdpPort socket, Responder responder) {
     this.socket = socket;
     this.responder = responder;
     poller.watch(socket.fd(), this::receiveSome, true, false);
-    thread = Thread.ofPlatform().name("radius-" + socket.port()).daemon().unstarted(this::run);
+    thread =
+        new PollingThread("radius-" + socket.port(), poller, () -> poller.poll(IDLE_US), () -> {});
     thread.start();
   }
 
@@ -50,20 +50,7 @@ public final class RadiusListener implements AutoCloseable {
   /** Returns once the port is closed. */
   @Override
   public void close() {
-    poller.execute(() -> stopping = true);
-    try {
-      thread.join(STOP_PATIENCE);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private void run() {
-    try (poller) {
-      while (!stopping) {
-        poller.poll(TimeUnit.MINUTES.toMicros(1));
-      }
-    }
+    thread.stop();
   }
 
   private void receiveSome() {

@@ -23,12 +23,11 @@ public final class TacacsListener implements AutoCloseable {
 
   private static final int QUEUED_CONNECTIONS = 65_536;
 
-  private final Sockets sockets = new Sockets();
-  private final List<Worker> workers = new ArrayList<>();
-  private final List<Integer> unserved = new ArrayList<>();
-  private int port;
+  private final List<Worker> workers;
+  private final int port;
 
-  private TacacsListener(int port) {
+  private TacacsListener(List<Worker> workers, int port) {
+    this.workers = workers;
     this.port = port;
   }
 
@@ -37,20 +36,25 @@ public final class TacacsListener implements AutoCloseable {
       InetSocketAddress address, Clients clients, int maxConnections, int threads)
       throws IOException {
     var admission = new Admission(clients, maxConnections);
-    var listener = new TacacsListener(address.getPort());
+    var sockets = new Sockets();
+    var opened = new ArrayList<Integer>();
+    var workers = new ArrayList<Worker>();
+    int each = Math.ceilDiv(QUEUED_CONNECTIONS, QUEUE_LENGTH * threads);
     try {
-      InetAddress host = listener.sockets.widened(address.getAddress());
-      int socketsEach = Math.ceilDiv(QUEUED_CONNECTIONS, QUEUE_LENGTH * threads);
-      for (int i = 0; i < threads; i++) {
-        while (listener.unserved.size() < socketsEach) {
-          listener.unserved.add(listener.listen(host));
-        }
-        listener.workers.add(new Worker("tacacs-" + i, listener.unserved, clients, admission));
-        listener.unserved.clear();
+      InetAddress host = sockets.widened(address.getAddress());
+      int port = address.getPort();
+      for (int i = 0; i < threads * each; i++) {
+        opened.add(Linux.checked("socket", sockets.open(Sockets.Type.TCP, host)));
+        port = listen(sockets, opened.getLast(), new InetSocketAddress(host, port), i == 0);
       }
-      return listener;
+      for (int i = 0; i < threads; i++) {
+        List<Integer> own = opened.subList(i * each, (i + 1) * each);
+        workers.add(new Worker("tacacs-" + i, own, clients, admission));
+      }
+      return new TacacsListener(workers, port);
     } catch (UncheckedIOException e) {
-      listener.close();
+      workers.forEach(Worker::stop); // each closes its own sockets
+      opened.stream().skip((long) workers.size() * each).forEach(sockets::close);
       throw e.getCause();
     }
   }
@@ -63,28 +67,20 @@ public final class TacacsListener implements AutoCloseable {
   @Override
   public void close() {
     workers.forEach(Worker::stop);
-    unserved.forEach(sockets::close);
-    unserved.clear();
   }
 
-  private int listen(InetAddress host) {
-    int fd = Linux.checked("socket", sockets.open(Sockets.Type.TCP, host));
-    try {
-      sockets.set(fd, Option.REUSE_ADDRESS);
-      sockets.set(fd, Option.NO_DELAY); // accepted sockets inherit it
-      // The first socket binds before it agrees to share. Otherwise a second server that was given
-      // the same port would start, and quietly take half of the devices.
-      if (!workers.isEmpty() || !unserved.isEmpty()) {
-        sockets.set(fd, Option.REUSE_PORT);
-      }
-      sockets.bind(fd, new InetSocketAddress(host, port));
+  /** Returns the port, which the kernel chooses if the address has none. */
+  private static int listen(Sockets sockets, int fd, InetSocketAddress address, boolean first) {
+    sockets.set(fd, Option.REUSE_ADDRESS);
+    sockets.set(fd, Option.NO_DELAY); // accepted sockets inherit it
+    // The first socket binds before it agrees to share. Otherwise a second server that was given
+    // the same port would start, and quietly take half of the devices.
+    if (!first) {
       sockets.set(fd, Option.REUSE_PORT);
-      sockets.listen(fd);
-      port = sockets.localPort(fd);
-      return fd;
-    } catch (UncheckedIOException e) {
-      sockets.close(fd);
-      throw e;
     }
+    sockets.bind(fd, address);
+    sockets.set(fd, Option.REUSE_PORT);
+    sockets.listen(fd);
+    return sockets.localPort(fd);
   }
 }

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
+import latchkey.linux.PollingThread;
 import latchkey.linux.Sockets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,23 +25,21 @@ final class Worker {
 
   private static final int MAX_GIVE_WAY_MS = 250;
 
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(1);
-
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
   final Batch batch = new Batch();
   final Clients clients;
   final Admission admission;
   private final List<Door> doors;
-  private final Thread thread;
-  private boolean stopping;
+  private final PollingThread thread;
+  private long sweepAtMs = monotonicMs() + SWEEP_MS;
 
   Worker(String name, List<Integer> listening, Clients clients, Admission admission) {
     this.doors = listening.stream().map(Door::new).toList();
     this.clients = clients;
     this.admission = admission;
     doors.forEach(door -> door.watch(true));
-    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+    thread = new PollingThread(name, poller, this::turn, batch::close);
     thread.start();
   }
 
@@ -50,28 +48,17 @@ final class Worker {
   }
 
   void stop() {
-    poller.execute(() -> stopping = true);
-    try {
-      thread.join(STOP_PATIENCE);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    thread.stop();
   }
 
-  private void run() {
-    try (poller;
-        batch) {
-      long sweepAtMs = monotonicMs() + SWEEP_MS;
-      while (!stopping) {
-        poller.pollDescriptors(MILLISECONDS.toMicros(SWEEP_MS));
-        batch.serve();
-        poller.runTasks();
-        giveWay();
-        if (monotonicMs() >= sweepAtMs) {
-          sweepAtMs = monotonicMs() + SWEEP_MS;
-          sweep();
-        }
-      }
+  private void turn() {
+    poller.pollDescriptors(MILLISECONDS.toMicros(SWEEP_MS));
+    batch.serve();
+    poller.runTasks();
+    giveWay();
+    if (monotonicMs() >= sweepAtMs) {
+      sweepAtMs = monotonicMs() + SWEEP_MS;
+      sweep();
     }
   }
 
