@@ -8,6 +8,7 @@ RECEIPT_S = 60
 EXPIRY_SLACK_S = 1
 WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
+OVERTAKINGS = 5
 
 
 def is_entitled(history, call):
@@ -119,6 +120,11 @@ def _authorize(history, call):
     return live and role_permits(history, call)
 
 
+def _change(history, call):
+    """An edit of the estate that others overtake five times may fail with `conflict`."""
+    return call.reason != "conflict" or history.marks.overtakings(call) < OVERTAKINGS
+
+
 def _may_be_stopped(history, call):
     return history.marks.may_have_killed(call) or history.marks.may_be_blocked(call)
 
@@ -136,6 +142,6 @@ _RULES = {
     "command": _authorize,
     "start": _always,
     "stop": _always,
-    "change": _always,
+    "change": _change,
 }
 OPS = tuple(_RULES)

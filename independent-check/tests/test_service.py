@@ -3,10 +3,11 @@ import io
 import math
 
 from checker import report
-from record import GARBLED, NO, SILENT, Fault
+from record import GARBLED, NO, SILENT, UNSENT, Fault
 from tests.stories import NO_LEASE, USED, Story
 
 STALE = {"answer": NO, "reason": "This region has been cut off for too long."}
+CONFLICT = {"answer": NO, "reason": "conflict"}
 
 
 class Service(Story):
@@ -53,6 +54,33 @@ class Service(Story):
         self.redeem(200.2, "resent", "u", server="east", answer=SILENT)
         self.redeem(201, "resent", "u", **STALE)
         self.assertTrue(self.tally("S1").violations)
+
+    def test_an_edit_may_conflict_only_after_five_others(self):
+        self.change(10, [], took=5, **CONFLICT)
+        for index in range(1, 5):
+            self.change(10 + index, [], index=index)
+        self.change(5, [], index=0)
+        self.fault("kill", "central-server", 14.1, 14.3)
+        self.change(14.2, [], server="central", answer=UNSENT)
+        self.revoke(14.4, "other", index=5)
+        self.change(16, [], index=7)
+        self.breaks("S1")
+        self.change(14.6, [], index=6)
+        self.holds("S1")
+
+    def test_edits_that_a_server_may_have_lacked_overtake_once(self):
+        self.change(10, [], took=5, **CONFLICT)
+        for index, at in enumerate([9, 9.5, 11, 12, 13]):
+            self.change(at, [], index=index)
+        self.breaks("S1")
+        self.change(14, [], index=5)
+        self.holds("S1")
+
+    def test_a_mark_may_not_conflict(self):
+        self.revoke(10, "other", took=6, **CONFLICT)
+        for index in range(1, 6):
+            self.change(10 + index, [], index=index)
+        self.breaks("S1")
 
     def test_no_fault_excuses_a_forgotten_login(self):
         self.fault("wipe", "west-store-0", 10, 11)
