@@ -1,9 +1,11 @@
 """Revocations and locks in a connected cluster."""
 
+import dataclasses
 import time
 
 from checker.timeline import DENY_S
 from clients import totp
+from clients.devices import Use
 from record import NO, YES
 from scenarios.scene import expect
 
@@ -66,3 +68,38 @@ def removed_principal_loses_its_login(scene):
     calls = scene.commands(login, scene.fleet.servers)
     expect(all(call.is_verdict for call in calls), "every server to deny", *calls)
     return f"{len(calls)} servers denied 2 s after the removal"
+
+
+def no_spelling_escapes_a_revocation(scene):
+    token, server = scene.token("west"), scene.server("west")
+    login = scene.redeem(token, user=token.user.upper())
+    spellings = [token.user, token.user.title(), token.user.upper()]
+    shells = [Use(token, line=login.line, user=each) for each in spellings]
+    for shell in shells:
+        scene.expect_permitted(shell)
+    call = scene.devices.redeem(server, Use(token, line=login.line))
+    expect(call.is_verdict, "the token to be spent for every spelling", call)
+    scene.revoke("east", login)
+    time.sleep(DENY_S)
+    for shell in shells:
+        scene.expect_revoked(shell)
+    return f"{len(spellings)} spellings of a name shared one token, login and revocation"
+
+
+def moved_device_loses_its_logins(scene):
+    """It is moved back too, since a login that the move had only hidden would then work again."""
+    token = scene.token("central", "iosxr")
+    unspent, device = scene.token("central", "iosxr"), token.device
+    login = scene.redeem(token)
+    scene.expect_permitted(login, scene.fleet.servers)
+    for region in ("east", device.region):
+        moved = {**dataclasses.asdict(device), "region": region}
+        call = scene.api.apply(scene.server("west"), scene.admin, {"devices": [moved]})
+        expect(call.answer == YES, "the move to be saved", call)
+        time.sleep(DENY_S)
+        calls = scene.commands(login, scene.fleet.servers)
+        expect(all(call.is_verdict for call in calls), "every server to deny", *calls)
+    call = scene.devices.redeem(scene.server("central"), Use(unspent))
+    expect(call.is_verdict, "a token from before the move to be refused", call)
+    scene.expect_permitted(scene.redeem(scene.token("central", "iosxr")))
+    return "its login and its token were dead in the new region, and back in the old one"

@@ -30,6 +30,8 @@ GROUPS = {
     "directory": [
         authority.only_admins_change_the_directory,
         authority.one_invitation_three_regions,
+        marks.no_spelling_escapes_a_revocation,
+        marks.moved_device_loses_its_logins,
         lost_write.spent_code_and_mark_after_a_wipe,
         lost_write.spent_code_and_mark_after_a_rollback,
     ],
