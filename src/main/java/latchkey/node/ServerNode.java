@@ -45,6 +45,7 @@ public final class ServerNode {
   private final Node node;
   private final Keyring keyring;
   private final Metrics metrics = new Metrics();
+  private volatile boolean devicePortsOpen;
 
   private ServerNode(ServerConfig config) throws IOException {
     this.config = config;
@@ -63,9 +64,15 @@ public final class ServerNode {
     BrokerMetrics.register(metrics, broker, node.loop, region);
     node.own(
         ApiServer.start(
-            config.api().resolve(), node.config.keys().api(), broker, node.id(), metrics));
+            config.api().resolve(),
+            node.config.keys().api(),
+            broker,
+            node.id(),
+            metrics,
+            () -> devicePortsOpen));
     broker.whenOpen().join();
     node.own(DevicePorts.open(devicePorts(), broker));
+    devicePortsOpen = true;
     node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());

@@ -3,6 +3,7 @@ package latchkey.server.api;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
 import latchkey.link.CertifiedKey;
 import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
@@ -26,7 +27,8 @@ public final class ApiServer implements AutoCloseable {
       CertifiedKey certificate,
       Broker broker,
       String processId,
-      Metrics metrics)
+      Metrics metrics,
+      BooleanSupplier devicePortsOpen)
       throws IOException {
     var changes = new ChangeEndpoints(broker);
     var endpoints = new ArrayList<Endpoint>(changes.all());
@@ -34,7 +36,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new CredentialEndpoints(broker).all());
     endpoints.addAll(new LoginEndpoints(broker).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());
-    endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());
+    endpoints.addAll(new StatusEndpoints(broker, processId, metrics, devicePortsOpen).all());
     return new ApiServer(
         changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));
   }

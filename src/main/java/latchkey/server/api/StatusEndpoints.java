@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Metrics;
@@ -14,7 +16,8 @@ import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 
 /** What operators, load balancers and Prometheus ask. */
-record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
+record StatusEndpoints(
+    Broker broker, String processId, Metrics metrics, BooleanSupplier devicePortsOpen) {
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/status", _ -> completedFuture(status())),
@@ -39,6 +42,10 @@ record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
     Standing standing = broker.status().standing();
     if (!standing.serves()) {
       throw new Refused(standing.refusal());
+    }
+    if (!devicePortsOpen.getAsBoolean()) {
+      throw new Refused(
+          Refusal.NO_LEASE, "This server's device ports are not open yet. Try again.");
     }
     return Reply.text(standing.label() + "\n");
   }

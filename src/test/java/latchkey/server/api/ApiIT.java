@@ -1,7 +1,15 @@
 package latchkey.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.fail;
 
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -9,11 +17,13 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import latchkey.config.Endpoint;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -271,6 +281,43 @@ class ApiIT {
         assertThat(again.at("/diff/changed").asInt()).isZero();
       }
     }
+  }
+
+  /** As a balancer does: it asks without pause, and sends devices at the first yes. */
+  @Test
+  void aRestartedServerIsReadyOnlyOnceItsDevicePortsAreOpen() throws Exception {
+    LabFile.Server server = lab.file().servers().getLast();
+    var ready = HttpRequest.newBuilder(URI.create(server.api() + "/readyz")).build();
+    InetSocketAddress tacacs = Endpoint.parse(server.tacacs()).resolve();
+    InetSocketAddress radius = Endpoint.parse(server.radius()).resolve();
+    lab.kill(List.of(server.id()), false);
+    // Without its witness the server gets no lease, so the API is in use before one comes.
+    var stores = lab.file().regions().getLast().stores().stream().map(LabFile.Member::id).toList();
+    lab.pause(stores);
+    lab.start(List.of(server.id()));
+    askUntil(ready, 503);
+    lab.resume(stores);
+
+    askUntil(ready, 200);
+
+    assertThatNoException()
+        .isThrownBy(() -> new Socket(tacacs.getAddress(), tacacs.getPort()).close());
+    assertThatExceptionOfType(BindException.class)
+        .isThrownBy(() -> new DatagramSocket(radius).close());
+  }
+
+  private static void askUntil(HttpRequest request, int status) throws InterruptedException {
+    Instant end = Instant.now().plusSeconds(60);
+    while (Instant.now().isBefore(end)) {
+      try {
+        if (http.send(request, BodyHandlers.discarding()).statusCode() == status) {
+          return;
+        }
+      } catch (IOException notListening) {
+        Thread.sleep(20);
+      }
+    }
+    fail("%s never gave %d", request.uri(), status);
   }
 
   private JsonNode refusal(LabFile.Engineer engineer, String password, int stepsAhead)
