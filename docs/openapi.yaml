@@ -185,7 +185,7 @@ paths:
   /readyz:
     get:
       operationId: readiness
-      summary: Whether this server is current or cut, and so can answer devices.
+      summary: Whether this server can answer devices, being current or cut with its device ports open.
       security: []
       responses:
         "200": {description: It is., content: {text/plain: {}}}
@@ -469,7 +469,7 @@ components:
       properties:
         state: {type: string, enum: [current, cut, unsure, stale]}
         mark_index: {type: integer}
-        confirmation_age_ms: {type: integer}
+        confirmation_age_ms: {type: integer, description: The ceiling while this server knows of no confirmation.}
     ClusterReply:
       type: object
       required: [seen_from, regions]
@@ -483,7 +483,7 @@ components:
         name: {type: string}
         state: {type: string, enum: [current, cut, stale, unreachable]}
         mark_index: {type: integer}
-        confirmation_age_ms: {type: integer}
+        confirmation_age_ms: {type: integer, description: Absent if the region is unreachable or was never confirmed.}
         ceiling_left_ms: {type: integer}
         processes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Node:

@@ -9,6 +9,7 @@ public record ClusterReply(String seenFrom, List<Region> regions) {
    * A region, as its witness describes it.
    *
    * @param state "current", "cut", "stale" or "unreachable"
+   * @param confirmationAgeMs also absent if the region was never confirmed
    */
   public record Region(
       String name,

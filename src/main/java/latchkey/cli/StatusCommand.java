@@ -47,17 +47,15 @@ final class StatusCommand implements Callable<Integer> {
         : Commands.describe(failure);
   }
 
-  private static String describe(ClusterReply cluster) {
+  static String describe(ClusterReply cluster) {
     var text = new StringBuilder();
     for (ClusterReply.Region region : cluster.regions()) {
       text.append(region.name()).append(": ").append(region.state());
-      if (region.confirmationAgeMs() != null && region.ceilingLeftMs() != null) {
-        text.append(
-            ", mark index %d, confirmed %s ago, %s to the ceiling"
-                .formatted(
-                    region.markIndex(),
-                    time(region.confirmationAgeMs()),
-                    time(region.ceilingLeftMs())));
+      if (region.markIndex() != null) {
+        text.append(", mark index ")
+            .append(region.markIndex())
+            .append(", ")
+            .append(confirmation(region));
       }
       text.append('\n');
       for (ClusterReply.Node node : region.processes()) {
@@ -69,6 +67,13 @@ final class StatusCommand implements Callable<Integer> {
       }
     }
     return text + "Seen from " + cluster.seenFrom() + ".";
+  }
+
+  private static String confirmation(ClusterReply.Region region) {
+    return region.confirmationAgeMs() == null || region.ceilingLeftMs() == null
+        ? "never confirmed"
+        : "confirmed %s ago, %s to the ceiling"
+            .formatted(time(region.confirmationAgeMs()), time(region.ceilingLeftMs()));
   }
 
   private static String time(long ms) {

@@ -27,7 +27,11 @@ import latchkey.wire.Bytes;
 
 /** One server's logic. Any thread may call it; results may complete on the loop, so never block. */
 public final class Broker {
-  /** What a server says of itself. */
+  /**
+   * What a server says of itself.
+   *
+   * @param confirmationAgeMs the ceiling, while the server knows of no confirmation
+   */
   public record Status(Standing standing, long markIndex, long confirmationAgeMs) {}
 
   private static final long OPEN_ANYWAY_MS = 5000;
@@ -128,7 +132,11 @@ public final class Broker {
   }
 
   public Status status() {
-    return new Status(core.lease.standing(), core.mirror.index(), core.lease.confirmationAgeMs());
+    long ageMs = core.lease.confirmationAgeMs();
+    return new Status(
+        core.lease.standing(),
+        core.mirror.index(),
+        ConfirmationAge.isNever(ageMs) ? core.settings.stalenessCeiling().toMillis() : ageMs);
   }
 
   /** Whether the loop is so far behind that callers should hold back new requests. */

@@ -6,6 +6,7 @@ import latchkey.api.ClusterReply.Node;
 import latchkey.consensus.MemberStatus;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
+import latchkey.server.ConfirmationAge;
 import latchkey.server.Survey;
 import latchkey.store.RegionReport;
 
@@ -34,7 +35,7 @@ record ClusterPicture(Layout layout, Settings settings, Survey survey) {
         name,
         report.standing().label(),
         report.markIndex(),
-        report.confirmationAgeMs(),
+        ConfirmationAge.isNever(report.confirmationAgeMs()) ? null : report.confirmationAgeMs(),
         ceilingLeftMs,
         nodes);
   }

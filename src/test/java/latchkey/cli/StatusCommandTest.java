@@ -1,0 +1,26 @@
+package latchkey.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.api.ClusterReply;
+import latchkey.api.ClusterReply.Region;
+import org.junit.jupiter.api.Test;
+
+class StatusCommandTest {
+  @Test
+  void aRegionIsConfirmedOrNeverWasOrDidNotSay() {
+    var regions =
+        List.of(
+            new Region("west", "cut", 7L, 90_000L, 14_310_000L, List.of()),
+            new Region("central", "stale", 0L, null, 0L, List.of()),
+            new Region("east", "unreachable", null, null, null, List.of()));
+
+    assertThat(StatusCommand.describe(new ClusterReply("west-server-0", regions)).lines())
+        .containsExactly(
+            "west: cut, mark index 7, confirmed 1m30s ago, 3h58m to the ceiling",
+            "central: stale, mark index 0, never confirmed",
+            "east: unreachable",
+            "Seen from west-server-0.");
+  }
+}

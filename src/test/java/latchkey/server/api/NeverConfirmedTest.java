@@ -1,0 +1,61 @@
+package latchkey.server.api;
+
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import latchkey.api.ClusterReply;
+import latchkey.model.Layout;
+import latchkey.model.Settings;
+import latchkey.model.Standing;
+import latchkey.server.Survey;
+import latchkey.simulation.Tally;
+import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.World;
+import latchkey.store.RegionReport;
+import org.junit.jupiter.api.Test;
+
+/** A region that starts for the first time without a directory majority. */
+class NeverConfirmedTest {
+  private static final Settings SETTINGS = Settings.parse(Map.of());
+
+  @Test
+  void itsServersGiveTheCeilingAsTheAge() {
+    var world = new World(new Scheduler(1), SETTINGS, new Tally());
+    world.cutOff(WEST);
+    world.nodes().forEach(Node::start);
+    Server server = world.servers(WEST).getFirst();
+
+    world.runUntil(() -> server.status().standing() == Standing.STALE);
+
+    assertThat(server.status().confirmationAgeMs())
+        .isEqualTo(SETTINGS.stalenessCeiling().toMillis());
+  }
+
+  @Test
+  void theClusterGivesItNoAgeThoughALongCutKeepsItsOwn() {
+    long aYearMs = 365 * 86_400_000L;
+
+    assertThat(seenWithAge(57 * aYearMs).confirmationAgeMs()).isNull();
+    assertThat(seenWithAge(57 * aYearMs).ceilingLeftMs()).isZero();
+    assertThat(seenWithAge(aYearMs).confirmationAgeMs()).isEqualTo(aYearMs);
+  }
+
+  private static ClusterReply.Region seenWithAge(long ageMs) {
+    var layout =
+        new Layout(
+            List.of(
+                new Layout.Region("west", 1),
+                new Layout.Region("central", 1),
+                new Layout.Region("east", 1)));
+    var survey =
+        new Survey(Map.of(), Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of())));
+    return new ClusterPicture(layout, SETTINGS, survey)
+        .seenFrom("east-server-0")
+        .regions()
+        .getFirst();
+  }
+}
