@@ -89,6 +89,13 @@ BUGS = {
         ("store/Lines", "open != null && line.kind() == LineKind.SHARED &&", "false &&"),
         ("store/OpenLine", "case SHARED -> Refusal.BARRED", "case SHARED -> null"),
     ],
+    "a-stop-ends-the-oldest-login": [
+        (
+            "store/Lines",
+            "Matching.named(open.unstopped(), stop.task())",
+            "open.unstopped().stream().findFirst()",
+        )
+    ],
     "no-floor": [("consensus/floor/Floor", "log.compareTo(current) >= 0", "true")],
     "time-from-the-leaders-clock": [
         ("consensus/GroupClock", "loop.monotonicMs() + estimateOffsetMs", "loop.wallMs()")

@@ -24,6 +24,11 @@ public record Line(String device, String user, String remoteAddress, String port
     return kind == LineKind.UNASKED && port.startsWith(RADIUS);
   }
 
+  /** Whether a shell's start and stop records carry an id of its own. Junos counts commands. */
+  public boolean hasTaskIds() {
+    return kind != LineKind.UNASKED || isOverRadius();
+  }
+
   /** The port as the device names it. */
   public String devicePort() {
     return isOverRadius() ? port.substring(RADIUS.length()) : port;

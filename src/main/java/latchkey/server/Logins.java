@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
 import latchkey.model.Line;
-import latchkey.model.LineKind;
 import latchkey.model.Names;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -56,10 +56,10 @@ public final class Logins {
     return result.whenComplete((redemption, failure) -> audit(asker, redemption, failure));
   }
 
-  /** Ties a shell to its login where that helps to tell its stop record from an older shell's. */
+  /** Ties a shell to its login, so that its stop record ends no other. */
   public void shellStarted(Asker asker, String task) {
     Line line = asker.line();
-    if (line.kind() == LineKind.OWN_PORT && !task.isEmpty()) {
+    if (line.hasTaskIds() && !task.isEmpty()) {
       core.loop.execute(
           () -> tell(asker, new StoreCommand.Start(line, task), Core.DEVICE_PATIENCE_MS));
     }
@@ -69,13 +69,15 @@ public final class Logins {
    * Counts a shell's stop record toward closing its line. Fails unless the shard has it within 2 s.
    *
    * @param record the record's own fields: alike in each copy of it, and unlike any other shell's
-   * @param elapsedMs how long the shell ran, or 0 if the device does not say
+   * @param elapsedMs how long the shell ran, if the device says
    */
   public CompletableFuture<Done> shellStopped(
-      Asker asker, String task, List<String> record, long elapsedMs) {
+      Asker asker, String task, List<String> record, OptionalLong elapsedMs) {
     Line line = asker.line();
     Digest identity = sameness(asker, String.join("\0", record).getBytes(UTF_8));
-    var stop = new StoreCommand.Stop(line, task, identity, elapsedMs);
+    var plain = new StoreCommand.Stop(line, task, identity, elapsedMs.orElse(0));
+    StoreCommand.FromServer stop =
+        elapsedMs.isPresent() ? new StoreCommand.TimedStop(plain) : plain;
     return core.loop.call(
         () -> {
           var result =

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.feed.Mirror;
@@ -32,9 +33,6 @@ final class Lines {
 
   /** Longer than a device and a server together keep resending one record. */
   private static final long STOP_MEMORY_MS = 90_000;
-
-  /** How much longer than its login a shell may seem to have run, through rounding and delay. */
-  private static final long ELAPSED_SLACK_MS = 10_000;
 
   private static final long SWEEP_PERIOD_MS = 20;
   private static final int SWEEP_BATCH = 200;
@@ -116,29 +114,62 @@ final class Lines {
     logins.put(login);
   }
 
-  void start(Line line, String task) {
+  /** Ties a shell's task id to the login that has just opened it. */
+  void start(Line line, String task, long nowMs) {
     OpenLine open = lines.get(line);
-    if (open != null && line.kind() == LineKind.OWN_PORT) {
-      replace(open, open.logins.size() - 1, open.logins.getLast().withTask(task));
+    if (open == null) {
+      return;
     }
+    if (line.kind() == LineKind.OWN_PORT) {
+      replace(open, open.logins.getLast().withTask(task));
+      return;
+    }
+    List<Login> recent = Matching.recent(open.logins, nowMs);
+    if (Matching.named(recent, task).isPresent()) {
+      return;
+    }
+    List<Login> unstopped = recent.stream().filter(login -> !login.stopped()).toList();
+    unstopped.reversed().stream()
+        .filter(login -> login.task().isEmpty())
+        .findFirst()
+        .ifPresentOrElse(
+            login -> replace(open, login.withTask(task)),
+            // There are more tasks than logins, so one of these ties may be wrong.
+            () -> unstopped.forEach(login -> replace(open, login.withTask(""))));
   }
 
+  /** Where the task id leaves a choice, the oldest login goes, so that no good shell is denied. */
   void stop(StoreCommand.Stop stop, long nowMs) {
+    stop(stop, nowMs, possible -> possible.stream().findFirst());
+  }
+
+  void timedStop(StoreCommand.Stop stop, long nowMs) {
+    stop(stop, nowMs, possible -> Matching.byAge(possible, stop.elapsedMs(), nowMs));
+  }
+
+  private void stop(
+      StoreCommand.Stop stop, long nowMs, Function<List<Login>, Optional<Login>> choose) {
     OpenLine open = lines.get(stop.line());
     if (stops.putIfAbsent(stop.record(), new SeenStop(stop.record(), nowMs)) != null
         || open == null) {
       return;
     }
-    if (open.bar != null && open.bar.owedStops() > 0) {
+    if (open.line.kind() == LineKind.OWN_PORT) {
+      if (!isFromAnEarlierShell(stop, open, nowMs)) {
+        close(open.line);
+      }
+      return;
+    }
+    Optional<Login> named = Matching.named(open.unstopped(), stop.task());
+    if (named.isPresent()) {
+      replace(open, named.get().asStopped());
+    } else if (open.bar != null && open.bar.owedStops() > 0) {
       setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() - 1);
-    } else if (isFromAnEarlierShell(stop, open, nowMs)) {
-      return;
-    } else if (open.line.kind() == LineKind.OWN_PORT) {
-      close(open.line);
-      return;
-    } else if (open.stopped < open.logins.size()) {
-      replace(open, open.stopped, open.logins.get(open.stopped).asStopped());
-      open.stopped++;
+    } else if (!isOlderThanItsLine(stop, open, nowMs)) {
+      // It takes the task, so that a start record which comes late is tied to no other login.
+      choose
+          .apply(Matching.possible(open.unstopped(), stop.task()))
+          .ifPresent(login -> replace(open, login.withTask(stop.task()).asStopped()));
     }
     if (!open.awaitsStops()) {
       close(open.line);
@@ -221,8 +252,11 @@ final class Lines {
       return !stop.task().equals(newest.task());
     }
     boolean replaced = !stop.task().isEmpty() && stop.task().equals(newest.formerTask());
-    return replaced
-        || stop.elapsedMs() > nowMs - open.logins.getFirst().openedAtMs() + ELAPSED_SLACK_MS;
+    return replaced || isOlderThanItsLine(stop, open, nowMs);
+  }
+
+  private static boolean isOlderThanItsLine(StoreCommand.Stop stop, OpenLine open, long nowMs) {
+    return stop.elapsedMs() > nowMs - open.openedAtMs() + Matching.ELAPSED_SLACK_MS;
   }
 
   private void bar(OpenLine open, long nowMs) {
@@ -240,8 +274,8 @@ final class Lines {
     bars.put(open.line, open.bar);
   }
 
-  private void replace(OpenLine open, int at, Login login) {
-    open.logins.set(at, login);
+  private void replace(OpenLine open, Login login) {
+    open.put(login);
     logins.put(login);
   }
 
@@ -262,10 +296,7 @@ final class Lines {
     sweptNumber = in.readLong();
     sweptIndex = in.readLong();
     for (Login login : LOGINS.readAll(in)) {
-      OpenLine open = lines.computeIfAbsent(login.line(), OpenLine::new);
-      open.logins.add(login);
-      open.stopped += login.stopped() ? 1 : 0;
-      logins.put(login);
+      replace(lines.computeIfAbsent(login.line(), OpenLine::new), login);
     }
     for (OpenLine.Bar bar : BARS.readAll(in)) {
       setBar(

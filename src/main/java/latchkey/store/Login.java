@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number its place among the shard's logins
  * @param mintNumber its token's place among the shard's mints
- * @param stopped on a line with several logins, the count matters and not which of them have it
- * @param task the device's name for its shell, on a port of its own; empty until that is known
+ * @param stopped on a line with several logins this and the task are guesses, by {@link Matching}
+ * @param task the device's name for its shell; empty while that is unknown
  * @param formerTask the same for the shell that it replaced, whose stop record may still come
  */
 public record Login(

@@ -1,13 +1,15 @@
 package latchkey.store;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import latchkey.feed.Mirror;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/** The logins on one line, oldest first, and its bar. */
+/** The logins on one line, and its bar. */
 final class OpenLine {
   /**
    * @param untilMs it lifts by itself then
@@ -16,12 +18,16 @@ final class OpenLine {
    */
   record Bar(Line line, long untilMs, long lifetimeMs, int owedStops) {}
 
+  private static final Comparator<Login> BY_NUMBER = Comparator.comparingLong(Login::number);
+  private static final Comparator<Login> ORDER =
+      Comparator.comparing(Login::stopped).reversed().thenComparing(BY_NUMBER);
+
   final Line line;
 
-  /** Those that have a stop come first. */
+  /** Those that have a stop, then the rest, each oldest first. The last keeps the line open. */
   final List<Login> logins = new ArrayList<>(1);
 
-  int stopped;
+  private int stopped;
   @Nullable Bar bar;
 
   // What the marks say of the logins, worked out again only when a mark may have hit them.
@@ -73,8 +79,28 @@ final class OpenLine {
     logins.add(login);
   }
 
+  /** Adds the login, or replaces the unstopped one with its number. */
+  void put(Login login) {
+    int old = Collections.binarySearch(unstopped(), login, BY_NUMBER);
+    if (old >= 0) {
+      unstopped().remove(old);
+    }
+    logins.add(-1 - Collections.binarySearch(logins, login, ORDER), login);
+    stopped += login.stopped() ? 1 : 0;
+  }
+
+  List<Login> unstopped() {
+    return logins.subList(stopped, logins.size());
+  }
+
+  /** When its oldest login opened. It must have one. */
+  long openedAtMs() {
+    long firstMs = logins.getFirst().openedAtMs();
+    return stopped < logins.size() ? Math.min(firstMs, logins.get(stopped).openedAtMs()) : firstMs;
+  }
+
   void remove(Login login) {
-    logins.remove(login);
+    logins.remove(Collections.binarySearch(logins, login, ORDER));
     stopped -= login.stopped() ? 1 : 0;
     if (dead > 0) {
       checkedAt = -1;

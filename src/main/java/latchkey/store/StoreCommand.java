@@ -55,6 +55,9 @@ public sealed interface StoreCommand {
   /** An operator vouches that no shell is left on the line. Gives {@link Done}. */
   record Close(Line line) implements FromServer {}
 
+  /** A stop whose device has said how long the shell ran, even if that is 0. Gives {@link Done}. */
+  record TimedStop(Stop stop) implements FromServer {}
+
   /** Gives a {@link PromiseKeeper.Run}. */
   record BeginRun() implements FromDirectory {}
 

@@ -44,8 +44,10 @@ final class StoreState implements StateMachine<StoreCommand> {
         lines.noteCommand(line, nowMs);
         yield lines.summary(line, nowMs);
       }
-      case StoreCommand.Start(Line line, String task) -> done(() -> lines.start(line, task));
+      case StoreCommand.Start(Line line, String task) -> done(() -> lines.start(line, task, nowMs));
       case StoreCommand.Stop stop -> done(() -> lines.stop(stop, nowMs));
+      case StoreCommand.TimedStop(StoreCommand.Stop stop) ->
+          done(() -> lines.timedStop(stop, nowMs));
       case StoreCommand.Close(Line line) -> done(() -> lines.close(line));
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
       case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep));

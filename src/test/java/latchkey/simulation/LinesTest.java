@@ -179,6 +179,36 @@ class LinesTest {
   }
 
   @InWorlds
+  void aShellThatHasEndedLendsItsLifetimeToNoOther(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var lasting = west.logIn(alice, SWITCH);
+    world.runFor(ofSeconds(30));
+    assertThat(west.logIn(alice, SWITCH).stop()).isEqualTo(DONE);
+
+    world.runFor(ofSeconds(28));
+    assertThat(lasting.run("show version")).isEqualTo(PERMITTED);
+    world.runFor(ofMillis(2100));
+    assertThat(lasting.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void theStopOfAShellThatOutlivedItsLoginEndsNoOther(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var expired = west.logIn(alice, SWITCH);
+    world.runFor(ofSeconds(8));
+    var later = west.logIn(alice, SWITCH);
+    world.runFor(ofSeconds(53));
+
+    assertThat(expired.stop()).isEqualTo(DONE);
+
+    assertThat(later.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void aLoginEndsWithItsLifetimeAndOutlivesItsSignIn(long seed) {
     var world =
         World.threeRegions(seed, Map.of("login_lifetime", "60s", "sign_in_lifetime", "30s"));

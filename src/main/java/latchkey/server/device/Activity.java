@@ -2,6 +2,7 @@ package latchkey.server.device;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import latchkey.model.Names;
 import latchkey.radius.Attribute;
@@ -15,7 +16,7 @@ import latchkey.tacacs.Arguments;
  *
  * @param task the device's name for the shell, or empty
  * @param details its other fields, less any that differ between copies of one record
- * @param elapsedMs how long the shell has run, or 0 if the device does not say
+ * @param elapsedMs how long the shell has run, if the device says
  * @param attributes the whole of a RADIUS record (RFC 2866 §4.1), or empty
  */
 record Activity(
@@ -23,7 +24,7 @@ record Activity(
     String command,
     String task,
     List<String> details,
-    long elapsedMs,
+    OptionalLong elapsedMs,
     String attributes) {
   enum Kind {
     START,
@@ -41,7 +42,7 @@ record Activity(
     Arguments arguments = record.arguments();
     if (record.flags() == AccountingRequest.WATCHDOG) {
       // It only says that a task still runs, so nothing is read from it (RFC 8907 §7.2).
-      return new Activity(Kind.OTHER, "", "", arguments.all(), 0, "");
+      return new Activity(Kind.OTHER, "", "", arguments.all(), OptionalLong.empty(), "");
     }
     String command = arguments.command();
     boolean shell = profile.mayBeShellRecord(arguments.first("service"));
@@ -58,10 +59,10 @@ record Activity(
       kind = command.isEmpty() ? Kind.OTHER : Kind.COMMAND;
     }
     String elapsed = arguments.first("elapsed_time");
-    long elapsedMs =
+    OptionalLong elapsedMs =
         kind == Kind.STOP && SECONDS.matcher(elapsed).matches()
-            ? 1000 * Long.parseLong(elapsed)
-            : 0;
+            ? OptionalLong.of(1000 * Long.parseLong(elapsed))
+            : OptionalLong.empty();
     return new Activity(
         kind, command, arguments.first("task_id"), arguments.withoutCommand(), elapsedMs, "");
   }
@@ -79,7 +80,8 @@ record Activity(
     record
         .integer(Attribute.ACCT_TERMINATE_CAUSE)
         .ifPresent(cause -> details.add("terminate_cause=" + cause));
-    return new Activity(kind, "", task, details, 1000 * elapsed.orElse(0), Transcript.of(record));
+    OptionalLong elapsedMs = elapsed.stream().map(seconds -> 1000 * seconds).findAny();
+    return new Activity(kind, "", task, details, elapsedMs, Transcript.of(record));
   }
 
   private static boolean isNoneOr(String expected, String command) {

@@ -3,6 +3,7 @@ package latchkey.server.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.OptionalLong;
 import latchkey.model.Platform;
 import latchkey.radius.Attribute;
 import latchkey.radius.Secret;
@@ -40,10 +41,10 @@ class ActivityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 12000", "-1, 0", "soon, 0", "99999999999999999999, 0"})
-  void anElapsedTimeThatIsNoNumberCountsAsUnsaid(String said, long elapsedMs) {
+  @CsvSource({"12, 12000", "0, 0", "-1,", "soon,", "99999999999999999999,"})
+  void anElapsedTimeThatIsNoNumberCountsAsUnsaid(String said, Long elapsedMs) {
     assertThat(tacacs(Platform.IOS, AccountingRequest.STOP, "elapsed_time=" + said).elapsedMs())
-        .isEqualTo(elapsedMs);
+        .isEqualTo(elapsedMs == null ? OptionalLong.empty() : OptionalLong.of(elapsedMs));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import latchkey.consensus.Done;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
@@ -88,7 +89,10 @@ public final class Shell {
     elapsedMs = elapsedMs < 0 ? server.world.scheduler().nowMs() - startedMs : elapsedMs;
     stops.add(
         server.ask(
-            broker -> broker.logins().shellStopped(asker, task, List.of(task), elapsedMs),
+            broker ->
+                broker
+                    .logins()
+                    .shellStopped(asker, task, List.of(task), OptionalLong.of(elapsedMs)),
             _ -> Outcome.DONE));
     return stops.getLast();
   }

@@ -1,0 +1,182 @@
+package latchkey.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import latchkey.feed.Delta;
+import latchkey.model.Digest;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Mark;
+import latchkey.model.Minted;
+import latchkey.model.SignIn;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One shared line, and the accounting records of the shells on it. */
+class MatchingTest {
+  private static final long LIFETIME_MS = 60_000;
+  private static final Line LINE = new Line("leaf-1", "alice", "jump-host", "", LineKind.SHARED);
+
+  /** What a device's records give away about whose they are. */
+  enum Clue {
+    TASK,
+    ELAPSED,
+    BOTH
+  }
+
+  private record Shell(Minted token, long openedAtMs) {
+    String task() {
+      return Long.toString(token.serial());
+    }
+  }
+
+  private StoreState state = new StoreState();
+  private long nowMs;
+  private long serial;
+
+  @ParameterizedTest
+  @EnumSource
+  void aLineLivesAsLongAsTheLoginOfItsNewestOpenShell(Clue clue) throws IOException {
+    var random = new Random(clue.name().hashCode());
+    var open = new ArrayList<Shell>();
+    int outlived = 0;
+    for (int step = 0; step < 5000; step++) {
+      pass(random.nextLong(2500, 20_000));
+      if (open.isEmpty() || random.nextInt(open.size() + 2) < 2) {
+        open.add(logIn());
+        if (clue != Clue.ELAPSED) {
+          start(open.getLast());
+        }
+      } else {
+        Shell shell = open.remove(random.nextInt(open.size()));
+        outlived += nowMs >= shell.openedAtMs() + LIFETIME_MS ? 1 : 0;
+        stop(shell, clue != Clue.TASK);
+      }
+      if (random.nextInt(20) == 0) {
+        restartFromASnapshot();
+      }
+
+      long dueMs = open.isEmpty() ? 0 : open.getLast().openedAtMs() + LIFETIME_MS - nowMs;
+      assertThat(liveForMs()).as("step %d", step).isEqualTo(Math.max(0, dueMs));
+    }
+    assertThat(outlived).isGreaterThan(100);
+  }
+
+  @Test
+  void withNoClueAStopSparesTheNewestLogin() {
+    Shell first = logIn();
+    pass(1000);
+    logIn();
+
+    stop(first, false);
+
+    assertThat(liveForMs()).isEqualTo(LIFETIME_MS);
+  }
+
+  @Test
+  void aStartThatItsOwnStopOvertookIsTiedToNoOtherLogin() {
+    Shell brief = logIn();
+    Shell next = logIn();
+    stop(brief, false);
+    start(brief);
+
+    stop(next, false);
+
+    assertThat(liveForMs()).isZero();
+  }
+
+  @Test
+  void aStrayStartDoesNotKeepAnyLoginOpen() {
+    Shell gone = logIn();
+    stop(gone, false);
+    List<Shell> shells = List.of(logIn(), logIn());
+    start(gone);
+    shells.forEach(this::start);
+
+    shells.forEach(shell -> stop(shell, false));
+
+    assertThat(liveForMs()).isZero();
+  }
+
+  @Test
+  void aBarOutlastsTheStopThatSeemsToBeTheRevokedShells() {
+    Shell revoked = logIn();
+    Shell good = logIn();
+    start(revoked); // Each is tied to the other's login.
+    start(good);
+    revoke(revoked);
+
+    stop(good, true);
+    assertThat(state.lines.isBarred(LINE)).isTrue();
+
+    stop(revoked, true);
+    assertThat(state.lines.isBarred(LINE)).isFalse();
+  }
+
+  @Test
+  void aLiveShellsStopDoesNotPayForAShellThatExpiredUnderTheBar() {
+    Shell revoked = logIn();
+    start(revoked);
+    pass(30_000);
+    Shell good = logIn();
+    start(good);
+    revoke(revoked);
+    pass(40_000);
+
+    stop(good, false);
+    assertThat(state.lines.isBarred(LINE)).isTrue();
+
+    stop(revoked, false);
+    assertThat(state.lines.isBarred(LINE)).isFalse();
+  }
+
+  private void pass(long ms) {
+    nowMs += ms;
+    state.advance(nowMs);
+  }
+
+  private Shell logIn() {
+    serial++;
+    var signIn = new SignIn(LINE.user(), serial, 0, 0, Long.MAX_VALUE);
+    var shell = new Shell(new Minted(signIn, LINE.device(), serial, 0), nowMs);
+    state.lines.open(LINE, shell.token(), serial, nowMs, LIFETIME_MS);
+    return shell;
+  }
+
+  private void start(Shell shell) {
+    state.apply(new StoreCommand.Start(LINE, shell.task()));
+  }
+
+  private void stop(Shell shell, boolean timed) {
+    long wholeSecondsMs = timed ? (nowMs - shell.openedAtMs()) / 1000 * 1000 : 0;
+    var stop = new StoreCommand.Stop(LINE, shell.task(), Digest.of(shell.task()), wholeSecondsMs);
+    state.apply(timed ? new StoreCommand.TimedStop(stop) : stop);
+  }
+
+  private void revoke(Shell shell) {
+    var delta = new Delta.Marked(List.of(Mark.revoke(shell.token().subject())));
+    state.mirror.take(state.mirror.next(delta), Delta.CODEC.encode(delta));
+  }
+
+  private long liveForMs() {
+    LineSummary summary = state.lines.summary(LINE, nowMs);
+    return summary.refusal().isEmpty() ? summary.liveForMs() : 0;
+  }
+
+  private void restartFromASnapshot() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    state.freeze().writeTo(new DataOutputStream(bytes));
+    state = new StoreState();
+    state.restore(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    state.advance(nowMs);
+  }
+}
