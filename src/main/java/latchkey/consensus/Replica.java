@@ -43,7 +43,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private record Offered(byte @Nullable [] command, CompletableFuture<Object> result) {}
 
   /** Of entries and snapshots, and so of every command and every part of the state in them. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int ENTRY_VERSION = 1;
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
   private static final int ENTRY_BYTES = 512 << 10;
@@ -143,7 +143,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   @Override
   public void apply(Position position, byte[] bytes) {
     Entry entry = ENTRIES.decode(bytes);
-    checkVersion(entry.version());
+    checkVersion(entry.version(), ENTRY_VERSION);
     timeMs = Math.max(timeMs, entry.timeMs());
     clock.logged(timeMs);
     machine.advance(timeMs);
@@ -198,7 +198,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     FrozenPart state = machine.freeze();
     return stream -> {
       var out = new DataOutputStream(stream);
-      out.writeInt(FORMAT_VERSION);
+      out.writeInt(machine.snapshotVersion());
       out.writeLong(position.term());
       out.writeLong(position.index());
       out.writeLong(frozenAtMs);
@@ -210,11 +210,12 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   @Override
   public void restore(InputStream stream) throws IOException {
     var in = new DataInputStream(stream);
-    checkVersion(in.readInt());
+    int version = in.readInt();
+    checkVersion(version, machine.snapshotVersion());
     applied = new Position(in.readLong(), in.readLong());
     timeMs = in.readLong();
     clock.logged(timeMs);
-    machine.restore(in);
+    machine.restore(in, version);
     onProgress.run();
   }
 
@@ -270,7 +271,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     inFlight.put(number, batch);
     appendedAtMs = loop.monotonicMs();
     log.append(
-        ENTRIES.encode(new Entry(FORMAT_VERSION, run, number, clock.nowMs(), encoded)),
+        ENTRIES.encode(new Entry(ENTRY_VERSION, run, number, clock.nowMs(), encoded)),
         () -> {
           fail(Objects.requireNonNullElse(inFlight.remove(number), List.of()));
           flushSoon();
@@ -282,14 +283,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     offers.forEach(offered -> offered.result().completeExceptionally(new NotLeaderException()));
   }
 
-  private static void checkVersion(int version) {
-    if (version != FORMAT_VERSION) {
+  private static void checkVersion(int version, int newest) {
+    if (version < 1 || version > newest) {
       throw new IllegalStateException(
-          "The group's data has format "
-              + version
-              + ", and this release reads "
-              + FORMAT_VERSION
-              + ".");
+          "The group's data has format %d, and this release reads up to %d."
+              .formatted(version, newest));
     }
   }
 }

@@ -18,7 +18,11 @@ public interface StateMachine<C> {
   /** An operator overrode a member's floor, so entries that were committed before may be gone. */
   void enterEra(long era);
 
+  /** The version of what {@link #freeze} writes. */
+  int snapshotVersion();
+
   FrozenPart freeze();
 
-  void restore(DataInputStream in) throws IOException;
+  /** Reads a snapshot of this version, which may be any up to the present one. */
+  void restore(DataInputStream in, int version) throws IOException;
 }

@@ -285,6 +285,11 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   @Override
+  public int snapshotVersion() {
+    return 1;
+  }
+
+  @Override
   public FrozenPart freeze() {
     return FrozenPart.all(
         mirror.freeze(),
@@ -296,7 +301,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   @Override
-  public void restore(DataInputStream in) throws IOException {
+  public void restore(DataInputStream in, int version) throws IOException {
     mirror.restore(in);
     codes.restore(in);
     changes.restore(in);

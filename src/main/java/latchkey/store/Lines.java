@@ -42,6 +42,7 @@ final class Lines {
   private final LoginTable logins = new LoginTable();
   private final SequencedMap<Line, OpenLine.Bar> bars = new LinkedHashMap<>();
   private final SequencedMap<Digest, SeenStop> stops = new LinkedHashMap<>();
+  private final Overdue overdue = new Overdue();
   private long lastNumber;
   private long sweptAtMs;
 
@@ -149,9 +150,12 @@ final class Lines {
 
   private void stop(
       StoreCommand.Stop stop, long nowMs, Function<List<Login>, Optional<Login>> choose) {
+    if (stops.putIfAbsent(stop.record(), new SeenStop(stop.record(), nowMs)) != null) {
+      return;
+    }
     OpenLine open = lines.get(stop.line());
-    if (stops.putIfAbsent(stop.record(), new SeenStop(stop.record(), nowMs)) != null
-        || open == null) {
+    if (open == null) {
+      overdue.remove(stop.line(), stop.task());
       return;
     }
     if (open.line.kind() == LineKind.OWN_PORT) {
@@ -163,6 +167,8 @@ final class Lines {
     Optional<Login> named = Matching.named(open.unstopped(), stop.task());
     if (named.isPresent()) {
       replace(open, named.get().asStopped());
+    } else if (overdue.remove(open.line, stop.task())) {
+      return;
     } else if (open.bar != null && open.bar.owedStops() > 0) {
       setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() - 1);
     } else if (!isOlderThanItsLine(stop, open, nowMs)) {
@@ -240,6 +246,8 @@ final class Lines {
     open.remove(login);
     if (open.bar != null && !login.stopped()) {
       setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() + 1);
+    } else if (!login.stopped() && login.line().kind() != LineKind.OWN_PORT) {
+      overdue.add(login.line(), login.task());
     }
     if (!open.awaitsStops()) {
       close(open.line);
@@ -285,10 +293,11 @@ final class Lines {
         FrozenPart.ofLongs(lastNumber, sweptAtMs, sweptNumber, sweptIndex),
         out -> LOGINS.writeAll(frozen.get(), out),
         FrozenPart.of(BARS, bars.values()),
-        FrozenPart.of(STOPS, stops.values()));
+        FrozenPart.of(STOPS, stops.values()),
+        overdue.freeze());
   }
 
-  void restore(DataInputStream in) throws IOException {
+  void restore(DataInputStream in, int version) throws IOException {
     List.of(lines, bars, stops).forEach(Map::clear);
     logins.clear();
     lastNumber = in.readLong();
@@ -306,5 +315,6 @@ final class Lines {
           bar.owedStops());
     }
     STOPS.readAll(in).forEach(seen -> stops.put(seen.record(), seen));
+    overdue.restore(in, version);
   }
 }

@@ -66,6 +66,11 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   @Override
+  public int snapshotVersion() {
+    return 2;
+  }
+
+  @Override
   public FrozenPart freeze() {
     return FrozenPart.all(
         FrozenPart.ofLongs(confirmedAtMs),
@@ -76,11 +81,11 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   @Override
-  public void restore(DataInputStream in) throws IOException {
+  public void restore(DataInputStream in, int version) throws IOException {
     confirmedAtMs = in.readLong();
     mirror.restore(in);
     tokens.restore(in);
-    lines.restore(in);
+    lines.restore(in, version);
     promises.restore(in);
   }
 

@@ -82,7 +82,9 @@ class PlansTest {
     var bytes = new ByteArrayOutputStream();
     state.freeze().writeTo(new DataOutputStream(bytes));
     state = new DirectoryState();
-    state.restore(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    state.restore(
+        new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),
+        state.snapshotVersion());
   }
 
   private Object decide(Proposal proposal) {

@@ -95,6 +95,19 @@ class MatchingTest {
   }
 
   @Test
+  void anExpiredShellsStopSparesALoginWhoseStartIsStillOnItsWay() throws IOException {
+    Shell expired = logIn();
+    start(expired);
+    pass(10 * LIFETIME_MS);
+    restartFromASnapshot();
+    logIn();
+
+    stop(expired, false);
+
+    assertThat(liveForMs()).isEqualTo(LIFETIME_MS);
+  }
+
+  @Test
   void aStrayStartDoesNotKeepAnyLoginOpen() {
     Shell gone = logIn();
     stop(gone, false);
@@ -176,7 +189,9 @@ class MatchingTest {
     var bytes = new ByteArrayOutputStream();
     state.freeze().writeTo(new DataOutputStream(bytes));
     state = new StoreState();
-    state.restore(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    state.restore(
+        new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),
+        state.snapshotVersion());
     state.advance(nowMs);
   }
 }
