@@ -84,11 +84,13 @@ class Devices:
         words = [f"cmd={path}{first}", *(f"cmd-arg={word}" for word in [*rest, "<cr>"])]
         return self._authorize(server, use, "command", ["service=shell", *words], text=text)
 
-    def account(self, server, use, op):
-        """Sends the shell's `start` or `stop` record."""
+    def account(self, server, use, op, elapsed_s=None):
+        """Sends the shell's `start` or `stop` record. `elapsed_s` is how long it was open."""
         flag, junos_word = {"start": (tacacs.START, "login"), "stop": (tacacs.STOP, "logout")}[op]
         task_id = TASK_PREFIX + use.request
         arguments = [f"task_id={task_id}", "service=shell", f"{op}_time={int(time.time())}"]
+        if elapsed_s is not None:
+            arguments.append(f"elapsed_time={int(elapsed_s)}")
         if use.device.platform == "junos":
             arguments.append(f"cmd={junos_word}")
         with self._recorded(op, server, use) as call:

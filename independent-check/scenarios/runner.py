@@ -4,6 +4,7 @@ import time
 
 from cluster.lab import Lab
 from scenarios import audit, authority, cuts, lifetimes, lines, lost_write, marks, override, races
+from scenarios import shared_lifetimes
 from scenarios.scene import Broken, Scene
 
 GROUPS = {
@@ -35,7 +36,10 @@ GROUPS = {
         lost_write.spent_code_and_mark_after_a_wipe,
         lost_write.spent_code_and_mark_after_a_rollback,
     ],
-    "lifetimes": [lifetimes.credentials_expire_and_locks_do_not],
+    "lifetimes": [
+        shared_lifetimes.each_shell_keeps_its_own_lifetime,
+        lifetimes.credentials_expire_and_locks_do_not,
+    ],
 }
 # Tokens outlive each outage, so that expiry cannot be what refuses a second use.
 LONG_TOKENS = {"token_lifetime": "5m"}
