@@ -45,8 +45,21 @@ four mock devices. Exactly 300 requests came, all from one server, the first 0.5
 - "Session context not found" looks like success, and closing the line on it was tempting. But a device gives
   the same answer when it cannot match our attributes, and the shell is then still open. Only an ACK closes.
 
+## Naming the session
+
+Many devices find a session only by its Acct-Session-Id, which first appears in the start record. That record
+names a user and a port, and on some platforms every shell has port 0.
+
+| Option | Why not |
+|---|---|
+| Use the task that the store ties to the login | It is a guess. Two logins in quick succession swap their ids, and the device would then end the good shell and keep the revoked one |
+| Use it for a login that is alone on its line | A shell that a local password opened sends a start record too |
+| **Send the token's id as Class, and use the task only if its record repeated that** | Chosen. The task holds both, so the store does not change. A swapped tie names no session |
+
+The request still names the user and port, since a device may use an id again after a reboot. Its ACK speaks for
+one shell, so it does not close the line; the stop record does. No real device has been tried.
+
 ## What is weak
 
-The store keeps a login's user and port, not its Acct-Session-Id, which many devices prefer. Keeping it means
-a start record in the log for each RADIUS login. A failed request is not tried again until the sender changes: an
+A failed request is not tried again until the sender changes: an
 operator, told by an alert, can do more than a fourth copy would.

@@ -96,7 +96,7 @@ Only the last was built. Its speed was not compared with Netty's.
 | 5080 §2.2.1 | Resends back off, with jitter | `Exchange` | **Fixed.** There was no jitter |
 | 3 | Only identifying attributes; User-Name | `Exchange.identify` | Holds |
 | 3 | The device's address (SHOULD) | `Exchange.disconnect` | **Fixed.** We know only the address that its requests come from, and a wrong one must get a NAK. So a NAK is followed by the request as it was before |
-| 3 | Acct-Session-Id (SHOULD) | | **Departs**: it is [not stored](radius-disconnect.md). Without it the device must end every matching session, which is what closing the line on an ACK assumes |
+| 3 | Acct-Session-Id (SHOULD) | `Exchange.identify` | **Departs** where the start record [does not repeat Class](radius-disconnect.md#naming-the-session). Without it the device must end every matching session, which is what closing the line on an ACK assumes |
 | 3.4, 3.5 | Message-Authenticator both ways; Error-Cause is logged | `Secret`, `Exchange.read` | Holds |
 | 6.3 | Event-Timestamp is sent, kept in resends, and checked in replies | `Exchange` | **Fixed.** Replies were not checked |
 

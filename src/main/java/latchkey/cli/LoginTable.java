@@ -28,7 +28,8 @@ final class LoginTable {
     bars.forEach(line -> rows.add(row(line, "barred", "-", "-")));
     var lines = new ArrayList<>(aligned(rows));
     if (rows.stream().anyMatch(row -> row.get(HEADINGS.indexOf("STATE")).endsWith("*"))) {
-      lines.add("* The device is sent a Disconnect-Request. The login goes once it acknowledges.");
+      lines.add(
+          "* The device is sent a Disconnect-Request. The login goes once the shell has ended.");
     }
     return lines;
   }

@@ -14,6 +14,7 @@ public record Attribute(int type, byte[] value) {
   public static final int NAS_PORT = 5;
   public static final int SERVICE_TYPE = 6;
   public static final int REPLY_MESSAGE = 18;
+  public static final int CLASS = 25;
   public static final int VENDOR_SPECIFIC = 26;
   public static final int SESSION_TIMEOUT = 27;
   public static final int CALLING_STATION_ID = 31;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import latchkey.api.LoginsQuery;
 import latchkey.client.Client;
 import latchkey.lab.Lab;
@@ -148,6 +149,60 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void aDisconnectNamesTheSessionOfItsOwnLoginAndNoOtherOnTheLine() throws Exception {
+    LabFile.Device device = fleet.device("west-linux-0");
+    try (var port = new DisconnectPort(device.address(), device.secret())) {
+      fleet.setDisconnectPort(device, port.address().getPort());
+      String first = fleet.logInOverRadius("job-8", device, 0);
+      fleet.accountOverRadius("job-8", device, 0, Attribute.STATUS_START, "A", first);
+      String second = fleet.logInOverRadius("job-8", device, 0);
+      fleet.accountOverRadius("job-8", device, 0, Attribute.STATUS_START, "B", second);
+      // These two overlap, so the store ties each start record to the other's login.
+      String third = fleet.logInOverRadius("job-8", device, 0);
+      String fourth = fleet.logInOverRadius("job-8", device, 0);
+      fleet.accountOverRadius("job-8", device, 0, Attribute.STATUS_START, "C", third);
+      fleet.accountOverRadius("job-8", device, 0, Attribute.STATUS_START, "D", fourth);
+
+      assertThat(sessionDisconnected(port, second)).isEqualTo("B");
+      assertThat(sessionDisconnected(port, first)).isEqualTo("A");
+      assertThat(json("logins --user job-8").findValuesAsString("token")).contains(third, fourth);
+      assertThat(sessionDisconnected(port, third)).isEmpty();
+    }
+  }
+
+  @Test
+  void aStopRecordClosesTheLineOfANamedSession() throws Exception {
+    LabFile.Device device = fleet.device("west-eos-0");
+    try (var port = new DisconnectPort(device.address(), device.secret())) {
+      fleet.setDisconnectPort(device, port.address().getPort());
+      String token = fleet.logInOverRadius("job-9", device, 4);
+      fleet.accountOverRadius("job-9", device, 4, Attribute.STATUS_START, "C", token);
+      assertThat(sessionDisconnected(port, token)).isEqualTo("C");
+
+      fleet.accountOverRadius("job-9", device, 4, Attribute.STATUS_STOP, "C", token);
+
+      assertThat(json("logins --user job-9").get("logins")).isEmpty();
+    }
+  }
+
+  @Test
+  void aSessionThatHasStoppedIsSentNothingThoughItsLineIsStillOpen() throws Exception {
+    LabFile.Device device = fleet.device("west-iosxr-0");
+    try (var port = new DisconnectPort(device.address(), device.secret())) {
+      fleet.setDisconnectPort(device, port.address().getPort());
+      String gone = fleet.logInOverRadius("job-10", device, 0);
+      fleet.accountOverRadius("job-10", device, 0, Attribute.STATUS_START, "E", gone);
+      String open = fleet.logInOverRadius("job-10", device, 0);
+      fleet.accountOverRadius("job-10", device, 0, Attribute.STATUS_START, "F", open);
+      fleet.accountOverRadius("job-10", device, 0, Attribute.STATUS_STOP, "E", gone);
+
+      run(0, "revoke --no-report " + gone);
+
+      assertThat(sessionDisconnected(port, open)).isEqualTo("F");
+    }
+  }
+
+  @Test
   void anotherServerDisconnectsWhenTheFirstIsDownAndARefusalStaysListed() throws Exception {
     LabFile.Device device = fleet.device("central-linux-0");
     List<String> first = List.of(lab.file().region("central").servers().getFirst().id());
@@ -185,6 +240,21 @@ class OperatorCommandsIT {
         .contains("read-only", "none matches");
     assertThat(run(3, "policy explain admin west-ios-0 exit")).contains("no grant gives admin");
     assertThat(run(1, "policy explain job-0 nowhere exit")).contains("no device nowhere");
+  }
+
+  /** Revokes a token in the west, acknowledges the request, and gives its Acct-Session-Id. */
+  private static String sessionDisconnected(DisconnectPort port, String tokenId) throws Exception {
+    var request =
+        new FutureTask<>(
+            () -> {
+              DisconnectPort.Request taken = port.take();
+              port.answer(taken, Code.DISCONNECT_ACK);
+              return taken.packet();
+            });
+    Thread.startVirtualThread(request);
+    run(0, "revoke --no-report " + tokenId);
+    awaitAudit("west", "\"disconnect\",\"outcome\":\"ok\"", tokenId);
+    return request.get().text(Attribute.ACCT_SESSION_ID);
   }
 
   private static void awaitAudit(String region, String... words) {

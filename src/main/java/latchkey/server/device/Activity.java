@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import latchkey.model.Names;
+import latchkey.model.RadiusSession;
 import latchkey.radius.Attribute;
 import latchkey.radius.Packet;
 import latchkey.radius.Transcript;
@@ -73,8 +74,9 @@ record Activity(
         status == Attribute.STATUS_START
             ? Kind.START
             : status == Attribute.STATUS_STOP ? Kind.STOP : Kind.OTHER;
-    String task = record.text(Attribute.ACCT_SESSION_ID);
-    var details = new ArrayList<>(List.of("status_type=" + status, "session_id=" + task));
+    String session = record.text(Attribute.ACCT_SESSION_ID);
+    String task = RadiusSession.task(record.text(Attribute.CLASS), session);
+    var details = new ArrayList<>(List.of("status_type=" + status, "session_id=" + session));
     var elapsed = record.integer(Attribute.ACCT_SESSION_TIME);
     elapsed.ifPresent(seconds -> details.add("session_time=" + seconds));
     record

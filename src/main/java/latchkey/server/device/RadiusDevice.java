@@ -14,6 +14,7 @@ import latchkey.radius.Packet;
 import latchkey.radius.Reply;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
+import latchkey.store.Redemption;
 
 /** Answers one device's RADIUS requests from the broker. What is not decided gets silence. */
 final class RadiusDevice extends KnownDevice implements Client {
@@ -46,7 +47,7 @@ final class RadiusDevice extends KnownDevice implements Client {
             it ->
                 it.refusal()
                     .map(why -> Reply.reject(why.message()))
-                    .orElseGet(() -> accept(asker, it.privilege())));
+                    .orElseGet(() -> accept(asker, it)));
   }
 
   @Override
@@ -59,9 +60,9 @@ final class RadiusDevice extends KnownDevice implements Client {
     return keep(asker(request), Activity.of(request));
   }
 
-  private Reply accept(Asker asker, int privilege) {
+  private Reply accept(Asker asker, Redemption login) {
     Rights rights = broker.view().estate().rights(Names.fold(asker.user()), device.name());
-    var shell = Shell.of(privilege, rights, broker.settings().loginLifetime());
+    var shell = Shell.of(login.privilege(), rights, broker.settings().loginLifetime());
     int seconds = Math.clamp(shell.lifetime().toSeconds(), 1, Integer.MAX_VALUE);
     var attributes = new ArrayList<Attribute>();
     attributes.add(
@@ -69,6 +70,9 @@ final class RadiusDevice extends KnownDevice implements Client {
             Attribute.SERVICE_TYPE, shell.hasFullPrivilege() ? ADMINISTRATIVE : NAS_PROMPT));
     attributes.add(Attribute.integer(Attribute.SESSION_TIMEOUT, seconds));
     attributes.addAll(profile.dialect().radius(shell));
+    if (device.takesDisconnects()) {
+      attributes.add(Attribute.text(Attribute.CLASS, login.tokenId()));
+    }
     return Reply.accept(attributes);
   }
 

@@ -13,6 +13,7 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.RadiusSession;
 import latchkey.model.Table;
 import latchkey.server.Broker;
 import latchkey.store.Login;
@@ -27,8 +28,9 @@ import org.slf4j.LoggerFactory;
  * Sends a Disconnect-Request for each revoked RADIUS login of this server's region.
  *
  * <p>The work is read from the store whenever the mark index has moved, so it makes no difference
- * whether a mark came at once, after a heal, or while this server was down. An acknowledgement
- * closes the line, which is the only lasting record that the work is done.
+ * whether a mark came at once, after a heal, or while this server was down. The only lasting record
+ * that the work is done is that the line closes: on the acknowledgement of a request for all of its
+ * shells, and otherwise on their stop records.
  */
 public final class Disconnector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Disconnector.class);
@@ -146,8 +148,11 @@ public final class Disconnector implements AutoCloseable {
         Device device = broker.view().estate().devices().get(login.line().device());
         if (login.line().isOverRadius() && device != null && device.takesDisconnects()) {
           listed.add(login.number());
-          if (known.add(login.number()) && lines.add(login.line())) {
-            Thread.startVirtualThread(() -> disconnect(shard, device, login));
+          String session = RadiusSession.idIn(login.task(), login.token());
+          // A stop is surely this login's only if it named the session.
+          if (known.add(login.number())
+              && (session.isEmpty() ? lines.add(login.line()) : !login.stopped())) {
+            Thread.startVirtualThread(() -> disconnect(shard, device, login, session));
             Thread.sleep(GAP);
           }
         }
@@ -158,11 +163,11 @@ public final class Disconnector implements AutoCloseable {
     return true;
   }
 
-  private void disconnect(Layout.Shard shard, Device device, Login login) {
+  private void disconnect(Layout.Shard shard, Device device, Login login, String session) {
     Line line = login.line();
     var to = new InetSocketAddress(device.prefix().firstAddress(), device.disconnectPort());
     Exchange.Result result =
-        new Exchange(from, to, broker.secretsOf(device), WAITS).disconnect(line);
+        new Exchange(from, to, broker.secretsOf(device), WAITS).disconnect(line, session);
     broker
         .audit()
         .record(
@@ -179,7 +184,7 @@ public final class Disconnector implements AutoCloseable {
             login.token().subject().id(),
             "details",
             result.details());
-    if (result.equals(Exchange.Result.ACKNOWLEDGED)) {
+    if (result.endedLine()) {
       broker
           .roster()
           .close(shard, line)

@@ -28,11 +28,20 @@ import org.jspecify.annotations.Nullable;
  * @param waits how long to wait after each copy, and so also how many are sent
  */
 record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<Duration> waits) {
-  /** How it ended, in the audit log's words. */
-  record Result(String outcome, String details) {
+  /**
+   * How it ended, in the audit log's words.
+   *
+   * @param endedLine the request named no session, so the device has ended all of the line's
+   */
+  record Result(String outcome, String details, boolean endedLine) {
     static final String NAK = "nak";
-    static final Result ACKNOWLEDGED = new Result("ok", "");
+    static final Result ENDED_LINE = new Result("ok", "", true);
+    static final Result ENDED_SESSION = new Result("ok", "", false);
     static final Result SILENCE = new Result("no_answer", "");
+
+    Result(String outcome, String details) {
+      this(outcome, details, false);
+    }
   }
 
   /** How far from our clock a reply may be dated (§6.3). */
@@ -41,17 +50,24 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
   private record Signed(Secret secret, Packet request) {}
 
   /**
-   * Names the device by its address (§3). One that knows itself by another, as behind NAT, refuses
-   * that, and need not say why. So after any refusal it is asked once more, unnamed.
+   * A device need not say why it refuses, so each refusal is followed by a request that says less.
+   *
+   * @param sessionId the shell's Acct-Session-Id, or empty
    */
-  Result disconnect(Line line) {
+  Result disconnect(Line line, String sessionId) {
     if (line.devicePort().indexOf('\uFFFD') >= 0) {
       return new Result("unsupported", "the port's name was not UTF-8, and cannot be repeated");
     }
-    List<Attribute> named = identify(line);
+    Result result = ask(line, sessionId);
+    return result.outcome().equals(Result.NAK) && !sessionId.isEmpty() ? ask(line, "") : result;
+  }
+
+  /** Names the device by its address (§3) and then not: behind NAT it knows itself by another. */
+  private Result ask(Line line, String sessionId) {
+    List<Attribute> named = identify(line, sessionId);
     named.add(Attribute.nasAddress(to.getAddress()));
     Result result = send(named);
-    return result.outcome().equals(Result.NAK) ? send(identify(line)) : result;
+    return result.outcome().equals(Result.NAK) ? send(identify(line, sessionId)) : result;
   }
 
   /** During a rotation the device may hold either secret, so each copy goes out under both. */
@@ -84,13 +100,16 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
   }
 
   /** Only what the login itself said: one attribute that does not match fails all (§3). */
-  private static List<Attribute> identify(Line line) {
+  private static List<Attribute> identify(Line line, String sessionId) {
     var attributes = new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, line.user())));
     String port = line.devicePort();
     if (port.matches("0|[1-9][0-9]{0,9}") && Long.parseLong(port) >>> Integer.SIZE == 0) {
       attributes.add(Attribute.integer(Attribute.NAS_PORT, Integer.parseUnsignedInt(port)));
     } else if (!port.isEmpty()) {
       attributes.add(Attribute.text(Attribute.NAS_PORT_ID, port));
+    }
+    if (!sessionId.isEmpty()) {
+      attributes.add(Attribute.text(Attribute.ACCT_SESSION_ID, sessionId));
     }
     attributes.add(Attribute.integer(Attribute.EVENT_TIMESTAMP, (int) nowSeconds()));
     return attributes;
@@ -129,7 +148,10 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     }
     OptionalLong cause = reply.integer(Attribute.ERROR_CAUSE);
     return switch (reply.code()) {
-      case DISCONNECT_ACK -> Result.ACKNOWLEDGED;
+      case DISCONNECT_ACK ->
+          requests.getFirst().request().first(Attribute.ACCT_SESSION_ID) == null
+              ? Result.ENDED_LINE
+              : Result.ENDED_SESSION;
       case DISCONNECT_NAK ->
           new Result(Result.NAK, cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
       default -> null;

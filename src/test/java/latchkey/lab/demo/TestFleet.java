@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
@@ -86,25 +87,50 @@ public final class TestFleet implements AutoCloseable {
     return new Terminal(device, job, port).run(home(device), command).word();
   }
 
-  public void logInOverRadius(String job, LabFile.Device device, int port)
+  /** Returns the Access-Accept's Class, or empty. */
+  public String logInOverRadius(String job, LabFile.Device device, int port)
       throws IOException, MalformedPacketException {
     byte[] random = new byte[Packet.AUTHENTICATOR_BYTES];
     new SecureRandom().nextBytes(random);
-    var attributes =
-        List.of(
-            Attribute.text(Attribute.USER_NAME, job), Attribute.integer(Attribute.NAS_PORT, port));
-    byte[] request =
-        new Secret(device.secret().getBytes(UTF_8))
-            .accessRequest(1, random, mint(job, device), attributes)
-            .toBytes();
+    Packet reply =
+        exchange(
+            device, secret(device).accessRequest(1, random, mint(job, device), line(job, port)));
+    assertThat(reply.code()).isEqualTo(Code.ACCESS_ACCEPT);
+    return reply.text(Attribute.CLASS);
+  }
+
+  public void accountOverRadius(
+      String job, LabFile.Device device, int port, int status, String session, String echoedClass)
+      throws IOException, MalformedPacketException {
+    var attributes = new ArrayList<>(line(job, port));
+    attributes.add(Attribute.integer(Attribute.ACCT_STATUS_TYPE, status));
+    attributes.add(Attribute.text(Attribute.ACCT_SESSION_ID, session));
+    if (!echoedClass.isEmpty()) {
+      attributes.add(Attribute.text(Attribute.CLASS, echoedClass));
+    }
+    assertThat(exchange(device, secret(device).accountingRequest(2, attributes)).code())
+        .isEqualTo(Code.ACCOUNTING_RESPONSE);
+  }
+
+  private static List<Attribute> line(String job, int port) {
+    return List.of(
+        Attribute.text(Attribute.USER_NAME, job), Attribute.integer(Attribute.NAS_PORT, port));
+  }
+
+  private static Secret secret(LabFile.Device device) {
+    return new Secret(device.secret().getBytes(UTF_8));
+  }
+
+  private Packet exchange(LabFile.Device device, Packet request)
+      throws IOException, MalformedPacketException {
+    byte[] bytes = request.toBytes();
     try (var socket = new DatagramSocket(0, InetAddress.ofLiteral(device.address()))) {
       socket.setSoTimeout((int) PATIENCE.toMillis());
       socket.connect(Endpoint.parse(home(device).radius()).resolve());
-      socket.send(new DatagramPacket(request, request.length));
+      socket.send(new DatagramPacket(bytes, bytes.length));
       var reply = new DatagramPacket(new byte[Packet.MAX_BYTES], Packet.MAX_BYTES);
       socket.receive(reply);
-      assertThat(Packet.read(ByteBuffer.wrap(reply.getData())).code())
-          .isEqualTo(Code.ACCESS_ACCEPT);
+      return Packet.read(ByteBuffer.wrap(reply.getData()));
     }
   }
 

@@ -45,7 +45,7 @@ class ExchangeTest {
     device.answer(request, Code.DISCONNECT_ACK);
 
     assertThat(request.packet().integer(Attribute.NAS_PORT)).hasValue(4294967295L);
-    assertThat(result.join()).isEqualTo(Exchange.Result.ACKNOWLEDGED);
+    assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_LINE);
   }
 
   @Test
@@ -78,7 +78,35 @@ class ExchangeTest {
     assertThat(unnamed.packet().first(Attribute.NAS_IP_ADDRESS)).isNull();
     assertThat(unnamed.packet().text(Attribute.USER_NAME)).isEqualTo("alice");
     assertThat(unnamed.packet().integer(Attribute.NAS_PORT)).hasValue(7);
-    assertThat(result.join()).isEqualTo(Exchange.Result.ACKNOWLEDGED);
+    assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_LINE);
+  }
+
+  @Test
+  void aRequestForOneSessionAlsoNamesItsLineAndEndsNoOther() throws Exception {
+    var result = start("7", "0000002A", PATIENT, "held");
+
+    DisconnectPort.Request request = device.take();
+    device.answer(request, Code.DISCONNECT_ACK);
+
+    assertThat(request.packet().text(Attribute.ACCT_SESSION_ID)).isEqualTo("0000002A");
+    assertThat(request.packet().text(Attribute.USER_NAME)).isEqualTo("alice");
+    assertThat(request.packet().integer(Attribute.NAS_PORT)).hasValue(7);
+    assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_SESSION);
+  }
+
+  @Test
+  void aDeviceThatRefusesTheSessionTwiceIsAskedForTheWholeLine() throws Exception {
+    var result = start("7", "0000002A", PATIENT, "held");
+
+    device.answer(device.take(), Code.DISCONNECT_NAK);
+    DisconnectPort.Request second = device.take();
+    device.answer(second, Code.DISCONNECT_NAK);
+    DisconnectPort.Request third = device.take();
+    device.answer(third, Code.DISCONNECT_ACK);
+
+    assertThat(second.packet().text(Attribute.ACCT_SESSION_ID)).isEqualTo("0000002A");
+    assertThat(third.packet().first(Attribute.ACCT_SESSION_ID)).isNull();
+    assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_LINE);
   }
 
   @Test
@@ -92,7 +120,7 @@ class ExchangeTest {
         request, Code.DISCONNECT_NAK, Attribute.integer(Attribute.EVENT_TIMESTAMP, now - 301));
     device.answer(request, Code.DISCONNECT_ACK, Attribute.integer(Attribute.EVENT_TIMESTAMP, now));
 
-    assertThat(result.join()).isEqualTo(Exchange.Result.ACKNOWLEDGED);
+    assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_LINE);
   }
 
   @Test
@@ -104,10 +132,15 @@ class ExchangeTest {
 
   private CompletableFuture<Exchange.Result> start(
       String port, List<Duration> waits, String... secrets) {
+    return start(port, "", waits, secrets);
+  }
+
+  private CompletableFuture<Exchange.Result> start(
+      String port, String session, List<Duration> waits, String... secrets) {
     List<byte[]> keys = Stream.of(secrets).map(secret -> secret.getBytes(UTF_8)).toList();
     var exchange = new Exchange(InetAddress.getLoopbackAddress(), device.address(), keys, waits);
     var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED);
     return CompletableFuture.supplyAsync(
-        () -> exchange.disconnect(line), Thread::startVirtualThread);
+        () -> exchange.disconnect(line, session), Thread::startVirtualThread);
   }
 }
