@@ -1,18 +1,10 @@
 package latchkey.link;
 
-/** A call got no reply. */
+/** A call got no reply. Its request may have arrived all the same. */
 public final class LinkException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final boolean mayHaveArrived;
-
-  public LinkException(String message, boolean mayHaveArrived) {
+  public LinkException(String message) {
     super(message, null, false, false);
-    this.mayHaveArrived = mayHaveArrived;
-  }
-
-  /** False only if no byte of the request left this process, and none ever will. */
-  public boolean mayHaveArrived() {
-    return mayHaveArrived;
   }
 }

@@ -78,14 +78,14 @@ final class Peer {
   private void enqueue(byte[] request, CompletableFuture<byte[]> reply, long deadlineMs) {
     long leftMs = deadlineMs - loop.monotonicMs();
     if (closed) {
-      fail(reply, "the link is closed", false);
+      fail(reply, "the link is closed");
     } else if (request.length > Frame.MAX_BODY_BYTES) {
-      fail(reply, "the request is over " + Frame.MAX_BODY_BYTES + " bytes", false);
+      fail(reply, "the request is over " + Frame.MAX_BODY_BYTES + " bytes");
     } else if (waiting.size() + sent.size() >= MAX_CALLS
         || waitingBytes + request.length > MAX_WAITING_BYTES) {
-      fail(reply, "too many calls are outstanding", false);
+      fail(reply, "too many calls are outstanding");
     } else if (leftMs < 0) {
-      fail(reply, "timed out before it was sent", false);
+      fail(reply, "timed out before it was sent");
     } else {
       long id = nextId++;
       var timeout = carrier.schedule(() -> timeOut(id), leftMs, MILLISECONDS);
@@ -115,11 +115,11 @@ final class Peer {
     Call unsent = waiting.remove(id);
     if (unsent != null) {
       waitingBytes -= unsent.request().length;
-      fail(unsent.reply(), "timed out before it was sent", false);
+      fail(unsent.reply(), "timed out before it was sent");
     }
     Call unanswered = sent.remove(id);
     if (unanswered != null) {
-      fail(unanswered.reply(), "timed out", true);
+      fail(unanswered.reply(), "timed out");
     }
     if (dial == null && silentSinceMs <= loop.monotonicMs() - SILENCE_MS) {
       startDialling();
@@ -202,25 +202,25 @@ final class Peer {
       connection = null;
     }
     silentSinceMs = NOT_SILENT;
-    failAll(sent, "the connection was lost", true);
+    failAll(sent, "the connection was lost");
   }
 
   private void failWaiting(String why) {
     waitingBytes = 0;
-    failAll(waiting, why, false);
+    failAll(waiting, why);
   }
 
-  private void failAll(Map<Long, Call> calls, String why, boolean mayHaveArrived) {
+  private void failAll(Map<Long, Call> calls, String why) {
     var failed = List.copyOf(calls.values());
     calls.clear();
     for (Call call : failed) {
       call.timeout().cancel(false);
-      fail(call.reply(), why, mayHaveArrived);
+      fail(call.reply(), why);
     }
   }
 
-  private void fail(CompletableFuture<byte[]> reply, String why, boolean mayHaveArrived) {
-    var failure = new LinkException(name + ": " + why, mayHaveArrived);
+  private void fail(CompletableFuture<byte[]> reply, String why) {
+    var failure = new LinkException(name + ": " + why);
     loop.enter(() -> reply.completeExceptionally(failure));
   }
 
@@ -256,7 +256,7 @@ final class Peer {
       if (frame.type() == Frame.Type.REPLY) {
         loop.enter(() -> call.reply().complete(frame.body()));
       } else {
-        fail(call.reply(), frame.text(), true);
+        fail(call.reply(), frame.text());
       }
     }
 

@@ -31,7 +31,7 @@ public final class TlsLink implements Link, AutoCloseable {
     InetSocketAddress address = addresses.get(processId);
     if (address == null) {
       var reply = new CompletableFuture<byte[]>();
-      var failure = new LinkException("no address is configured for " + processId, false);
+      var failure = new LinkException("no address is configured for " + processId);
       loop.execute(() -> reply.completeExceptionally(failure));
       return reply;
     }

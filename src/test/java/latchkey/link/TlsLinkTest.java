@@ -99,18 +99,16 @@ class TlsLinkTest {
     service = (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("not today"));
     var failure = failureOf(call(link, "one", PATIENT_MS));
     assertThat(failure).hasMessageContaining("not today");
-    assertThat(failure.mayHaveArrived()).isTrue();
 
     service = (_, request) -> completedFuture(request);
     assertThat(text(call(link, "two", PATIENT_MS).get())).isEqualTo("two");
   }
 
   @Test
-  void aRefusedConnectionFailsItsCallsAsNeverSent() throws IOException {
+  void aRefusedConnectionFailsItsCalls() throws IOException {
     listener.close();
     var failure = failureOf(call(link(credentials(SERVER), address), "hi", PATIENT_MS));
     assertThat(failure).hasMessageContaining("refused");
-    assertThat(failure.mayHaveArrived()).isFalse();
   }
 
   @Test
@@ -118,15 +116,21 @@ class TlsLinkTest {
     var link = closeLater(new TlsLink(serverLoop, credentials(SERVER), Map.of("other", address)));
     var failure = failureOf(link.call("other", Lane.LIVE, bytes("hi"), PATIENT_MS));
     assertThat(failure).hasMessageContaining("is west-store-0-0");
-    assertThat(failure.mayHaveArrived()).isFalse();
   }
 
   @Test
   void aCertificateOfAnotherClusterIsRefused() throws IOException {
     var stranger =
         new Credentials(List.of(AUTHORITY.certificate()), Authority.create("test").issue(SERVER));
-    assertThat(failureOf(call(link(stranger, address), "hi", PATIENT_MS)).mayHaveArrived())
-        .isFalse();
+    var arrived = new CopyOnWriteArrayList<Identity>();
+    service =
+        (caller, request) -> {
+          arrived.add(caller);
+          return completedFuture(request);
+        };
+    assertThat(failureOf(call(link(stranger, address), "hi", PATIENT_MS)))
+        .hasMessageNotContaining("timed out");
+    assertThat(arrived).isEmpty();
   }
 
   @Test
@@ -155,7 +159,6 @@ class TlsLinkTest {
     }
     var failure = failureOf(call(link, "one more", PATIENT_MS));
     assertThat(failure).hasMessageContaining("too many");
-    assertThat(failure.mayHaveArrived()).isFalse();
   }
 
   @Test
@@ -171,8 +174,8 @@ class TlsLinkTest {
     call(link, "before", PATIENT_MS).get();
 
     relay.cut();
-    assertThat(failureOf(call(link, "swallowed", 1100)).mayHaveArrived()).isTrue();
-    assertThat(failureOf(call(link, "unsent", 1100)).mayHaveArrived()).isFalse();
+    assertThat(failureOf(call(link, "swallowed", 1100))).hasMessageEndingWith(": timed out");
+    assertThat(failureOf(call(link, "unsent", 1100))).hasMessageEndingWith("before it was sent");
     relay.heal();
 
     call(link, "after", PATIENT_MS).get(15, SECONDS);

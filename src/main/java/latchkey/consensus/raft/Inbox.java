@@ -143,6 +143,6 @@ final class Inbox implements Service {
   }
 
   private static <T> CompletableFuture<T> refused(String why) {
-    return failedFuture(new LinkException(why, true));
+    return failedFuture(new LinkException(why));
   }
 }

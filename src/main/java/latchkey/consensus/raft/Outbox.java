@@ -38,6 +38,6 @@ record Outbox(Loop loop, Link link, Floor floor, Storage storage) {
 
   private static CompletableFuture<byte[]> withheld() {
     return CompletableFuture.failedFuture(
-        new LinkException("this member is below its floor, or cannot keep a promise", false));
+        new LinkException("this member is below its floor, or cannot keep a promise"));
   }
 }

@@ -58,7 +58,7 @@ final class SnapshotAdapter implements SnapshotStorage {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
-    return CompletableFuture.failedFuture(new LinkException("that offer has ended", true));
+    return CompletableFuture.failedFuture(new LinkException("that offer has ended"));
   }
 
   @Override

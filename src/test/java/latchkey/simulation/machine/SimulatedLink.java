@@ -44,12 +44,12 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
         long timeoutMs) {
       this.callee = callee;
       this.work = work;
-      timeout = caller.schedule(timeoutMs, () -> fail("timed out", true));
+      timeout = caller.schedule(timeoutMs, () -> fail("timed out"));
     }
 
     void arrive() {
       if (callee.service() == null) {
-        reply(0, () -> fail("connection refused", false));
+        reply(0, () -> fail("connection refused"));
       } else {
         callee.receive(() -> work.apply(callee).whenComplete(this::answer));
       }
@@ -76,8 +76,8 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
                   }));
     }
 
-    void fail(String why, boolean mayHaveArrived) {
-      result.completeExceptionally(new LinkException(why, mayHaveArrived));
+    void fail(String why) {
+      result.completeExceptionally(new LinkException(why));
     }
   }
 }
