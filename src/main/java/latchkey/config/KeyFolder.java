@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import latchkey.link.CertifiedKey;
 import latchkey.link.Credentials;
 import latchkey.link.Identity;
@@ -53,8 +52,7 @@ public record KeyFolder(Path dir) {
 
   /** {@code authorities} is the text of the certificates that the process is to trust. */
   void write(String authorities, CertifiedKey link) throws IOException {
-    Files.createDirectories(
-        dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    SecretFile.createFolder(dir);
     Files.writeString(dir.resolve(AUTHORITY), authorities);
     write(link, LINK_CERTIFICATE, LINK_KEY);
   }

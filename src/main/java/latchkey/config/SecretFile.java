@@ -18,6 +18,12 @@ public final class SecretFile {
 
   private SecretFile() {}
 
+  /** Creates the folder, and any missing above it, with mode 0700. */
+  public static void createFolder(Path folder) throws IOException {
+    Files.createDirectories(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
   /** It has mode 0600 before it has any content, and replaces any earlier one whole. */
   public static void write(Path file, String text) throws IOException {
     Path folder = requireNonNull(file.toAbsolutePath().getParent());

@@ -18,8 +18,13 @@ public record Digest(long high, long low) {
   }
 
   public static byte[] sha256(byte[] bytes) {
+    return sha256().digest(bytes);
+  }
+
+  /** For input that comes in pieces. */
+  public static MessageDigest sha256() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(bytes);
+      return MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

@@ -6,8 +6,8 @@ import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import latchkey.config.SecretFile;
 
 /** Where a store member keeps its promise record. */
 final class RunFolder {
@@ -20,8 +20,7 @@ final class RunFolder {
    * bring back, or that another user made first in a shared place.
    */
   static void prepare(Path folder) throws IOException {
-    Files.createDirectories(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    SecretFile.createFolder(folder);
     if (!IN_MEMORY.contains(Files.getFileStore(folder).type())) {
       throw new IOException("run_dir " + folder + " is on a disk; put it under /dev/shm or /run");
     }

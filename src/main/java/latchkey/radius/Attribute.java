@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 public record Attribute(int type, byte[] value) {
   public static final int USER_NAME = 1;
   public static final int USER_PASSWORD = 2;
-  public static final int CHAP_PASSWORD = 3;
   public static final int NAS_IP_ADDRESS = 4;
   public static final int NAS_PORT = 5;
   public static final int SERVICE_TYPE = 6;

@@ -1,7 +1,6 @@
 package latchkey.cli;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
@@ -28,11 +27,7 @@ class IndependentCheckIT {
   void everyPromiseHoldsUnderFaults() throws Exception {
     String records = dir.resolve("records").toString();
     var check = new ProcessBuilder("python3", FOLDER + "/check.py", "short", "--dir", records);
-    String latchkey =
-        Launcher.command(dir).command().stream()
-            .map(word -> "'" + word + "'")
-            .collect(joining(" "));
-    check.environment().put("LATCHKEY_COMMAND", latchkey);
+    check.environment().put("LATCHKEY_COMMAND", Launcher.inShell(dir));
     assertPasses(check);
   }
 

@@ -1,6 +1,7 @@
 package latchkey.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import java.util.List;
 
 /** Runs the packaged {@code latchkey} command in a process of its own, as a user would. */
 public final class Launcher {
-  record Result(int status, String output) {}
+  public record Result(int status, String output) {}
 
   private Launcher() {}
 
@@ -27,9 +28,17 @@ public final class Launcher {
     return new ProcessBuilder(command).redirectErrorStream(true);
   }
 
-  static Result run(Path temporaryDir, Object... arguments)
+  /** The same as words for a shell, to which arguments may be added. */
+  public static String inShell(Path temporaryDir) {
+    return command(temporaryDir).command().stream().collect(joining("' '", "'", "'"));
+  }
+
+  public static Result run(Path temporaryDir, Object... arguments)
       throws IOException, InterruptedException {
-    Process process = command(temporaryDir, arguments).start();
+    return resultOf(command(temporaryDir, arguments).start());
+  }
+
+  public static Result resultOf(Process process) throws IOException, InterruptedException {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Result(process.waitFor(), output);
   }

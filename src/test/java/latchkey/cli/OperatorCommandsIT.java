@@ -3,7 +3,6 @@ package latchkey.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import latchkey.api.LoginsQuery;
 import latchkey.client.Client;
+import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -258,21 +258,7 @@ class OperatorCommandsIT {
   }
 
   private static void awaitAudit(String region, String... words) {
-    Patience.await(
-        TestFleet.PATIENCE,
-        () ->
-            lab.file().region(region).servers().stream()
-                .flatMap(server -> audit(server).stream())
-                .anyMatch(line -> List.of(words).stream().allMatch(line::contains)),
-        () -> "no audit record has " + List.of(words));
-  }
-
-  private static List<String> audit(LabFile.Server server) {
-    try {
-      return Files.readAllLines(Path.of(server.auditDir(), "audit.jsonl"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    new AuditLog(lab.file().region(region).servers()).await(1, words);
   }
 
   private static JsonNode json(String line) throws Exception {

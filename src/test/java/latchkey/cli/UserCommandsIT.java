@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -248,15 +247,8 @@ class UserCommandsIT {
   }
 
   private Result typing(String input, int exit, String line) throws Exception {
-    var command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@src/main/resources/jvm/common.options",
-                "@src/main/resources/jvm/command.options",
-                "-XX:AOTCache=target/latchkey.aot",
-                "-jar",
-                "target/latchkey.jar"));
+    List<String> command = Launcher.command(home).command();
+    command.add(1, "-XX:AOTCache=target/latchkey.aot");
     for (String word : line.split(" ", -1)) {
       command.add(
           word.replaceFirst("^LAB", labDir.toString()).replaceFirst("^HOME", home.toString()));

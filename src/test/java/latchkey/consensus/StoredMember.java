@@ -13,7 +13,7 @@ import latchkey.consensus.disk.Entry;
 import latchkey.consensus.disk.Snapshot;
 import latchkey.consensus.floor.Standing;
 import latchkey.formats.Samples;
-import latchkey.runtime.Loop;
+import latchkey.runtime.StillLoop;
 import latchkey.wire.Codec;
 
 /** A state machine and its data directory, with no peers and a clock that stands still. */
@@ -30,7 +30,8 @@ public final class StoredMember<C> {
 
   public StoredMember(StateMachine<C> machine, Codec<C> codec) {
     var pace = new Replica.Pace(1, 0, 1000);
-    replica = new Replica<>(new StillLoop(), new LoneLog(), machine, codec, pace, new Random(1));
+    replica =
+        new Replica<>(new StillLoop(NOW_MS), new LoneLog(), machine, codec, pace, new Random(1));
   }
 
   /** Leaves every command in the log, and a snapshot between the two lists. */
@@ -98,28 +99,6 @@ public final class StoredMember<C> {
     @Override
     public String waitingFor() {
       return null;
-    }
-  }
-
-  private static final class StillLoop implements Loop {
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public Timer schedule(long delayMs, Runnable task) {
-      return () -> {};
-    }
-
-    @Override
-    public long monotonicMs() {
-      return 0;
-    }
-
-    @Override
-    public long wallMs() {
-      return NOW_MS;
     }
   }
 }

@@ -10,7 +10,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +22,11 @@ import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import latchkey.client.ProblemException;
 import latchkey.config.Endpoint;
+import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
+import latchkey.lab.demo.TestFleet;
 import latchkey.model.Refusal;
 import latchkey.tacacs.Arguments;
 import latchkey.tacacs.AuthorizationReply;
@@ -361,7 +362,7 @@ class InteropIT {
   }
 
   private static String signIn(String key) {
-    return client.signIn(SignInRequest.withKey(key)).join().credential();
+    return TestFleet.signIn(client, key);
   }
 
   private static String signIn(LabFile.Engineer engineer, String code) {
@@ -374,7 +375,7 @@ class InteropIT {
     return client.mint(credential, device).join().token();
   }
 
-  private static String audit() throws IOException {
-    return Files.readString(Path.of(server.auditDir(), "audit.jsonl"));
+  private static String audit() {
+    return AuditLog.of(server).text();
   }
 }

@@ -1,7 +1,6 @@
 package latchkey.interop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import latchkey.cli.Launcher;
+import latchkey.cli.Launcher.Result;
+import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -27,8 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code latchkey ssh} and the examples, against a real sshd that asks Latchkey over RADIUS. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SshIT {
-  private record Result(int exit, String output) {}
-
   private static final String USER = "job-0";
   private static final String DEVICE_ADDRESS = "127.250.0.1";
   private static final String DEVICE_SECRET = "shared-with-the-switch";
@@ -48,8 +47,8 @@ class SshIT {
             labDir.resolve("switch.csv"),
             "name,address,platform,region,secret,require_message_authenticator\n"
                 + "switch,%s,linux,west,%s,false\n".formatted(DEVICE_ADDRESS, DEVICE_SECRET));
-    Process apply = Launcher.command(labDir, "apply", "--lab", labDir, inventory).start();
-    assertThat(resultOf(apply).output()).contains("Saved");
+    assertThat(Launcher.run(labDir, "apply", "--lab", labDir, inventory).output())
+        .contains("Saved");
   }
 
   @AfterAll
@@ -78,9 +77,7 @@ class SshIT {
         UserKnownHostsFile %s/.ssh/known_hosts
         """
             .formatted(device.port(), home));
-    Sshd.script(
-        home.resolve("latchkey"),
-        Launcher.command(home).command().stream().collect(joining("' '", "exec '", "' \"$@\"")));
+    Sshd.script(home.resolve("latchkey"), "exec " + Launcher.inShell(home) + " \"$@\"");
   }
 
   @AfterEach
@@ -99,13 +96,13 @@ class SshIT {
     assertThat(device.passwords()).hasSize(1);
     String token = device.passwords().getFirst();
 
-    long reuses = audited("already_used");
+    long reuses = audit().count("already_used");
     Result second = sshWithPassword(token);
 
-    assertThat(second.exit()).isEqualTo(255);
+    assertThat(second.status()).isEqualTo(255);
     assertThat(second.output()).contains("Permission denied");
     // PAM does not show why it refuses.
-    awaitAudited("already_used", reuses + 1);
+    audit().await(reuses + 1, "already_used");
     assertThat(device.passwords()).containsExactly(token, token);
     assertThat(home).isDirectoryNotContaining("glob:**/latchkey-ssh*");
   }
@@ -123,7 +120,8 @@ class SshIT {
         assertThat(Path.of("/proc/" + child.pid(), file)).content(UTF_8).doesNotContain(token);
       }
     }
-    assertThat(run("grep -r --devices=skip " + token + " $HOME/latchkey-ssh*").exit()).isEqualTo(1);
+    assertThat(run("grep -r --devices=skip " + token + " $HOME/latchkey-ssh*").status())
+        .isEqualTo(1);
     latchkey.getOutputStream().close();
     latchkey.waitFor();
   }
@@ -153,12 +151,12 @@ class SshIT {
     Files.delete(home.resolve(".ssh/known_hosts"));
     Path slowUser = Sshd.script(home.resolve("slow-user"), "sleep 6; echo yes");
     String mint = "\"event\":\"mint\"";
-    long mints = audited(mint);
+    long mints = audit().count(mint);
 
     Result result = run("SSH_ASKPASS=" + slowUser + " " + SSH + "switch -- show clock");
 
     assertThat(result.output()).contains("the clock of job-0");
-    awaitAudited(mint, mints + 2);
+    audit().await(mints + 2, mint);
   }
 
   @Test
@@ -167,7 +165,7 @@ class SshIT {
 
     Result result = run(SSH + "switch -- show clock");
 
-    assertThat(result.exit()).isEqualTo(255);
+    assertThat(result.status()).isEqualTo(255);
     assertThat(result.output()).contains("needs a terminal", "Host key verification failed");
     assertThat(device.passwords()).isEmpty();
   }
@@ -179,7 +177,7 @@ class SshIT {
 
     Result wrongDevice = run(SSH + lab.file().devices().getFirst().name() + " -- show clock");
 
-    assertThat(wrongDevice.exit()).isNotZero();
+    assertThat(wrongDevice.status()).isNotZero();
     assertThat(wrongDevice.output()).contains("the device did not take the token");
     assertThat(device.passwords()).hasSize(1);
   }
@@ -193,7 +191,7 @@ class SshIT {
 
     assertThat(sshWithPassword(token)).isEqualTo(new Result(0, "the version of job-0\n"));
     Result refused = run("examples/curl/token.sh nowhere");
-    assertThat(refused.exit()).isNotZero();
+    assertThat(refused.status()).isNotZero();
     assertThat(refused.output()).contains("no such device");
   }
 
@@ -228,16 +226,8 @@ class SshIT {
     return lab.file().region("west").servers().getFirst();
   }
 
-  private static long audited(String text) throws IOException {
-    return Files.readAllLines(Path.of(server().auditDir(), "audit.jsonl")).stream()
-        .filter(record -> record.contains(text))
-        .count();
-  }
-
-  private static void awaitAudited(String text, long records) throws Exception {
-    while (audited(text) < records) {
-      Thread.sleep(20);
-    }
+  private static AuditLog audit() {
+    return AuditLog.of(server());
   }
 
   private Result sshWithPassword(String password) throws Exception {
@@ -250,7 +240,7 @@ class SshIT {
   private Result run(String line) throws Exception {
     Process process = shell(line).start();
     process.getOutputStream().close();
-    return resultOf(process);
+    return Launcher.resultOf(process);
   }
 
   /** As the job, in a session of its own, so that ssh cannot find the terminal of the build. */
@@ -268,11 +258,6 @@ class SshIT {
                 "LATCHKEY_CA", lab.file().ca(),
                 "LATCHKEY_KEY", lab.file().jobs().getFirst().key()));
     return builder.redirectErrorStream(true);
-  }
-
-  private static Result resultOf(Process process) throws IOException, InterruptedException {
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new Result(process.waitFor(), output);
   }
 
   /** Returns the screen up to the prompt. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FingerprintsTest {
@@ -36,6 +37,21 @@ class FingerprintsTest {
     }
     assertThat(set.buckets().stream().mapToInt(pairs -> pairs.length / 2).sum())
         .isEqualTo(indexes.size());
+  }
+
+  @Test
+  void manyCredentialsAreEachFoundAndAnEarlierCopyIsUntouched() {
+    List<Subject> subjects =
+        LongStream.range(0, 40_000)
+            .mapToObj(n -> new Subject(Subject.Kind.TOKEN, "alice", "core-1", n))
+            .toList();
+    Fingerprints half = Fingerprints.EMPTY.with(subjects.subList(0, 20_000), 1);
+    Fingerprints all = half.with(subjects.subList(10_000, 40_000), 2);
+
+    assertThat(subjects.stream().filter(half::contains)).isEqualTo(subjects.subList(0, 20_000));
+    assertThat(subjects).allMatch(Fingerprints.ofBuckets(all.buckets())::contains);
+    assertThat(subjects.stream().filter(all.after(1)::contains))
+        .isEqualTo(subjects.subList(10_000, 40_000));
   }
 
   private static Subject signIn(int serial) {

@@ -3,7 +3,6 @@ package latchkey.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MarksTest {
@@ -51,21 +50,6 @@ class MarksTest {
     assertThat(pruned.against(signIn(9))).isEqualTo(Refusal.REVOKED);
     assertThat(pruned.lockOn(bob)).isEqualTo(10);
     assertThat(pruned.against(new SignIn("job", 1, 3, 99, 0))).isEqualTo(Refusal.REVOKED);
-  }
-
-  @Test
-  void manyCredentialsAreEachFoundAndAnEarlierCopyIsUntouched() {
-    List<Subject> subjects =
-        LongStream.range(0, 40_000)
-            .mapToObj(n -> new Subject(Subject.Kind.TOKEN, "alice", "core-1", n))
-            .toList();
-    Fingerprints half = Fingerprints.EMPTY.with(subjects.subList(0, 20_000), 1);
-    Fingerprints all = half.with(subjects.subList(10_000, 40_000), 2);
-
-    assertThat(subjects.stream().filter(half::contains)).isEqualTo(subjects.subList(0, 20_000));
-    assertThat(subjects).allMatch(Fingerprints.ofBuckets(all.buckets())::contains);
-    assertThat(subjects.stream().filter(all.after(1)::contains))
-        .isEqualTo(subjects.subList(10_000, 40_000));
   }
 
   private static SignIn signIn(long epoch) {

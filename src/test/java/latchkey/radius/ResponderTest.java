@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ResponderTest {
+  private static final int CHAP_PASSWORD = 3;
   private static final InetAddress DEVICE = InetAddress.ofLiteral("192.0.2.1");
   private static final InetAddress STRANGER = InetAddress.ofLiteral("192.0.2.3");
 
@@ -109,7 +110,7 @@ class ResponderTest {
   @Test
   void chapIsRejectedWithAReason() throws Exception {
     device.strict = false;
-    var chap = List.of(new Attribute(Attribute.CHAP_PASSWORD, new byte[17]));
+    var chap = List.of(new Attribute(CHAP_PASSWORD, new byte[17]));
     send(DEVICE, new Packet(Code.ACCESS_REQUEST, 1, RANDOM, chap));
 
     Packet reply = Packet.read(ByteBuffer.wrap(replies.getFirst()));

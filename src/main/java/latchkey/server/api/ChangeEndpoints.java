@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -117,7 +115,7 @@ final class ChangeEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<ChangeReply> apply(Call call) {
-    var body = new DigestInputStream(call.body(), sha256());
+    var body = new DigestInputStream(call.body(), Digest.sha256());
     ChangesRequest request = Bodies.read(body, ChangesRequest.class);
     Digest content = Digest.of(body.getMessageDigest().digest());
     String requestId = Specs.requestId(request.requestId());
@@ -221,14 +219,6 @@ final class ChangeEndpoints implements AutoCloseable {
             new LocksReply.Lock(locks.byOperator(), "operator"),
             new LocksReply.Lock(locks.byWrongCodes(), "wrong-codes"));
     return Bodies.reply(new LocksReply(both.filter(lock -> lock.index() != 0).toList()));
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
   }
 
   private static CompletableFuture<Reply> on(

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.disk.MemoryRecord;
+import latchkey.lab.Folders;
 import latchkey.link.Authority;
 import latchkey.link.Credentials;
 import latchkey.link.Identity;
@@ -138,14 +139,14 @@ final class TestGroup implements AutoCloseable {
   }
 
   /** Loses a stopped member's promise record. */
-  void reboot(String... ids) throws IOException {
+  void reboot(String... ids) {
     for (String id : ids) {
-      delete(root.resolve("run-" + id));
+      Folders.delete(root.resolve("run-" + id));
     }
   }
 
-  void wipe(String id) throws IOException {
-    delete(data(id));
+  void wipe(String id) {
+    Folders.delete(data(id));
   }
 
   void backUp(String id) throws IOException {
@@ -215,23 +216,12 @@ final class TestGroup implements AutoCloseable {
   }
 
   private static void copy(Path from, Path to) throws IOException {
-    delete(to);
+    Folders.delete(to);
     Files.createDirectory(to);
     try (var files = Files.newDirectoryStream(from)) {
       for (Path file : files) {
         Files.copy(file, to.resolve(file.getFileName()));
       }
-    }
-  }
-
-  private static void delete(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (var files = Files.newDirectoryStream(directory)) {
-        for (Path file : files) {
-          Files.delete(file);
-        }
-      }
-      Files.delete(directory);
     }
   }
 }

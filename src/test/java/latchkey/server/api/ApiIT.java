@@ -15,7 +15,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
@@ -23,7 +22,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import latchkey.api.LocksReply;
+import latchkey.api.SubjectKind;
+import latchkey.client.Client;
 import latchkey.config.Endpoint;
+import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -105,6 +108,17 @@ class ApiIT {
       call(200, path, null, null);
     }
     assertThat(answered).containsExactlyInAnyOrderElementsOf(OpenApi.paths());
+  }
+
+  @Test
+  void theJavaClientListsLocks() throws Exception {
+    JsonNode locked =
+        call(200, "/v1/marks", admin, marks("lock-3", "{'kind': 'lock', 'principal': 'job-5'}"));
+    try (var fleet = new TestFleet(lab.file())) {
+      Client client = fleet.client(fleet.device(device()));
+      assertThat(client.locks(admin, SubjectKind.PRINCIPAL, "job-5").join().locks())
+          .containsExactly(new LocksReply.Lock(locked.get("index").asLong(), "operator"));
+    }
   }
 
   @Test
@@ -332,13 +346,8 @@ class ApiIT {
             .formatted(engineer.name(), password, code));
   }
 
-  private static void awaitAudit(String fields) throws Exception {
-    Path log = Path.of(server().auditDir(), "audit.jsonl");
-    String wanted = fields.replace('\'', '"');
-    for (int i = 0; i < 600 && !Files.readString(log).contains(wanted); i++) {
-      Thread.sleep(100);
-    }
-    assertThat(log).content().contains(wanted);
+  private static void awaitAudit(String fields) {
+    AuditLog.of(server()).await(1, fields.replace('\'', '"'));
   }
 
   private static LabFile.Server server() {

@@ -26,8 +26,8 @@ import latchkey.model.Keyring;
 import latchkey.model.Mark;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
-import latchkey.runtime.Loop;
 import latchkey.runtime.Metrics;
+import latchkey.runtime.StillLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,9 +40,9 @@ class SnapshotsTest {
   private final MemoryStorage storage = new MemoryStorage();
   private final Metrics metrics = new Metrics();
   private final List<View> history = new ArrayList<>(List.of(View.EMPTY));
+  private final StillLoop loop = new StillLoop(0);
   private Random random = new Random(1);
   private Mirror mirror;
-  private Runnable intervalPasses;
 
   static LongStream seeds() {
     return LongStream.range(0, 40);
@@ -57,7 +57,7 @@ class SnapshotsTest {
     var everWritten = new TreeMap<String, byte[]>();
     for (int interval = 0; interval < 25; interval++) {
       random.ints(random.nextInt(4)).forEach(_ -> step(randomDelta()));
-      intervalPasses.run();
+      intervalPasses();
       everWritten.putAll(storage.files);
     }
     storage.files.clear();
@@ -73,7 +73,7 @@ class SnapshotsTest {
 
     start(storage);
     mirror.jumpTo(history.getLast());
-    intervalPasses.run();
+    intervalPasses();
     assertThat(Union.of(storage, SEAL).view().index())
         .as("one interval mends it")
         .isEqualTo(mirror.index());
@@ -83,12 +83,12 @@ class SnapshotsTest {
   void aFewMarksDoNotRewriteTheRest() {
     start(storage);
     revoke(20_000);
-    intervalPasses.run();
+    intervalPasses();
     var before = Map.copyOf(storage.files);
 
     revoke(3);
-    intervalPasses.run();
-    intervalPasses.run();
+    intervalPasses();
+    intervalPasses();
 
     assertThat(storage.files).containsAllEntriesOf(before).hasSize(before.size() + 1);
     assertThat(storage.files.get("increment-1-2.snapshot").length).isLessThan(200);
@@ -99,7 +99,7 @@ class SnapshotsTest {
     start(storage);
     for (int interval = 0; interval < 6 * Plan.MAX_INCREMENTS; interval++) {
       revoke(1);
-      intervalPasses.run();
+      intervalPasses();
     }
     List<Span> bases = Span.allIn(storage).keySet().stream().filter(Span::isBase).toList();
     assertThat(bases).hasSize(Plan.GENERATIONS);
@@ -116,7 +116,7 @@ class SnapshotsTest {
   void aSnapshotOpensOnlyWhereItWasSealed() throws IOException {
     start(storage);
     revoke(1);
-    intervalPasses.run();
+    intervalPasses();
 
     var otherKeys = Keyring.generate(random);
     for (Seal other :
@@ -141,9 +141,9 @@ class SnapshotsTest {
     start(storage);
     storage.full = true;
     revoke(1);
-    intervalPasses.run();
+    intervalPasses();
     storage.full = false;
-    intervalPasses.run();
+    intervalPasses();
 
     assertThat(metrics.scrape()).contains("latchkey_snapshot_failures_total 1\n");
     assertThat(Union.of(storage, SEAL).view().index()).isEqualTo(1);
@@ -154,10 +154,10 @@ class SnapshotsTest {
     var folder = new Folder(dir.resolve("snapshots"));
     start(folder);
     revoke(1);
-    intervalPasses.run();
+    intervalPasses();
     Files.move(folder.path(), dir.resolve("elsewhere"));
     revoke(1);
-    intervalPasses.run();
+    intervalPasses();
     Files.writeString(folder.path().resolve("notes.txt"), "not ours");
 
     assertThat(image(start(folder))).isEqualTo(image(history.getLast()));
@@ -196,8 +196,12 @@ class SnapshotsTest {
     var snapshots = new Snapshots(where, SEAL, metrics);
     mirror = new Mirror();
     mirror.jumpTo(snapshots.restore());
-    snapshots.follow(mirror, new HandTurnedLoop(), Duration.ofSeconds(30), Runnable::run);
+    snapshots.follow(mirror, loop, Duration.ofSeconds(30), Runnable::run);
     return mirror.view();
+  }
+
+  private void intervalPasses() {
+    loop.runNewestTimer();
   }
 
   private Delta randomDelta() {
@@ -234,28 +238,5 @@ class SnapshotsTest {
 
   private static List<ByteBuffer> image(View view) {
     return new Image(view).allParts().stream().map(part -> ByteBuffer.wrap(part.bytes())).toList();
-  }
-
-  private final class HandTurnedLoop implements Loop {
-    @Override
-    public Timer schedule(long delayMs, Runnable task) {
-      intervalPasses = task;
-      return () -> {};
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public long monotonicMs() {
-      return 0;
-    }
-
-    @Override
-    public long wallMs() {
-      return 0;
-    }
   }
 }

@@ -103,13 +103,6 @@ class HttpsListenerTest {
   }
 
   @Test
-  void slowClientsAreDropped() throws Exception {
-    start(new Limits(100, 2_000, 60_000));
-    assertThat(converse("GET /hello HT")).isEmpty();
-    assertThat(converse(ECHO + "Content-Length: 50\r\n\r\nonly this")).isEmpty();
-  }
-
-  @Test
   void idleClientsAreDropped() throws Exception {
     start(new Limits(100, 5_000, 200));
     assertThat(converse("GET /hello HTTP/1.1\r\n\r\n")).endsWith("hello");
