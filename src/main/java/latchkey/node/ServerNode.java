@@ -26,17 +26,24 @@ import latchkey.server.Broker;
 import latchkey.server.api.ApiServer;
 import latchkey.server.audit.AuditFile;
 import latchkey.server.device.DevicePorts;
+import latchkey.server.device.WarmUp;
 import latchkey.server.disconnect.Disconnector;
 import latchkey.server.metrics.BrokerMetrics;
 import latchkey.server.metrics.CountingAudit;
 import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a server. */
 public final class ServerNode {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final int CPUS = Runtime.getRuntime().availableProcessors();
   private static final int MOST_DEVICE_THREADS = 8;
+
+  /** Turned off by the JVM flags for servers with little load. */
+  private static final boolean WARMS_UP = !Boolean.getBoolean("latchkey.start_cold");
 
   /** A few seconds of hashing. Later sign-ins are told to try again. */
   private static final int WAITING_PASSWORDS = 64;
@@ -59,23 +66,32 @@ public final class ServerNode {
 
   private void run() throws IOException, InterruptedException {
     var audit = new CountingAudit(openAudit(), metrics);
-    Broker broker = Broker.start(node.around, keyring, audit, restoreMirror(), passwordPool());
+    Broker broker =
+        Broker.start(
+            node.around, keyring, audit, restoreMirror(), passwordPool(), () -> devicePortsOpen);
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, node.loop, region);
     node.own(
         ApiServer.start(
-            config.api().resolve(),
-            node.config.keys().api(),
-            broker,
-            node.id(),
-            metrics,
-            () -> devicePortsOpen));
+            config.api().resolve(), node.config.keys().api(), broker, node.id(), metrics));
     broker.whenOpen().join();
+    if (WARMS_UP) {
+      warmUp(broker, region);
+    }
     node.own(DevicePorts.open(devicePorts(), broker));
     devicePortsOpen = true;
     node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
+  }
+
+  /** A server that cannot finish this still serves, if slowly at first. */
+  private void warmUp(Broker broker, String region) {
+    try (AuditFile log = AuditFile.discarding(node.id())) {
+      WarmUp.run(broker.auditedTo(new CountingAudit(log, new Metrics())), region);
+    } catch (IOException e) {
+      LOG.info("The warm-up ended early: {}", e.getMessage());
+    }
   }
 
   /**

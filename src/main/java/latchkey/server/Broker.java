@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
@@ -41,6 +42,9 @@ public final class Broker {
   private static final long SWAMPED_LAG_MS = 50;
 
   private final Core core;
+  private final LineCache cache;
+  private final Executor passwordPool;
+  private final BooleanSupplier portsOpen;
   private final SignIns signIns;
   private final Mints mints;
   private final Logins logins;
@@ -52,10 +56,12 @@ public final class Broker {
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
-  private Broker(Core core, Executor passwordPool) {
+  private Broker(Core core, LineCache cache, Executor passwordPool, BooleanSupplier portsOpen) {
+    this.portsOpen = portsOpen;
     this.core = core;
+    this.cache = cache;
+    this.passwordPool = passwordPool;
     lag = new Lag(core.loop);
-    var cache = new LineCache(core.loop, core.mirror.touches());
     signIns = new SignIns(core, passwordPool);
     mints = new Mints(core);
     logins = new Logins(core, cache);
@@ -70,12 +76,28 @@ public final class Broker {
    *
    * @param mirror empty, or what snapshots gave; from now on only the loop changes it
    * @param passwordPool for hashing passwords; bounded, and rejects when full
+   * @param portsOpen until then it reports itself unsure, so that nobody counts on it for devices
    */
   public static Broker start(
-      Surroundings around, Keyring keyring, Audit audit, Mirror mirror, Executor passwordPool) {
-    var broker = new Broker(new Core(around, keyring, audit, mirror), passwordPool);
+      Surroundings around,
+      Keyring keyring,
+      Audit audit,
+      Mirror mirror,
+      Executor passwordPool,
+      BooleanSupplier portsOpen) {
+    var broker =
+        new Broker(
+            new Core(around, keyring, audit, mirror),
+            new LineCache(around.loop(), mirror.touches()),
+            passwordPool,
+            portsOpen);
     around.loop().execute(broker::follow);
     return broker;
+  }
+
+  /** This server, for requests that are to be recorded elsewhere. */
+  public Broker auditedTo(Audit audit) {
+    return new Broker(new Core(core, audit), cache, passwordPool, () -> true);
   }
 
   public SignIns signIns() {
@@ -134,7 +156,7 @@ public final class Broker {
   public Status status() {
     long ageMs = core.lease.confirmationAgeMs();
     return new Status(
-        core.lease.standing(),
+        reportedStanding(),
         core.mirror.index(),
         ConfirmationAge.isNever(ageMs) ? core.settings.stalenessCeiling().toMillis() : ageMs);
   }
@@ -187,6 +209,10 @@ public final class Broker {
     return secrets;
   }
 
+  private Standing reportedStanding() {
+    return portsOpen.getAsBoolean() ? core.lease.standing() : Standing.UNSURE;
+  }
+
   private void follow() {
     new Follower(core.around, core.witness, core.mirror, new Leaseholder()).start();
     openUnlessMoved(core.mirror.want());
@@ -223,7 +249,7 @@ public final class Broker {
 
     @Override
     public Standing standing() {
-      return core.lease.standing();
+      return reportedStanding();
     }
 
     @Override

@@ -64,6 +64,21 @@ final class Core {
     witness = requireNonNull(shards.get(around.layout().witnessOf(around.self().region())));
   }
 
+  /** The same parts, but another audit log. */
+  Core(Core other, Audit audit) {
+    this.audit = audit;
+    around = other.around;
+    loop = other.loop;
+    settings = other.settings;
+    keyring = other.keyring;
+    mirror = other.mirror;
+    lease = other.lease;
+    progress = other.progress;
+    directory = other.directory;
+    shards.putAll(other.shards);
+    witness = other.witness;
+  }
+
   View view() {
     return mirror.view();
   }

@@ -3,7 +3,6 @@ package latchkey.server.api;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import latchkey.link.CertifiedKey;
 import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
@@ -27,8 +26,7 @@ public final class ApiServer implements AutoCloseable {
       CertifiedKey certificate,
       Broker broker,
       String processId,
-      Metrics metrics,
-      BooleanSupplier devicePortsOpen)
+      Metrics metrics)
       throws IOException {
     var changes = new ChangeEndpoints(broker);
     var endpoints = new ArrayList<Endpoint>(changes.all());
@@ -36,7 +34,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new CredentialEndpoints(broker).all());
     endpoints.addAll(new LoginEndpoints(broker).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());
-    endpoints.addAll(new StatusEndpoints(broker, processId, metrics, devicePortsOpen).all());
+    endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());
     return new ApiServer(
         changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));
   }

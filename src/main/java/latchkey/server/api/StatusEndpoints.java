@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Metrics;
@@ -16,8 +14,7 @@ import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 
 /** What operators, load balancers and Prometheus ask. */
-record StatusEndpoints(
-    Broker broker, String processId, Metrics metrics, BooleanSupplier devicePortsOpen) {
+record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/status", _ -> completedFuture(status())),
@@ -42,10 +39,6 @@ record StatusEndpoints(
     Standing standing = broker.status().standing();
     if (!standing.serves()) {
       throw new Refused(standing.refusal());
-    }
-    if (!devicePortsOpen.getAsBoolean()) {
-      throw new Refused(
-          Refusal.NO_LEASE, "This server's device ports are not open yet. Try again.");
     }
     return Reply.text(standing.label() + "\n");
   }

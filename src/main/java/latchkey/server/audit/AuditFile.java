@@ -3,6 +3,7 @@ package latchkey.server.audit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,17 @@ public final class AuditFile implements Audit, Closeable {
       return new AuditFile(options, server);
     } catch (IOException e) {
       throw new IOException("cannot open the audit log in " + options.dir() + ": " + e, e);
+    }
+  }
+
+  /** A log whose file has no name, and so is gone when it is closed or the process ends. */
+  public static AuditFile discarding(String server) throws IOException {
+    Path dir = Files.createTempDirectory("latchkey");
+    try {
+      return open(Options.in(dir), server);
+    } finally {
+      Files.deleteIfExists(dir.resolve(RotatingFile.CURRENT));
+      Files.delete(dir);
     }
   }
 

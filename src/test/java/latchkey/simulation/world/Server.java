@@ -42,7 +42,12 @@ public final class Server extends Node {
     keeper.follow(mirror, around.loop(), around.settings().snapshotInterval(), otherThread);
     broker =
         Broker.start(
-            around, Population.KEYRING, (_, _) -> completedFuture(null), mirror, otherThread);
+            around,
+            Population.KEYRING,
+            (_, _) -> completedFuture(null),
+            mirror,
+            otherThread,
+            () -> true);
     process().afterEachStep(() -> afterEachStep.accept(this));
   }
 
