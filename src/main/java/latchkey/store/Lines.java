@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.feed.Mirror;
@@ -139,17 +138,11 @@ final class Lines {
             () -> unstopped.forEach(login -> replace(open, login.withTask(""))));
   }
 
-  /** Where the task id leaves a choice, the oldest login goes, so that no good shell is denied. */
-  void stop(StoreCommand.Stop stop, long nowMs) {
-    stop(stop, nowMs, possible -> possible.stream().findFirst());
-  }
-
-  void timedStop(StoreCommand.Stop stop, long nowMs) {
-    stop(stop, nowMs, possible -> Matching.byAge(possible, stop.elapsedMs(), nowMs));
-  }
-
-  private void stop(
-      StoreCommand.Stop stop, long nowMs, Function<List<Login>, Optional<Login>> choose) {
+  /**
+   * @param timed whether its elapsed time can be trusted to pick a login. Otherwise, where the task
+   *     id leaves a choice, the oldest goes, so that no good shell is denied.
+   */
+  void stop(StoreCommand.Stop stop, boolean timed, long nowMs) {
     if (stops.putIfAbsent(stop.record(), new SeenStop(stop.record(), nowMs)) != null) {
       return;
     }
@@ -167,18 +160,23 @@ final class Lines {
     Optional<Login> named = Matching.named(open.unstopped(), stop.task());
     if (named.isPresent()) {
       replace(open, named.get().asStopped());
-    } else if (overdue.remove(open.line, stop.task())) {
-      return;
-    } else if (open.bar != null && open.bar.owedStops() > 0) {
-      setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() - 1);
-    } else if (!isOlderThanItsLine(stop, open, nowMs)) {
-      // It takes the task, so that a start record which comes late is tied to no other login.
-      choose
-          .apply(Matching.possible(open.unstopped(), stop.task()))
-          .ifPresent(login -> replace(open, login.withTask(stop.task()).asStopped()));
+    } else if (!overdue.remove(open.line, stop.task())) {
+      stopByGuess(open, stop, timed, nowMs);
     }
     if (!open.awaitsStops()) {
       close(open.line);
+    }
+  }
+
+  private void stopByGuess(OpenLine open, StoreCommand.Stop stop, boolean timed, long nowMs) {
+    List<Login> possible = Matching.possible(open.unstopped(), stop.task());
+    Optional<Login> guess =
+        timed ? Matching.byAge(possible, stop.elapsedMs(), nowMs) : possible.stream().findFirst();
+    if (open.bar != null && open.bar.owedStops() > 0 && (!timed || guess.isEmpty())) {
+      setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() - 1);
+    } else if (guess.isPresent() && !isOlderThanItsLine(stop, open, nowMs)) {
+      // It takes the task, so that a start record which comes late is tied to no other login.
+      replace(open, guess.get().withTask(stop.task()).asStopped());
     }
   }
 
@@ -194,7 +192,7 @@ final class Lines {
   void expire(long nowMs, int budget) {
     for (int i = 0; i < budget; i++) {
       List<Login> oldest = logins.after(0, 1);
-      if (oldest.isEmpty() || nowMs < oldest.getFirst().expiresAtMs()) {
+      if (oldest.isEmpty() || nowMs < dropAtMs(oldest.getFirst())) {
         break;
       }
       expire(oldest.getFirst(), nowMs);
@@ -235,6 +233,17 @@ final class Lines {
         .filter(line -> wanted.test(line) && requireNonNull(lines.get(line)).logins.isEmpty())
         .limit(limit)
         .toList();
+  }
+
+  /**
+   * A newer login may have been given this one's stop by mistake. Then its shell is still open, and
+   * this one must hold the line, so that a mark can bar it.
+   */
+  private long dropAtMs(Login login) {
+    Login newer = requireNonNull(lines.get(login.line())).newestStopped();
+    return login.stopped() || newer == null || newer.number() < login.number()
+        ? login.expiresAtMs()
+        : Math.min(newer.expiresAtMs(), login.expiresAtMs() + Matching.LATEST_RECORD_MS);
   }
 
   private void expire(Login login, long nowMs) {

@@ -14,7 +14,9 @@ final class Matching {
   /** How much longer than its login a shell may seem to have run, through rounding and delay. */
   static final long ELAPSED_SLACK_MS = 10_000;
 
-  private static final long LATEST_START_MS = 60_000;
+  /** How late a record may come, and so how far apart two logins that it confuses may open. */
+  static final long LATEST_RECORD_MS = 60_000;
+
   private static final int MAX_RECENT = 128;
 
   private Matching() {}
@@ -22,7 +24,7 @@ final class Matching {
   /** The logins whose start records may still come, or come again. */
   static List<Login> recent(List<Login> logins, long nowMs) {
     return logins.subList(Math.max(0, logins.size() - MAX_RECENT), logins.size()).stream()
-        .filter(login -> nowMs - login.openedAtMs() <= LATEST_START_MS)
+        .filter(login -> nowMs - login.openedAtMs() <= LATEST_RECORD_MS)
         .toList();
   }
 

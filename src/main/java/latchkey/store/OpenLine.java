@@ -93,6 +93,10 @@ final class OpenLine {
     return logins.subList(stopped, logins.size());
   }
 
+  @Nullable Login newestStopped() {
+    return stopped == 0 ? null : logins.get(stopped - 1);
+  }
+
   /** When its oldest login opened. It must have one. */
   long openedAtMs() {
     long firstMs = logins.getFirst().openedAtMs();

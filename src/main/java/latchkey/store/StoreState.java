@@ -45,9 +45,9 @@ final class StoreState implements StateMachine<StoreCommand> {
         yield lines.summary(line, nowMs);
       }
       case StoreCommand.Start(Line line, String task) -> done(() -> lines.start(line, task, nowMs));
-      case StoreCommand.Stop stop -> done(() -> lines.stop(stop, nowMs));
+      case StoreCommand.Stop stop -> done(() -> lines.stop(stop, false, nowMs));
       case StoreCommand.TimedStop(StoreCommand.Stop stop) ->
-          done(() -> lines.timedStop(stop, nowMs));
+          done(() -> lines.stop(stop, true, nowMs));
       case StoreCommand.Close(Line line) -> done(() -> lines.close(line));
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
       case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep));

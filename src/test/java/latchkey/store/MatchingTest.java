@@ -152,6 +152,45 @@ class MatchingTest {
     assertThat(state.lines.isBarred(LINE)).isFalse();
   }
 
+  @Test
+  void aLateStopDoesNotDropTheLoginOfAShellThatIsRevokedLater() {
+    logIn();
+    pass(20_000);
+    Shell open = logIn();
+    pass(25_000); // The first shell ended 15 s ago, after 30 s.
+    state.apply(
+        new StoreCommand.TimedStop(new StoreCommand.Stop(LINE, "1", Digest.of("1"), 30_000)));
+    pass(16_000);
+    revoke(open); // It has 19 s to live.
+    assertThat(state.lines.isBarred(LINE)).isTrue();
+  }
+
+  @Test
+  void aLateStartDoesNotDropTheLoginOfAShellThatIsRevokedLater() {
+    Shell first = logIn();
+    pass(5000);
+    Shell open = logIn();
+    start(first);
+    start(open);
+    pass(5000);
+    stop(first, true);
+    pass(51_000);
+    revoke(open); // It has 4 s to live.
+    assertThat(state.lines.isBarred(LINE)).isTrue();
+  }
+
+  @Test
+  void aBarLiftsOnceEveryShellHasSentItsTimedStop() {
+    Shell revoked = logIn();
+    pass(30_000);
+    Shell good = logIn();
+    revoke(revoked);
+    pass(40_000);
+    stop(good, true);
+    stop(revoked, true);
+    assertThat(state.lines.isBarred(LINE)).isFalse();
+  }
+
   private void pass(long ms) {
     nowMs += ms;
     state.advance(nowMs);

@@ -15,6 +15,7 @@ import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.model.Standing;
 import latchkey.model.Token;
 import latchkey.server.Broker;
 import latchkey.tacacs.AccountingRequest;
@@ -71,7 +72,7 @@ public final class WarmUp implements Clients {
   }
 
   /**
-   * Returns when that is done, within 4 s, or at once if the server cannot serve anyway.
+   * Returns when that is done, within 4 s, or at once if the server has no lease.
    *
    * @param broker one whose audit log is not the server's own
    */
@@ -81,7 +82,9 @@ public final class WarmUp implements Clients {
     try (TacacsListener listener = TacacsListener.open(anyPort, warmUp, Integer.MAX_VALUE, 1)) {
       var port = new InetSocketAddress(anyPort.getAddress(), listener.port());
       int done = 0;
-      while (done < ROUNDS && warmUp.leftMs() > 0 && broker.status().standing().serves()) {
+      while (done < ROUNDS
+          && warmUp.leftMs() > 0
+          && broker.status().standing() != Standing.UNSURE) {
         warmUp.exchange(port, warmUp.session(done++));
       }
       LOG.info("Warmed up with {} of {} rounds", done, ROUNDS);
