@@ -96,6 +96,23 @@ BUGS = {
             "open.unstopped().stream().findFirst()",
         )
     ],
+    "elapsed-time-is-ignored": [
+        (
+            "store/Lines",
+            "Matching.byAge(possible, stop.elapsedMs(), nowMs)",
+            "possible.stream().findFirst()",
+        )
+    ],
+    "start-records-are-ignored": [
+        ("model/Line", "return kind != LineKind.UNASKED ||", "return kind == LineKind.OWN_PORT ||")
+    ],
+    "a-stop-ends-a-shared-line": [
+        (
+            "store/OpenLine",
+            "return stopped < logins.size() ||",
+            "return (stopped == 0 && !logins.isEmpty()) ||",
+        )
+    ],
     "no-floor": [("consensus/floor/Floor", "log.compareTo(current) >= 0", "true")],
     "time-from-the-leaders-clock": [
         ("consensus/GroupClock", "loop.monotonicMs() + estimateOffsetMs", "loop.wallMs()")

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class RandomRunsTest {
   @Test
   void everyInvariantIsTestedAndHolds() {
-    Seeds seeds = Seeds.run(1, 200, 4);
+    Seeds seeds = Seeds.run(1, 222, 4);
 
     assertThat(seeds.failures()).isEmpty();
     assertThat(Invariant.values())

@@ -1,14 +1,20 @@
 package latchkey.simulation.check;
 
+import static latchkey.simulation.Invariant.A_CALM_REGION_SERVES;
+import static latchkey.simulation.Invariant.A_SHARED_LINE_ENDS_WITH_ITS_LOGINS;
+import static latchkey.simulation.Invariant.A_STOP_ENDS_NO_OTHER_LOGIN;
 import static latchkey.simulation.Invariant.LIFETIMES_HOLD;
 import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
 
+import java.util.HashMap;
 import java.util.List;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.server.Authorization;
+import latchkey.simulation.world.Arrivals;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Shell;
@@ -16,6 +22,9 @@ import latchkey.simulation.world.Shell;
 /** P6 and P7 as a shell meets them, and the reason for each denial. */
 record CommandCheck(Judge judge, History history, Revocations revocations) {
   private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
+
+  /** How long a server tries to deliver a start record. */
+  private static final long START_MS = 2000;
 
   /** Whether some token that was typed on this shell's line may be dead. */
   static boolean mayHoldADeadLogin(
@@ -25,33 +34,75 @@ record CommandCheck(Judge judge, History history, Revocations revocations) {
   }
 
   void checkHistory() {
+    var sharedLines = new HashMap<Line, SharedLine>();
     for (Shell shell : history.shells) {
       String home = shell.mint().device().region();
       shell.stops.forEach(stop -> judge.served(stop, home, shell));
+      checkStart(shell);
       List<Shell> line = onLineOf(shell, history);
+      SharedLine shared =
+          hasOwnPort(shell) || line.size() == 1
+              ? null
+              : sharedLines.computeIfAbsent(
+                  shell.asker().line(), _ -> new SharedLine(line, judge.world()));
       for (var command : shell.commands) {
         judge.served(command, home, shell);
         if (command.outcome().isDecided()) {
           judge.ceiling(command, shell);
           if (!hasEnded(shell, line, command.endedMs())) {
-            check(command, shell, line);
+            check(command, shell, line, shared);
           }
         }
       }
     }
   }
 
-  private void check(Attempt<Authorization> command, Shell shell, List<Shell> line) {
+  /** A start record gets no answer, and one that is lost excuses an inexact match. */
+  private void checkStart(Shell shell) {
+    long sentMs = shell.startedMs();
+    if (sentMs > 0
+        && shell.accounting().sendsStarts()
+        && judge.truth().peace.heldThroughout(sentMs - Conditions.HEAL_MS, sentMs + START_MS)) {
+      judge
+          .tally()
+          .check(
+              A_CALM_REGION_SERVES,
+              judge.world().arrivals().startMs(shell) != Arrivals.NEVER,
+              () -> "no start record arrived for " + shell);
+    }
+  }
+
+  /** {@code shared} is null unless other shells may keep this one's line open. */
+  private void check(
+      Attempt<Authorization> command, Shell shell, List<Shell> line, SharedLine shared) {
     long byMs = command.endedMs();
     long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
-    if (revocations.surelyKill(shell.mint(), judge.truth().bindingIndex(command, byMs))) {
+    boolean mayBeExpired = byMs >= shell.firstSentMs() + lifetimeMs - SLACK_MS;
+    boolean mayBeLost = shared != null && shared.mayHaveLostItsLogin(shell, byMs);
+    // With no login of its own a shell rides on the line's others, and no mark finds it. Only a
+    // stop with no elapsed time may leave a revoked shell so before its expiry.
+    boolean mayRide =
+        shared != null && (mayBeExpired || (mayBeLost && !shell.accounting().givesElapsed()));
+    if (!mayRide
+        && revocations.surelyKill(shell.mint(), judge.truth().bindingIndex(command, byMs))) {
       judge.denied(P6_THE_REVOKED_ARE_DENIED, command, shell);
     }
     if (line.size() == 1
         && command.beganMs() > shell.firstDecided().endedMs() + lifetimeMs + SLACK_MS) {
       judge.denied(LIFETIMES_HOLD, command, shell);
     }
-    if (command.outcome().isYes() || byMs >= shell.firstSentMs() + lifetimeMs - SLACK_MS) {
+    if (shared != null && shared.isSurelyOver(command.beganMs(), byMs)) {
+      judge.denied(A_SHARED_LINE_ENDS_WITH_ITS_LOGINS, command, shell);
+    }
+    if (shared != null && !mayBeExpired && !mayBeLost && shared.hasAnothersStop(shell, byMs)) {
+      judge
+          .tally()
+          .check(
+              A_STOP_ENDS_NO_OTHER_LOGIN,
+              command.outcome() != NO_LOGIN,
+              () -> command + " for " + shell);
+    }
+    if (command.outcome().isYes() || mayBeExpired) {
       return;
     }
     boolean cause =
@@ -65,7 +116,7 @@ record CommandCheck(Judge judge, History history, Revocations revocations) {
                   shell.mint().device(),
                   command.markIndex(),
                   byMs);
-          case NO_LOGIN -> mayGetAnothersStop(shell, line);
+          case NO_LOGIN -> mayBeLost || mayGetAnothersStop(shell, line);
           default -> false;
         };
     judge.hasCause(command, cause, shell);

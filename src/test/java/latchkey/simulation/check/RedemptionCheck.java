@@ -18,7 +18,7 @@ import latchkey.store.Redemption;
 
 /** P1, P2, and the reason for each redemption's answer. */
 record RedemptionCheck(Judge judge, History history, Revocations revocations, Tally tally) {
-  private static final long RECEIPT_MS = 60_000;
+  static final long RECEIPT_MS = 60_000;
   private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
 
   void checkHistory() {

@@ -72,7 +72,7 @@ final class Applier {
   }
 
   private void apply(Position position, byte[] data) {
-    member.group.applied(member.id, position);
+    member.group.applied(member.id, position, data);
     if (data != null) {
       listener.apply(position, data);
       member.floor.applied(position);

@@ -46,15 +46,19 @@ public final class RandomRun {
   private final List<String> story = new ArrayList<>();
   private final Scheduler chance;
 
+  /** Short lifetimes on shared lines. */
+  private final boolean crowded;
+
   public RandomRun(long seed) {
     chance = new Scheduler(seed);
+    crowded = seed % 10 == 0;
   }
 
   /** Throws an {@link AssertionError} at the first invariant that fails. */
   public RandomRun run() {
     var settings = new TreeMap<String, String>();
     settings.put("snapshot_interval", chance.between(1, 30) + "s");
-    boolean shortLives = chance.oneIn(10);
+    boolean shortLives = chance.oneIn(10) || crowded;
     if (shortLives) {
       settings.putAll(SHORT_LIVES);
     } else if (chance.oneIn(2)) {
@@ -66,7 +70,7 @@ public final class RandomRun {
 
     var checker = new Checker(world);
     var stage = new Stage(world, shortLives ? 5 * FAULTS_MS / 2 : FAULTS_MS, story);
-    var users = new Users(stage);
+    var users = new Users(stage, crowded);
     var operators = new Operators(stage, users, checker);
     users.start();
     operators.start();

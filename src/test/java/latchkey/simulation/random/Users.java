@@ -4,12 +4,15 @@ import static latchkey.simulation.world.Population.ENGINEERS;
 import static latchkey.simulation.world.Population.JOBS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import latchkey.model.Device;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Accounting;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Population;
@@ -25,18 +28,24 @@ final class Users {
   private final Stage stage;
   private final Scheduler chance;
   private final History history;
+  private final boolean crowded;
   private final boolean sharesLines;
+  private final Map<String, Accounting> accounting = new HashMap<>();
   private final List<SignedIn> signIns = new ArrayList<>();
   private final List<Shell> opened = new ArrayList<>();
   private final List<Shell> typing = new ArrayList<>();
   private final Set<String> busyPorts = new HashSet<>();
 
-  /** Shells outlive short logins, and such a shell rides on any other login of a shared line. */
-  Users(Stage stage) {
+  /**
+   * @param crowded shells share lines even if they outlive their logins, and devices' records
+   *     differ
+   */
+  Users(Stage stage, boolean crowded) {
+    this.crowded = crowded;
     this.stage = stage;
     chance = stage.chance;
     history = stage.history;
-    sharesLines = stage.world.settings().loginLifetime().toHours() > 0;
+    sharesLines = crowded || stage.world.settings().loginLifetime().toHours() > 0;
   }
 
   void start() {
@@ -109,6 +118,11 @@ final class Users {
     String port = freePort(mint.device());
     String address = sharesLines ? "jump-host" : "desk-" + history.nextNumber();
     Shell shell = history.shell(stage.serverFor(mint.device()), mint, port, address);
+    if (crowded) {
+      shell.setAccounting(
+          accounting.computeIfAbsent(
+              mint.device().name(), _ -> chance.oneOf(List.of(Accounting.values()))));
+    }
     redeem(shell, TRIES);
     if (chance.oneIn(3)) {
       stage.later(chance.between(1, 30_000) - 1, () -> typeElsewhere(mint));

@@ -23,7 +23,8 @@ public final class Shell {
   private final Asker asker;
   private final String task;
   private long startedMs;
-  private long elapsedMs = -1;
+  private long stoppedMs = Long.MAX_VALUE;
+  private Accounting accounting = Accounting.STARTS_AND_ELAPSED;
 
   Shell(Server usual, History.Mint mint, Asker asker, long number) {
     this.usual = usual;
@@ -38,6 +39,27 @@ public final class Shell {
 
   public Asker asker() {
     return asker;
+  }
+
+  public Accounting accounting() {
+    return accounting;
+  }
+
+  public void setAccounting(Accounting accounting) {
+    this.accounting = accounting;
+  }
+
+  public long startedMs() {
+    return startedMs;
+  }
+
+  /** When its first stop record was sent, if ever. */
+  public long stoppedMs() {
+    return stoppedMs;
+  }
+
+  String task() {
+    return task;
   }
 
   /** The copy whose decision was heard first, or null. */
@@ -62,9 +84,12 @@ public final class Shell {
     return copies.getLast();
   }
 
-  /** Sends the start record. */
+  /** Sends the start record, if its device sends those. */
   public void startAt(Server server) {
     startedMs = server.world.scheduler().nowMs();
+    if (!accounting.sendsStarts()) {
+      return;
+    }
     server.ask(
         broker -> {
           broker.logins().shellStarted(asker, task);
@@ -86,13 +111,12 @@ public final class Shell {
 
   /** Sends the stop record, or another copy of it. */
   public Attempt<Done> stopAt(Server server) {
-    elapsedMs = elapsedMs < 0 ? server.world.scheduler().nowMs() - startedMs : elapsedMs;
+    stoppedMs = Math.min(stoppedMs, server.world.scheduler().nowMs());
+    OptionalLong elapsedMs =
+        accounting.givesElapsed() ? OptionalLong.of(stoppedMs - startedMs) : OptionalLong.empty();
     stops.add(
         server.ask(
-            broker ->
-                broker
-                    .logins()
-                    .shellStopped(asker, task, List.of(task), OptionalLong.of(elapsedMs)),
+            broker -> broker.logins().shellStopped(asker, task, List.of(task), elapsedMs),
             _ -> Outcome.DONE));
     return stops.getLast();
   }

@@ -36,6 +36,7 @@ public final class World {
   private final Layout layout;
   private final Tally tally;
   private final History history = new History();
+  private final Arrivals arrivals = new Arrivals();
   private final List<Member> directory = new ArrayList<>();
   private final List<List<Member>> shards = new ArrayList<>();
   private final List<Server> servers = new ArrayList<>();
@@ -105,6 +106,10 @@ public final class World {
 
   public History history() {
     return history;
+  }
+
+  public Arrivals arrivals() {
+    return arrivals;
   }
 
   /** Through the region's first server. */
@@ -203,6 +208,7 @@ public final class World {
   private void addShard(Layout.Shard shard) {
     List<String> ids = layout.members(shard);
     var group = new Group(network, ids, Timing.REGION, tally);
+    group.onCommit(entry -> arrivals.committed(entry, scheduler.nowMs()));
     Region region = Region.ALL.get(shard.region());
     shards.add(ids.stream().map(id -> new Member(this, id, region, group, shard)).toList());
   }

@@ -1,0 +1,44 @@
+package latchkey.simulation.world;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import latchkey.store.StoreCommand;
+import latchkey.wire.Codec;
+
+/**
+ * When shells' start and stop records reached their shards. A device cannot see that, and how
+ * exactly a stop finds its login depends on it.
+ */
+public final class Arrivals {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** As a replica writes it. */
+  private record Entry(int version, long run, long batch, long timeMs, List<byte[]> commands) {}
+
+  private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
+
+  private final Map<String, Long> starts = new HashMap<>();
+  private final Map<String, Long> stops = new HashMap<>();
+
+  /** Of the last copy. */
+  public long startMs(Shell shell) {
+    return starts.getOrDefault(shell.task(), NEVER);
+  }
+
+  /** Of the first copy. */
+  public long stopMs(Shell shell) {
+    return stops.getOrDefault(shell.task(), NEVER);
+  }
+
+  void committed(byte[] entry, long nowMs) {
+    for (byte[] command : ENTRIES.decode(entry).commands()) {
+      switch (StoreCommand.CODEC.decode(command)) {
+        case StoreCommand.Start start -> starts.put(start.task(), nowMs);
+        case StoreCommand.Stop stop -> stops.putIfAbsent(stop.task(), nowMs);
+        case StoreCommand.TimedStop timed -> stops.putIfAbsent(timed.stop().task(), nowMs);
+        default -> {}
+      }
+    }
+  }
+}
