@@ -46,16 +46,45 @@ before, at the price of one more round trip for each denial.
   They were not among the top ten threads. The compilers used 10 of 25 cores; see
   [starting many JVMs](starting-many-jvms.md).
 
-## What is left
+## That was not enough
 
-A server whose machine has no CPU to give still loses its lease and denies. Three hundred new servers
-at the full peak on 104 cores do that ([separate machines](separate-machines.md)).
+The fifteen-minute [independent check](checking-from-outside.md) at ca3ef17 had 426 wrong denials in 64 million answers, each 3 to 11 s
+after that server's own restart, on a machine at 88 to 99% CPU. We had called the fault fixed because our one reproduction was clean.
+Pausing the device threads also does less than we thought: after each pause they take more than a quarter second's arrivals.
 
-So did the fifteen-minute [independent check](checking-from-outside.md) at ca3ef17: 426 wrong denials in 64 million
-answers. Every example was 3 to 11 s after that server's own restart, on a machine at 88 to 99% CPU, most with
-four cores and a network tunnel to feed. Pausing the device threads does not stop the compilers, the API's threads or
-another process from starving the loop. **This is not fixed.** Two things to try: refuse mints while the loop lags, so
-that clients move on; and let a new server exercise its own request path before it opens its ports.
+A better reproduction has four servers, each pinned to CPUs of its own, and devices that spread their requests, so that a restarted
+server gets its whole share at once. Warm, that share takes about half of its CPUs. The compiler's log showed some 2,000 methods
+compiled, and 700 classes initialised, in the two seconds after the ports opened, while the first compiler had a quarter of a
+core. No one package was over a tenth of that. So the work had to be done before the ports open.
+
+Single runs with two restarts each. "Two CPUs" had 900 sessions a second in all, and "one slow CPU" 480, with the JVM told that it had four.
+
+| | Launch to open, s | Longest wait afterwards, ms | Wrong denials |
+|---|---|---|---|
+| Two CPUs, d603b76 | 2.1, 1.7 | 1,088, 906 | 0 |
+| Two CPUs, **a warm-up** (96244d7) | 3.9, 4.1 | 85, 82 | 0 |
+| One slow CPU, d603b76 | 3.6, 2.7 | 4,209, 4,514 | 3,958 |
+| One slow CPU, **a warm-up** | 6.2, 7.3 | 308, 196 | 0 |
+
+| Other options | Why not |
+|---|---|
+| `-XX:+AOTCompileEagerly` | Waits of 4.5 s and a failed drill, on CPUs that other work shared. The cache is of a whole cluster and its load, so it probably compiles all of that |
+| Refuse mints while the loop lags | The API's threads had under a tenth of the CPU. Not built |
+| Open the port in pulses, and let real traffic do it | Resets queued connections, and a port that comes and goes is hard to operate. Not built |
+| Warm up against a store in memory | Would overlap with the wait for a lease, but a small machine is already full then. It needs a second store, and misses the TLS link. Not built |
+
+The warm-up uses the real store, through requests that can change no login: an impossible user, and tokens never minted. So it
+never reaches a permit, nor the API or RADIUS, and yet that was enough.
+
+It costs 2 to 4 s of each start. That is free while another server runs. After all of a region's servers restart it is not: in
+`restart-storm` the last answered after 6.7 s, against 3.1 before. We took that over wrong denials, since the stampede is worst just then.
+A server with `crowded.options` has little load and no CPU to spare, and skips it.
+
+Two things went wrong on the way. The server said `current` while its ports were closed, which would have let a rolling restart
+move on too early; it now says `unsure`. And a new cluster is `stale` for its first moments, so its servers skipped the warm-up until 86e9191.
+
+A server that has more work than CPU when warm still answers late and denies. Three hundred new servers at the full peak on 104
+cores did ([separate machines](separate-machines.md)), and that was not run again.
 
 ## Then: time-outs from a full accept queue
 

@@ -55,3 +55,14 @@ memory. The six servers' PSS after a cold step fell from 4.3 to 2.9 GB. We had g
 We did not build cached state in mapped files. A million marks are 16 MB in 4,096 arrays, which a young
 collection never visits, and a server with those and 45,000 devices has 44 MB alive. The pauses come from
 short-lived objects, and most of a new server's memory is the JVM's own.
+
+## Why a store member grows to 2 GB
+
+It holds 200 MB. Its log shows the heap doubling in steps, from 0.6 to 1.7 GB in a minute, with no full collection and no
+growth in what survives. We had guessed at the free ratio after marking, and lowering it on one member changed nothing. The steps fit G1's rule
+for time instead: far below its maximum, it grows whenever pauses take over 1% of the time, and a member's take 1 to 2%. The maximum is a
+quarter of the machine, here 31 GB, so a smaller machine or `-Xmx` should stop it sooner.
+
+`-XX:MaxTenuringThreshold=1` on every process, in one pair of runs on 26 CPUs, took the stores' pauses from 18 to 22 ms to 13 to 19,
+and left the servers' at 9. That is within what runs vary by, so we left it. In one server's pause the four workers took from 1 to 8 ms for
+the same phase, so on a full machine a pause is probably mostly a wait for CPUs.

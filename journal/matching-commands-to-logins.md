@@ -58,14 +58,42 @@ there lasts a login lifetime unless an operator closes the line.
 
 ## Later: shells that outlive their logins
 
-Open. The first run in which logins expired under load (30 minutes with a 5-minute lifetime, c94c30b, seed 1011256414) had
-13,284 permits for expired logins and 2 wrong denials. The five examples that the report kept were all on shared lines.
+The first run in which logins expired under load (30 minutes with a 5-minute lifetime, c94c30b, seed 1011256414) had
+13,284 permits for expired logins and 2 wrong denials. A stop was counted against a line's oldest login, and the line lived
+until its newest expired, so a long shell took over the expiry of a short one that had come and gone. And an expired login
+was forgotten, so its shell's stop was counted against a newer one. "Counting stops" above weighed bars and never lifetimes.
 
-A stop record on a shared line is counted against the oldest login, and the line lives until its newest expires. So when a
-short shell opens and closes beside a long one, the long one inherits the later expiry. We chose that to avoid denying a good
-shell, and never weighed what it does to lifetimes. The denials look like the reverse: a login expires and is forgotten, and
-its shell's stop record is then counted against a newer login, which closes the line. Both causes are read from one example
-each and the code.
+We made a short workload in which this is common: the peak's shape at 1,000 sessions a second for 130 s, half of them from a
+jump host, with `login_lifetime=15s` and seed 771. Each run had 2 million answers that had to be permits, and 630,000 denials.
 
-A stop record usually carries the shell's elapsed time, which would pick the right login. That changes how a logged command is
-applied, so members on different releases would need to agree on when to start.
+| Design | Commit | Wrong permits | Wrong denials |
+|---|---|---|---|
+| Count against the oldest | b856153 | 2,749 | 6,179 |
+| Match by task id, then by elapsed time, then the oldest | 18d58f0 | 0 | 130 |
+| Also remember the task ids of shells that outlive their logins | d603b76 | 0 | 0 |
+
+**209 of the first row's permits broke P6.** An expired shell's stop had covered a revoked login, and lifted its bar. We had
+filed the fault under lifetimes, and believed that revocation was untouched. The last row had 12 CPUs and the others 10, so
+its records were less late.
+
+The 130 were stops of expired shells that came between a new login and its start record, when the login had no task id yet.
+
+| Other options | Why not |
+|---|---|
+| Elapsed time alone, which was our plan | The drill's devices do not send it, and nothing obliges a real one to. We would have had to change the test to pass it |
+| With no clue, end the newest login | Never permits too long, but on a line that is never idle the oldest login stays, expires, and takes a good shell with it |
+| Ignore a stop that names no known task | One lost start record would then keep a line open, or barred, for hours |
+| Hold such a stop for a few seconds, in case a start follows | Needs timers in the log, and delays every bar's end |
+| Keep expired logins for another lifetime | Doubles the memory of devices that send no stops. A hash of line and task, for the last 100,000, is enough |
+
+The price is a log entry for each start record on a shared or RADIUS line, and version 2 of the store's snapshot. Old entries
+replay as they did, because a stop with a trusted elapsed time is a new command, and no old log has a task on such a line.
+One difference remains: a replayed stop leaves its task on the login, which matters only if that id is used again within a minute.
+
+A separate model review found two more faults, fixed in 86e9191. A late record can give a stop to the newer of two logins. The
+older then expired and closed the line, and a mark on the newer, whose shell was open, raised no bar. Our comment said that a wrong
+guess could not revive a revoked shell; it could, for as long as the record was late. And a live shell's timed stop paid for an
+expired one's, which left a bar standing.
+
+What is left is in [the manual](../docs/logins.md#lifetimes): a device that sends neither a start record nor an elapsed time
+still gets the first row's behaviour.
