@@ -75,9 +75,10 @@ public final class Logins {
       Asker asker, String task, List<String> record, OptionalLong elapsedMs) {
     Line line = asker.line();
     Digest identity = sameness(asker, String.join("\0", record).getBytes(UTF_8));
-    var plain = new StoreCommand.Stop(line, task, identity, elapsedMs.orElse(0));
-    StoreCommand.FromServer stop =
-        elapsedMs.isPresent() ? new StoreCommand.TimedStop(plain) : plain;
+    var stop =
+        new StoreCommand.End(
+            new StoreCommand.Stop(line, task, identity, elapsedMs.orElse(0)),
+            elapsedMs.isPresent());
     return core.loop.call(
         () -> {
           var result =

@@ -124,6 +124,7 @@ final class Lines {
       replace(open, open.logins.getLast().withTask(task));
       return;
     }
+    overdue.begin();
     List<Login> recent = Matching.recent(open.logins, nowMs);
     if (Matching.named(recent, task).isPresent()) {
       return;
@@ -138,17 +139,21 @@ final class Lines {
             () -> unstopped.forEach(login -> replace(open, login.withTask(""))));
   }
 
-  /**
-   * @param timed whether its elapsed time can be trusted to pick a login. Otherwise, where the task
-   *     id leaves a choice, the oldest goes, so that no good shell is denied.
-   */
+  void end(StoreCommand.End end, long nowMs) {
+    overdue.begin();
+    stop(end.stop(), end.timed(), nowMs);
+  }
+
+  /** Where nothing tells which login it is, the oldest goes, so that no good shell is denied. */
   void stop(StoreCommand.Stop stop, boolean timed, long nowMs) {
     if (stops.putIfAbsent(stop.record(), new SeenStop(stop.record(), nowMs)) != null) {
       return;
     }
     OpenLine open = lines.get(stop.line());
     if (open == null) {
-      overdue.remove(stop.line(), stop.task());
+      if (!paysANamedOverdueShell(stop)) {
+        overdue.remove(stop.line(), "");
+      }
       return;
     }
     if (open.line.kind() == LineKind.OWN_PORT) {
@@ -160,7 +165,7 @@ final class Lines {
     Optional<Login> named = Matching.named(open.unstopped(), stop.task());
     if (named.isPresent()) {
       replace(open, named.get().asStopped());
-    } else if (!overdue.remove(open.line, stop.task())) {
+    } else if (!paysANamedOverdueShell(stop)) {
       stopByGuess(open, stop, timed, nowMs);
     }
     if (!open.awaitsStops()) {
@@ -168,19 +173,34 @@ final class Lines {
     }
   }
 
+  private boolean paysANamedOverdueShell(StoreCommand.Stop stop) {
+    return !stop.task().isEmpty() && overdue.remove(stop.line(), stop.task());
+  }
+
+  /** Expired shells are paid for first, unless the elapsed time shows that it is none of theirs. */
   private void stopByGuess(OpenLine open, StoreCommand.Stop stop, boolean timed, long nowMs) {
     List<Login> possible = Matching.possible(open.unstopped(), stop.task());
     Optional<Login> guess =
         timed ? Matching.byAge(possible, stop.elapsedMs(), nowMs) : possible.stream().findFirst();
-    if (open.bar != null && open.bar.owedStops() > 0 && (!timed || guess.isEmpty())) {
+    boolean mayBeExpired = !timed || guess.isEmpty();
+    if (mayBeExpired && overdue.remove(open.line, "")) {
+      return;
+    }
+    if (mayBeExpired && open.bar != null && open.bar.owedStops() > 0) {
       setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() - 1);
     } else if (guess.isPresent() && !isOlderThanItsLine(stop, open, nowMs)) {
       // It takes the task, so that a start record which comes late is tied to no other login.
-      replace(open, guess.get().withTask(stop.task()).asStopped());
+      replace(open, guess.get().withTask(overdue.hasBegun() ? stop.task() : "").asStopped());
     }
   }
 
-  void close(Line line) {
+  /** An operator vouches that no shell is left, expired ones included. */
+  void clear(Line line) {
+    overdue.forgetUnnamed(line);
+    close(line);
+  }
+
+  private void close(Line line) {
     OpenLine open = lines.remove(line);
     if (open != null) {
       open.logins.forEach(logins::remove);
@@ -197,7 +217,7 @@ final class Lines {
       }
       expire(oldest.getFirst(), nowMs);
     }
-    Oldest.drop(bars, bar -> bar.untilMs() <= nowMs, budget, bar -> close(bar.line()));
+    Oldest.drop(bars, bar -> bar.untilMs() <= nowMs, budget, this::lapse);
     Oldest.drop(stops, seen -> seen.seenAtMs() + STOP_MEMORY_MS <= nowMs, budget, _ -> {});
   }
 
@@ -274,6 +294,14 @@ final class Lines {
 
   private static boolean isOlderThanItsLine(StoreCommand.Stop stop, OpenLine open, long nowMs) {
     return stop.elapsedMs() > nowMs - open.openedAtMs() + Matching.ELAPSED_SLACK_MS;
+  }
+
+  /** The stops that it was owed may still come. */
+  private void lapse(OpenLine.Bar bar) {
+    for (int i = 0; i < bar.owedStops(); i++) {
+      overdue.add(bar.line(), "");
+    }
+    close(bar.line());
   }
 
   private void bar(OpenLine open, long nowMs) {

@@ -2,8 +2,8 @@ package latchkey.store;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.wire.Codec;
@@ -11,35 +11,65 @@ import latchkey.wire.FrozenPart;
 
 /**
  * Shells whose logins expired before their stop records came. Such a record must end no other
- * login, not even one that is too new to have a task id. Only the latest are kept, since some
- * devices never send a stop.
+ * login, or it could lift that one's bar. Only the latest are kept, since some devices never send a
+ * stop. Those of a line that have no task id are counted under the empty one.
  */
 final class Overdue {
-  private static final int MAX_SHELLS = 100_000;
-  private static final Codec<Digest> SHELLS = Codec.of(Digest.class);
+  private record Shells(Digest name, int count) {}
 
-  private final SequencedSet<Digest> shells = new LinkedHashSet<>();
+  private static final int MAX_NAMES = 100_000;
+  private static final Codec<Shells> SHELLS = Codec.of(Shells.class);
+
+  private final SequencedMap<Digest, Shells> shells = new LinkedHashMap<>();
+  private boolean begun;
+
+  /**
+   * Call it for a command that release 0.1.0 never logged. Until then none is kept, so that members
+   * which were upgraded at different points of the log still agree.
+   */
+  void begin() {
+    begun = true;
+  }
+
+  boolean hasBegun() {
+    return begun;
+  }
 
   void add(Line line, String task) {
-    if (!task.isEmpty() && shells.add(nameOf(line, task)) && shells.size() > MAX_SHELLS) {
-      shells.removeFirst();
+    if (begun) {
+      Digest name = nameOf(line, task);
+      Shells old = shells.get(name);
+      shells.putLast(name, new Shells(name, old == null ? 1 : old.count() + 1));
+      Oldest.drop(shells, _ -> shells.size() > MAX_NAMES, 1, _ -> {});
     }
   }
 
-  /** Whether it was here. */
+  /** Takes one away, if there is one. */
   boolean remove(Line line, String task) {
-    return !shells.isEmpty() && shells.remove(nameOf(line, task));
+    Shells old = shells.isEmpty() ? null : shells.get(nameOf(line, task));
+    if (old != null) {
+      shells.compute(
+          old.name(), (name, _) -> old.count() == 1 ? null : new Shells(name, old.count() - 1));
+    }
+    return old != null;
+  }
+
+  void forgetUnnamed(Line line) {
+    shells.remove(nameOf(line, ""));
   }
 
   FrozenPart freeze() {
-    return FrozenPart.of(SHELLS, shells);
+    return FrozenPart.all(
+        FrozenPart.ofLongs(begun ? 1 : 0), FrozenPart.of(SHELLS, shells.values()));
   }
 
   /** A snapshot of version 1 has none. */
   void restore(DataInputStream in, int version) throws IOException {
     shells.clear();
+    begun = false;
     if (version >= 2) {
-      shells.addAll(SHELLS.readAll(in));
+      begun = in.readLong() != 0;
+      SHELLS.readAll(in).forEach(each -> shells.put(each.name(), each));
     }
   }
 

@@ -45,7 +45,7 @@ public sealed interface StoreCommand {
   record Start(Line line, String task) implements FromServer {}
 
   /**
-   * A shell has ended. Gives {@link Done}.
+   * The record in an {@link End}. Release 0.1.0 logged it by itself.
    *
    * @param record the same for each copy of one stop record, and for no other
    * @param elapsedMs how long the shell ran, or 0 if the device does not say
@@ -55,8 +55,12 @@ public sealed interface StoreCommand {
   /** An operator vouches that no shell is left on the line. Gives {@link Done}. */
   record Close(Line line) implements FromServer {}
 
-  /** A stop whose device has said how long the shell ran, even if that is 0. Gives {@link Done}. */
-  record TimedStop(Stop stop) implements FromServer {}
+  /**
+   * A shell has ended. Gives {@link Done}.
+   *
+   * @param timed whether the device has said how long it ran, even if that is 0
+   */
+  record End(Stop stop, boolean timed) implements FromServer {}
 
   /** Gives a {@link PromiseKeeper.Run}. */
   record BeginRun() implements FromDirectory {}

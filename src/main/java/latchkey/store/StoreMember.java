@@ -134,7 +134,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           StoreCommand.Inspect _,
           StoreCommand.Start _,
           StoreCommand.Stop _,
-          StoreCommand.TimedStop _,
+          StoreCommand.End _,
           StoreCommand.Close _ ->
           atIndex(markIndex, () -> replica.submit(command));
     };

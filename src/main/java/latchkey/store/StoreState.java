@@ -46,9 +46,8 @@ final class StoreState implements StateMachine<StoreCommand> {
       }
       case StoreCommand.Start(Line line, String task) -> done(() -> lines.start(line, task, nowMs));
       case StoreCommand.Stop stop -> done(() -> lines.stop(stop, false, nowMs));
-      case StoreCommand.TimedStop(StoreCommand.Stop stop) ->
-          done(() -> lines.stop(stop, true, nowMs));
-      case StoreCommand.Close(Line line) -> done(() -> lines.close(line));
+      case StoreCommand.End end -> done(() -> lines.end(end, nowMs));
+      case StoreCommand.Close(Line line) -> done(() -> lines.clear(line));
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
       case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep));
       case StoreCommand.Accept(Page page) -> done(() -> mirror.accept(page));

@@ -159,7 +159,7 @@ class MatchingTest {
     Shell open = logIn();
     pass(25_000); // The first shell ended 15 s ago, after 30 s.
     state.apply(
-        new StoreCommand.TimedStop(new StoreCommand.Stop(LINE, "1", Digest.of("1"), 30_000)));
+        new StoreCommand.End(new StoreCommand.Stop(LINE, "1", Digest.of("1"), 30_000), true));
     pass(16_000);
     revoke(open); // It has 19 s to live.
     assertThat(state.lines.isBarred(LINE)).isTrue();
@@ -191,6 +191,46 @@ class MatchingTest {
     assertThat(state.lines.isBarred(LINE)).isFalse();
   }
 
+  @Test
+  void theStopsOfExpiredShellsLiftNoBarEvenWithNoClue() throws IOException {
+    stop(logIn(), false);
+    List<Shell> expired = List.of(logIn(), logIn());
+    pass(70_000);
+    restartFromASnapshot();
+    Shell revoked = logIn();
+    stop(expired.getFirst(), false);
+    revoke(revoked);
+
+    stop(expired.getLast(), false);
+    assertThat(state.lines.isBarred(LINE)).isTrue();
+
+    stop(revoked, false);
+    assertThat(state.lines.isBarred(LINE)).isFalse();
+  }
+
+  @Test
+  void closingALineForgivesAStopThatWasLost() {
+    stop(logIn(), false);
+    logIn();
+    pass(70_000);
+    state.apply(new StoreCommand.Close(LINE));
+
+    stop(logIn(), false);
+
+    assertThat(liveForMs()).isZero();
+  }
+
+  @Test
+  void theFirstReleasesLogReplaysAsItWasApplied() {
+    logIn();
+    pass(70_000);
+    logIn();
+
+    state.apply(new StoreCommand.Stop(LINE, "1", Digest.of("1"), 0));
+
+    assertThat(liveForMs()).isZero();
+  }
+
   private void pass(long ms) {
     nowMs += ms;
     state.advance(nowMs);
@@ -211,7 +251,7 @@ class MatchingTest {
   private void stop(Shell shell, boolean timed) {
     long wholeSecondsMs = timed ? (nowMs - shell.openedAtMs()) / 1000 * 1000 : 0;
     var stop = new StoreCommand.Stop(LINE, shell.task(), Digest.of(shell.task()), wholeSecondsMs);
-    state.apply(timed ? new StoreCommand.TimedStop(stop) : stop);
+    state.apply(new StoreCommand.End(stop, timed));
   }
 
   private void revoke(Shell shell) {

@@ -79,10 +79,8 @@ record CommandCheck(Judge judge, History history, Revocations revocations) {
     long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
     boolean mayBeExpired = byMs >= shell.firstSentMs() + lifetimeMs - SLACK_MS;
     boolean mayBeLost = shared != null && shared.mayHaveLostItsLogin(shell, byMs);
-    // With no login of its own a shell rides on the line's others, and no mark finds it. Only a
-    // stop with no elapsed time may leave a revoked shell so before its expiry.
-    boolean mayRide =
-        shared != null && (mayBeExpired || (mayBeLost && !shell.accounting().givesElapsed()));
+    // Once its own login has expired a shell rides on the line's others, and no mark finds it.
+    boolean mayRide = shared != null && mayBeExpired;
     if (!mayRide
         && revocations.surelyKill(shell.mint(), judge.truth().bindingIndex(command, byMs))) {
       judge.denied(P6_THE_REVOKED_ARE_DENIED, command, shell);

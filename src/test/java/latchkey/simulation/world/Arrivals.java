@@ -35,8 +35,7 @@ public final class Arrivals {
     for (byte[] command : ENTRIES.decode(entry).commands()) {
       switch (StoreCommand.CODEC.decode(command)) {
         case StoreCommand.Start start -> starts.put(start.task(), nowMs);
-        case StoreCommand.Stop stop -> stops.putIfAbsent(stop.task(), nowMs);
-        case StoreCommand.TimedStop timed -> stops.putIfAbsent(timed.stop().task(), nowMs);
+        case StoreCommand.End end -> stops.putIfAbsent(end.stop().task(), nowMs);
         default -> {}
       }
     }
