@@ -87,13 +87,22 @@ The 130 were stops of expired shells that came between a new login and its start
 | Keep expired logins for another lifetime | Doubles the memory of devices that send no stops. A hash of line and task, for the last 100,000, is enough |
 
 The price is a log entry for each start record on a shared or RADIUS line, and version 2 of the store's snapshot. Old entries
-replay as they did, because a stop with a trusted elapsed time is a new command, and no old log has a task on such a line.
-One difference remains: a replayed stop leaves its task on the login, which matters only if that id is used again within a minute.
+replay as they did, because new servers send a new command for a stop, and expired shells are remembered only from the first
+command that no old log can hold.
 
-A separate model review found two more faults, fixed in 86e9191. A late record can give a stop to the newer of two logins. The
-older then expired and closed the line, and a mark on the newer, whose shell was open, raised no bar. Our comment said that a wrong
-guess could not revive a revoked shell; it could, for as long as the record was late. And a live shell's timed stop paid for an
-expired one's, which left a bar standing.
+The drill was clean from there on, and the design was still wrong in five ways. Two separate model reviews found them by reading.
 
-What is left is in [the manual](../docs/logins.md#lifetimes): a device that sends neither a start record nor an elapsed time
-still gets the first row's behaviour.
+| Fault | Fix |
+|---|---|
+| A late record gives a stop to the newer of two logins. The older expires and closes the line, so a mark on the newer, whose shell is open, raises no bar | The older holds the line up to a minute longer, for bars only (86e9191) |
+| A live shell's timed stop pays for an expired one's, and the bar then stands after every shell has gone | Elapsed time is tried first (86e9191) |
+| With no clue, an expired shell's stop lifts a revoked login's bar | Expired shells without a task id are counted too (450c3bb) |
+| After one late stop, each later stop finds its own login taken and takes the next, the nearest. The error never ends | Take a later login only if no login at all, stopped or not, is nearer |
+| The timed stop of a shell that has just expired takes a revoked login that opened up to 10 s after it | Under a bar, a guess also makes the bar wait for the expired shells |
+
+We first wrote the third into the manual as a limit, since the design's own rule allows it. Then the simulation, newly given short
+lifetimes on shared lines, broke P6 that way in 20 of 2,000 seeds, and we fixed it. The lesson of all five: a guess may decide a lifetime,
+but a bar must rest on a count that no guess can change.
+
+What is left is in [the manual](../docs/logins.md#lifetimes). A shell that is past its lifetime works while another on its line is
+live, and a mark saved after that expiry does not bar it.

@@ -42,7 +42,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   /** With no command, a barrier. */
   private record Offered(byte @Nullable [] command, CompletableFuture<Object> result) {}
 
-  /** Of entries and snapshots, and so of every command and every part of the state in them. */
+  /** Of an entry, and so of every command in it. */
   private static final int ENTRY_VERSION = 1;
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);

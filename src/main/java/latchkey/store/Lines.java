@@ -179,15 +179,22 @@ final class Lines {
 
   /** Expired shells are paid for first, unless the elapsed time shows that it is none of theirs. */
   private void stopByGuess(OpenLine open, StoreCommand.Stop stop, boolean timed, long nowMs) {
+    if (open.bar != null || (isBarred(open.line) && open.holdsALoginDeadForGood(mirror))) {
+      // The guess may be wrong, so the bar waits for the expired shells' stops as well.
+      owe(open, overdue.removeUnnamed(open.line), nowMs);
+    }
     List<Login> possible = Matching.possible(open.unstopped(), stop.task());
     Optional<Login> guess =
-        timed ? Matching.byAge(possible, stop.elapsedMs(), nowMs) : possible.stream().findFirst();
-    boolean mayBeExpired = !timed || guess.isEmpty();
+        timed
+            ? Matching.byAge(open, possible, stop.elapsedMs(), nowMs)
+            : possible.stream().findFirst();
+    boolean mayBeExpired =
+        !timed || guess.isEmpty() || Matching.isOlderThan(guess.get(), stop.elapsedMs(), nowMs);
     if (mayBeExpired && overdue.remove(open.line, "")) {
       return;
     }
     if (mayBeExpired && open.bar != null && open.bar.owedStops() > 0) {
-      setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() - 1);
+      owe(open, -1, nowMs);
     } else if (guess.isPresent() && !isOlderThanItsLine(stop, open, nowMs)) {
       // It takes the task, so that a start record which comes late is tied to no other login.
       replace(open, guess.get().withTask(overdue.hasBegun() ? stop.task() : "").asStopped());
@@ -196,7 +203,7 @@ final class Lines {
 
   /** An operator vouches that no shell is left, expired ones included. */
   void clear(Line line) {
-    overdue.forgetUnnamed(line);
+    overdue.removeUnnamed(line);
     close(line);
   }
 
@@ -274,7 +281,7 @@ final class Lines {
     OpenLine open = requireNonNull(lines.get(login.line()));
     open.remove(login);
     if (open.bar != null && !login.stopped()) {
-      setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() + 1);
+      owe(open, 1, nowMs);
     } else if (!login.stopped() && login.line().kind() != LineKind.OWN_PORT) {
       overdue.add(login.line(), login.task());
     }
@@ -312,6 +319,15 @@ final class Lines {
             : open.logins.getLast().expiresAtMs() - open.logins.getLast().openedAtMs();
     bars.remove(open.line); // It goes to the back, which keeps the bars in order of their ends.
     setBar(open, nowMs + lifetimeMs, lifetimeMs, old == null ? 0 : old.owedStops());
+  }
+
+  private void owe(OpenLine open, int stops, long nowMs) {
+    if (stops != 0 && open.bar == null) {
+      bar(open, nowMs);
+    }
+    if (open.bar != null) {
+      setBar(open, open.bar.untilMs(), open.bar.lifetimeMs(), open.bar.owedStops() + stops);
+    }
   }
 
   private void setBar(OpenLine open, long untilMs, long lifetimeMs, int owedStops) {

@@ -1,14 +1,13 @@
 package latchkey.store;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Which of a line's concurrent logins an accounting record is about.
  *
- * <p>A match settles whose lifetime keeps the line open. It never lifts a bar, which waits for as
- * many stops as there are logins, so a wrong guess cannot revive a revoked shell.
+ * <p>A match settles whose lifetime keeps the line open. A bar waits for as many stops as there are
+ * logins, whichever they are matched to.
  */
 final class Matching {
   /** How much longer than its login a shell may seem to have run, through rounding and delay. */
@@ -17,6 +16,7 @@ final class Matching {
   /** How late a record may come, and so how far apart two logins that it confuses may open. */
   static final long LATEST_RECORD_MS = 60_000;
 
+  private static final long ROUNDING_MS = 1000;
   private static final int MAX_RECENT = 128;
 
   private Matching() {}
@@ -39,12 +39,32 @@ final class Matching {
     return logins.stream().filter(login -> task.isEmpty() || login.task().isEmpty()).toList();
   }
 
-  /** The login that opened nearest to when the shell did, unless the shell is older than all. */
-  static Optional<Login> byAge(List<Login> logins, long elapsedMs, long nowMs) {
+  /**
+   * The possible login that opened last before the shell seems to have, since rounding and delay
+   * make that seem later than it was. One that opened after is taken only if no login of the line
+   * is nearer. Otherwise one wrong match would push each later stop onto the next login, for ever.
+   */
+  static Optional<Login> byAge(OpenLine line, List<Login> possible, long elapsedMs, long nowMs) {
     long beganAtMs = nowMs - elapsedMs;
-    return logins.stream()
-        .filter(login -> login.openedAtMs() <= beganAtMs + ELAPSED_SLACK_MS)
-        .filter(login -> elapsedMs < login.expiresAtMs() - login.openedAtMs())
-        .min(Comparator.comparingLong(login -> Math.abs(login.openedAtMs() - beganAtMs)));
+    Optional<Login> before = Optional.empty();
+    for (Login login : possible) {
+      long afterMs = login.openedAtMs() - beganAtMs;
+      if (elapsedMs >= login.expiresAtMs() - login.openedAtMs()) {
+        continue;
+      }
+      if (afterMs > 0) {
+        boolean nearest =
+            afterMs <= ELAPSED_SLACK_MS
+                && (before.isEmpty() || line.nearestMs(beganAtMs) >= afterMs);
+        return nearest ? Optional.of(login) : before;
+      }
+      before = Optional.of(login);
+    }
+    return before;
+  }
+
+  /** Whether the shell seems to have begun before this login opened, by more than rounding. */
+  static boolean isOlderThan(Login login, long elapsedMs, long nowMs) {
+    return elapsedMs > nowMs - login.openedAtMs() + ROUNDING_MS;
   }
 }

@@ -97,6 +97,22 @@ final class OpenLine {
     return stopped == 0 ? null : logins.get(stopped - 1);
   }
 
+  /** How far from this time the nearest login opened, stopped or not. */
+  long nearestMs(long timeMs) {
+    return Math.min(nearestMs(logins.subList(0, stopped), timeMs), nearestMs(unstopped(), timeMs));
+  }
+
+  private static long nearestMs(List<Login> oldestFirst, long timeMs) {
+    long nearestMs = Long.MAX_VALUE;
+    for (Login login : oldestFirst.reversed()) {
+      nearestMs = Math.min(nearestMs, Math.abs(login.openedAtMs() - timeMs));
+      if (login.openedAtMs() <= timeMs) {
+        break;
+      }
+    }
+    return nearestMs;
+  }
+
   /** When its oldest login opened. It must have one. */
   long openedAtMs() {
     long firstMs = logins.getFirst().openedAtMs();

@@ -54,8 +54,10 @@ final class Overdue {
     return old != null;
   }
 
-  void forgetUnnamed(Line line) {
-    shells.remove(nameOf(line, ""));
+  /** Takes away all of the line's that have no task id, and gives their number. */
+  int removeUnnamed(Line line) {
+    Shells old = shells.remove(nameOf(line, ""));
+    return old == null ? 0 : old.count();
   }
 
   FrozenPart freeze() {

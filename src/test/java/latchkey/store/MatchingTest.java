@@ -20,6 +20,7 @@ import latchkey.model.SignIn;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shared line, and the accounting records of the shells on it. */
 class MatchingTest {
@@ -154,12 +155,11 @@ class MatchingTest {
 
   @Test
   void aLateStopDoesNotDropTheLoginOfAShellThatIsRevokedLater() {
-    logIn();
+    Shell first = logIn();
     pass(20_000);
     Shell open = logIn();
     pass(25_000); // The first shell ended 15 s ago, after 30 s.
-    state.apply(
-        new StoreCommand.End(new StoreCommand.Stop(LINE, "1", Digest.of("1"), 30_000), true));
+    stop(first, 30_000);
     pass(16_000);
     revoke(open); // It has 19 s to live.
     assertThat(state.lines.isBarred(LINE)).isTrue();
@@ -229,6 +229,46 @@ class MatchingTest {
     state.apply(new StoreCommand.Stop(LINE, "1", Digest.of("1"), 0));
 
     assertThat(liveForMs()).isZero();
+  }
+
+  @Test
+  void oneLateStopDoesNotPushEachLaterStopOntoTheNextLogin() {
+    Shell first = logIn();
+    pass(5000);
+    Shell last = logIn();
+    pass(5000);
+    stop(first, 7000);
+    for (int i = 0; i < 50; i++) {
+      Shell next = logIn();
+      pass(2000);
+      stop(last, true);
+      pass(3000);
+      last = next;
+    }
+
+    assertThat(liveForMs()).isEqualTo(last.openedAtMs() + LIFETIME_MS - nowMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 8000})
+  void theTimedStopOfAShellThatHasJustExpiredLiftsNoBar(long apartMs) {
+    stop(logIn(), true);
+    Shell expired = logIn();
+    pass(apartMs);
+    Shell revoked = logIn();
+    pass(LIFETIME_MS - apartMs + 100);
+    revoke(revoked);
+
+    stop(expired, LIFETIME_MS - 1000);
+    assertThat(state.lines.isBarred(LINE)).isTrue();
+
+    stop(revoked, true);
+    assertThat(state.lines.isBarred(LINE)).isFalse();
+  }
+
+  private void stop(Shell shell, long elapsedMs) {
+    var stop = new StoreCommand.Stop(LINE, shell.task(), Digest.of(shell.task()), elapsedMs);
+    state.apply(new StoreCommand.End(stop, true));
   }
 
   private void pass(long ms) {
