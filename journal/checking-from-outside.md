@@ -60,7 +60,17 @@ could take 120 s. fe76db3 bounds both.
 To show that the rules can fail, we took a real record, falsified one entry of a case that had held,
 and judged it again, once for each rule. All 29 rules that had a case in that record broke.
 
-## At the peak, on separate machines
+## Listing them a third time
+
+| Promise | Now checked by | Result |
+|---|---|---|
+| On a shared line each shell keeps its own lifetime, and a bar outlives its login | `shared_lifetimes.py` (3521b82) | 28 of 48 cases failed at b856153, and none at 18d58f0 |
+| Moving a device ends its logins; no spelling of a name escapes a mark | Two scenarios (9b32b45) | Held |
+
+One rule changed (a1ba7f4). An edit of the estate may get `conflict`, as the docs say, if the record holds five other edits that
+could have overtaken it. A mark never may. The README lists what is still not checked.
+
+## At the peak, on separate machines: the first run
 
 **Method.** 39 machines: one for each of 3 directory members (2 cores), 9 store members (4 cores, one
 of them 2) and 18 servers (10, 5 and 3 a region; six had 4 cores, the rest 8), and 9 for the load.
@@ -121,7 +131,8 @@ cut past the ceiling. Servers lost, replayed or had damaged snapshots. Cases, wi
   dropped no packets. Eight of the nine episodes were on 4 cores. The seven wrong denials whose details
   the drill keeps fall in those episodes. One restart is enough when devices spread their requests,
   because the server gets its whole share as soon as it opens. That its uncompiled code is the cause is
-  inferred. Open. It errs toward denial, but an answer after 2 s is later than a device is promised.
+  inferred. It errs toward denial, but an answer after 2 s is later than a device is promised. Since 96244d7 a
+  server [warms up](a-cold-server-under-a-stampede.md) first.
 - **A cut region said `current`** for half a second after its witness lost a member (F2, in the
   rehearsal). Fixed in ca3ef17.
 - **A server that restarted past the ceiling kept its ports closed** for up to 5 s (D3, on one
@@ -137,7 +148,7 @@ The 16 unserved requests:
 | 3 | A resend got "cut off for too long" from a healthy region | The check is wrong: the first copy went to a stale server, and P2 demands the same answer |
 | 2 | A change got `conflict`, and was retried | The check is wrong: the docs allow it after five overtakings |
 
-Those last five still count in this run. The check has since learnt the first of the two cases, and not the second.
+Those last five still count in this run. The check has since learnt both cases.
 
 ### Wrong guesses and failed runs
 
@@ -149,5 +160,69 @@ Those last five still count in this run. The check has since learnt the first of
 - A second run, on c94c30b, was stopped a minute before its end and never judged, since that commit
   has no fix for the denials. It shows nothing.
 
-Not covered there: a second shard, failing or full disks, packet loss, replaced machines, overrides,
-rotations, RADIUS disconnects, servers' clocks, and the real 4-hour ceiling.
+## The repeat
+
+Both checkers passed it, as first judged. **It is of 9d4d1ac, and the store has changed since**, in how stop records find their logins
+(450c3bb, f0812d2). The machines' budget did not allow another run.
+
+**Method.** As above, with these differences.
+
+- 45 machines, 193 cores. Six servers had 4 cores, two in each region, and the other twelve had 6. Store members had 4, 3 and 2 cores
+  in west, central and east. Fourteen drill processes and this check each had a machine.
+- The load machines' clocks were steered to one of them all through the run. The others drifted by up to 44 ms.
+- Only central and east lost their power, or all their servers, at once. One tunnel could not carry west's devices.
+
+| | The run |
+|---|---|
+| Commit, seed | 9d4d1ac, 240942 |
+| Faults | 155 in 907 s |
+| Kills, pauses, power losses | 61, 34, 18, and 11 more pauses to copy a disk |
+| Wipes, rollbacks, clock jumps | 13, 9, 4 |
+| Cuts of a region, a link, one member | 8, 4, 4. One lasted 95 s, past the ceiling |
+| Answered a second: redemptions, authorizations, records | 2,920, 64,664, 55,425 |
+| Slowest denial in the drill: connected, healed | 1.22 s, 6.05 s |
+| Restarts of a server; the slowest to its first answer | 57; 11.0 s |
+| Verdict: this check, the drill | passed, passed |
+
+None of these cases broke:
+
+| | This check | The drill |
+|---|--:|--:|
+| P1 | 30,907 | 13,485 |
+| P2 | 39,854 | 167,046 |
+| P3 | 2,356 | 845 |
+| P4 | 980 | 3,335 |
+| P5 | 118,381 | 5,617,423 |
+| P6 | 173,985 | 6,017,400 |
+| P7 | 50,759 | 7,943,464 |
+| P8 | 12,655 | 1,224,013 |
+| P9 | 74,571 | 3,013,476 |
+| P10 | 15,370 | 1,299,094 |
+| P11 | 206,457 | 46,371,788 |
+| Must be denied | 104,602 | 10,389,680 |
+| Must be served (S1) | 683,832 | 69,638,407 |
+| Answered in 2 s (D3) | 786,594 |  |
+| Records kept (A1) | 109,763 |  |
+| Status (F1, F2) | 151,153 |  |
+| Changes, locks, bars (M1 to M5) | 26,915 |  |
+| Retried and wrong codes (C1) | 2,561 |  |
+| Well formed (D4) | 1,485,644 |  |
+
+### What the verdict leaves out
+
+The drill has no rule for 2 s, and this check sends one request in a hundred; its slowest took 1.85 s. Counted afterwards in the
+drill's history, **1,653 of 78 million authorizations were answered after 2 s** by a server that was running. All fall in two episodes.
+
+| When | Where | Late, slowest | What happened |
+|---|---|---|---|
+| 798 s | `east-server-0`, 4 cores | 11, 2.14 s | East had lost its power, and its store took 7 s to serve again. After 5 s with no progress, all three servers opened their ports **without a warm-up**, about a second too soon. In 3 s they denied 1,810 commands for want of a lease, the store or capacity, which the store's outage excuses |
+| 799 to 808 s | `west-server-1`, 4 cores, never restarted | 1,642, 2.64 s | It took over a killed neighbour's devices, and went from 10,500 requests a second to over 15,000. Its machine was 89 to 95% busy, and its tunnel used 0.86 of a core, with up to 4,700 retransmits a second. We cannot tell which was the limit. One redemption timed out there, and passed at the next server |
+
+The other 54 restarts warmed up for 25 to 200 rounds. None denied a command for want of a lease or the store in its next 20 s, and
+the longest wait, a pause aside, was 1.12 s. The drill also lists 14 mints that the load could not send, just after a server's pause.
+
+A rehearsal on 20 machines (96244d7, seed 911321, 20 faults in 133 s, one region at its share of the peak) had no violation. This
+check failed it for want of a case past the ceiling.
+
+Not covered by either run: a second shard, failing or full disks, packet loss, replaced machines, overrides, rotations, RADIUS
+disconnects, servers' clocks, logins that expire under load, and the real 4-hour ceiling.
