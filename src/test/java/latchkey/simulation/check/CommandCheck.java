@@ -8,7 +8,9 @@ import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.STALE;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import latchkey.model.Line;
@@ -79,8 +81,8 @@ record CommandCheck(Judge judge, History history, Revocations revocations) {
     long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
     boolean mayBeExpired = byMs >= shell.firstSentMs() + lifetimeMs - SLACK_MS;
     boolean mayBeLost = shared != null && shared.mayHaveLostItsLogin(shell, byMs);
-    // Once its own login has expired a shell rides on the line's others, and no mark finds it.
-    boolean mayRide = shared != null && mayBeExpired;
+    // Once its own login has expired a shell rides on the line's others, unless a bar stops it.
+    boolean mayRide = shared != null && mayBeExpired && byMs >= barredUntilMs(shell, line);
     if (!mayRide
         && revocations.surelyKill(shell.mint(), judge.truth().bindingIndex(command, byMs))) {
       judge.denied(P6_THE_REVOKED_ARE_DENIED, command, shell);
@@ -118,6 +120,33 @@ record CommandCheck(Judge judge, History history, Revocations revocations) {
           default -> false;
         };
     judge.hasCause(command, cause, shell);
+  }
+
+  /**
+   * Until when the line is surely barred for this shell, if it sends no stop record. A mark must
+   * have reached the store before its login expired, and each command that the store decides in
+   * time keeps the bar for another lifetime. No admin closes a line in a random run.
+   */
+  private long barredUntilMs(Shell shell, List<Shell> line) {
+    long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
+    List<Attempt<Authorization>> decided =
+        line.stream()
+            .flatMap(each -> each.commands.stream())
+            .filter(command -> command.outcome().isDecided() && command.outcome() != STALE)
+            .sorted(Comparator.comparingLong(Attempt::endedMs))
+            .toList();
+    long untilMs = shell.firstSentMs() + lifetimeMs - SLACK_MS;
+    for (var command : decided) {
+      if (command.endedMs() >= untilMs) {
+        break;
+      }
+      if (command.beganMs() >= shell.firstDecided().endedMs()
+          && revocations.surelyKill(
+              shell.mint(), judge.truth().bindingIndex(command, command.endedMs()))) {
+        untilMs = Math.max(untilMs, command.beganMs() + lifetimeMs - SLACK_MS);
+      }
+    }
+    return untilMs;
   }
 
   /** A command that waited in a paused server may be decided when its shell is gone. */

@@ -51,15 +51,11 @@ final class SharedLine {
   /** Those whose start records can have been tied to no login but their own. */
   private final Set<Login> tied = new HashSet<>();
 
-  /** Those that another shell's record may have taken, so that their own stops go elsewhere. */
-  private final Set<Login> displaced = new HashSet<>();
-
   SharedLine(List<Shell> shells, World world) {
     lifetimeMs = world.settings().loginLifetime().toMillis();
     logins = shells.stream().filter(SharedLine::mayHaveOpened).map(it -> login(it, world)).toList();
     logins.stream().filter(this::startedAlone).forEach(tied::add);
     while (tied.removeAll(matching(login -> tied.contains(login) && mayLoseItsTie(login)))) {}
-    while (displaced.addAll(matching(this::mayBeTaken))) {}
   }
 
   /** Whether a command that was decided between these times can have found no live login. */
@@ -80,7 +76,9 @@ final class SharedLine {
     return anyOther(shell, other -> earliestExpiryMs(other) <= byMs)
         && matching(login -> login.shell == shell).stream()
             .anyMatch(
-                own -> anyOther(shell, other -> other.stopSentMs() <= byMs && mayEnd(other, own)));
+                own ->
+                    anyOther(
+                        shell, other -> other.stopSentMs() <= byMs && mayCutShort(other, own)));
   }
 
   /** Whether another shell's stop record came while this one was open. */
@@ -113,7 +111,7 @@ final class SharedLine {
   }
 
   private boolean endsItsOwn(Login login) {
-    return !displaced.contains(login) && !anyOther(login.shell, other -> mayEnd(login, other));
+    return !mayBeTaken(login) && !anyOther(login.shell, other -> mayEnd(login, other));
   }
 
   private boolean mayTie(Login starter, Login login) {
@@ -122,18 +120,35 @@ final class SharedLine {
         && starter.mayStartIn(login.fromMs, listedUntilMs(login));
   }
 
-  /** Whether the stop record of one shell may end the login of another. */
-  private boolean mayEnd(Login stopper, Login login) {
+  /** Stops with no clue take the oldest logins, which leaves each open shell one as late. */
+  private boolean mayCutShort(Login stopper, Login victim) {
+    return mayEnd(stopper, victim)
+        && (stopper.shell.accounting().givesElapsed()
+            || mayTie(stopper, victim)
+            || mayTie(victim, stopper));
+  }
+
+  /** Whether one shell's stop record may end the other's login, by mistake or in a swap. */
+  private boolean mayEnd(Login stopper, Login victim) {
+    return mayMistake(stopper, victim)
+        || (stopper.mayStopIn(victim.fromMs, listedUntilMs(victim))
+            && (mayTie(victim, stopper)
+                || (victim.stopSentMs() <= stopper.stopMs
+                    && mayMistake(/* stopper= */ victim, /* login= */ stopper))));
+  }
+
+  /** Whether a stop record's own clue may lead to another shell's login. */
+  private boolean mayMistake(Login stopper, Login login) {
     if (tied.contains(stopper)
         || tied.contains(login)
         || !stopper.mayStopIn(login.fromMs, listedUntilMs(login))) {
       return false;
     }
-    if (mayTie(stopper, login) || displaced.contains(stopper)) {
+    if (mayTie(stopper, login)) {
       return true;
     }
     if (!stopper.shell.accounting().givesElapsed()) {
-      return login.fromMs <= stopper.toMs || earliestExpiryMs(stopper) <= stopper.stopMs;
+      return login.fromMs <= stopper.toMs;
     }
     // The shell seems to have begun this long after its login opened, at most.
     long errorMs =
