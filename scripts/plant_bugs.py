@@ -99,7 +99,7 @@ BUGS = {
     "elapsed-time-is-ignored": [
         (
             "store/Lines",
-            "Matching.byAge(possible, stop.elapsedMs(), nowMs)",
+            "Matching.byAge(open, possible, stop.elapsedMs(), nowMs)",
             "possible.stream().findFirst()",
         )
     ],

@@ -32,10 +32,15 @@ final class Lease {
   void renew(Renewal renewal, long sentAtMs) {
     Terms old = terms;
     long endMs = sentAtMs + renewal.leaseMs();
+    // A slow poll makes the same confirmation seem older, by up to as long as the poll took.
+    long earliestMs = sentAtMs - renewal.confirmationAgeMs();
+    long latestMs = loop.monotonicMs() - renewal.confirmationAgeMs();
     terms =
         new Terms(
             old == null ? endMs : Math.max(old.endMs(), endMs),
-            sentAtMs - renewal.confirmationAgeMs(),
+            old == null || old.confirmedAtMs() > latestMs
+                ? earliestMs
+                : Math.max(old.confirmedAtMs(), earliestMs),
             renewal.cut(),
             renewal.timeMs() - loop.monotonicMs());
     renewals.recheck();
