@@ -45,7 +45,8 @@ def _repeats_a_stale_refusal(history, call):
         region = history.region(copy)
         cut_off = region != home and timeline.surely_cut(region).covers(copy.sent, call.got)
         arrived = copy.sent < call.got and copy.answer not in (YES, UNSENT) and not cut_off
-        return arrived and timeline.maybe_stale(region).touches(copy.sent, copy.got)
+        kept = call.sent < copy.got + RECEIPT_S
+        return arrived and kept and timeline.maybe_stale(region).touches(copy.sent, copy.got)
 
     return any(may_have_left_it(copy) for copy in history.redemptions(call))
 

@@ -27,6 +27,7 @@ class Change:
         self.saves = [call for call in attempts if call.answer == YES]
         self.saved = min((call.got for call in self.saves), default=math.inf)
         self.refused = all(call.answer in (NO, UNSENT) for call in attempts)
+        self.ended = self.saved if self.saves else max(call.got for call in attempts)
         self.edits_estate = not any(kind in MARK_KINDS for kind, _, _ in self.marks)
 
 
@@ -94,14 +95,14 @@ class Marks:
     def overtakings(self, call):
         """How often other edits may have overtaken this attempt. Marks neither race nor overtake.
 
-        Edits that were saved before it was sent, but that its server may have lacked, count once.
+        Edits that ended before it was sent, but that its server may have lacked, count once.
         """
         edits = {each.attempts[0].request: each for each in self.changes if each.edits_estate}
         if not edits.pop(call.request, None):
             return 0
         rivals = [each for each in edits.values() if not each.refused and each.sent < call.got]
-        earlier = [each for each in rivals if each.saved < call.sent]
-        lagged = any(call.sent < self._known_by(call, each.saved) for each in earlier)
+        earlier = [each for each in rivals if each.ended < call.sent]
+        lagged = any(call.sent < self._known_by(call, each.ended) for each in earlier)
         return len(rivals) - len(earlier) + lagged
 
     def _known_by(self, call, saved):

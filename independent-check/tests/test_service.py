@@ -41,6 +41,16 @@ class Service(Story):
         self.redeem(203, "alone", "v", **STALE)
         self.breaks("S1")
 
+    def test_a_stale_refusal_is_repeated_only_while_its_receipt_lives(self):
+        self.record.run.token_lifetime_s = 300
+        self.fault("cut", "east", 10, 200)
+        self.mint(200.1, "u")
+        self.redeem(200.2, "resent", "u", server="east", **STALE)
+        self.redeem(260, "resent", "u", **STALE)
+        self.holds("S1")
+        self.redeem(261, "resent", "u", **STALE)
+        self.breaks("S1")
+
     def test_a_copy_that_never_left_a_cut_region_excuses_no_refusal(self):
         self.fault("cut", "east", 10, 200)
         self.mint(150, "u")
@@ -75,6 +85,14 @@ class Service(Story):
         self.breaks("S1")
         self.change(14, [], index=5)
         self.holds("S1")
+
+    def test_an_edit_whose_outcome_was_never_learnt_does_not_overtake_for_ever(self):
+        self.fault("kill", "central-server", 4, 6)
+        self.change(5, [], server="central", answer=SILENT)
+        self.change(10, [], took=5, **CONFLICT)
+        for index in range(1, 5):
+            self.change(10 + index, [], index=index)
+        self.breaks("S1")
 
     def test_a_mark_may_not_conflict(self):
         self.revoke(10, "other", took=6, **CONFLICT)
