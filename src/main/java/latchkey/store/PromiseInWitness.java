@@ -1,11 +1,15 @@
 package latchkey.store;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Done;
 import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.Surroundings;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.runtime.Loop;
 
 /**
@@ -19,6 +23,8 @@ public final class PromiseInWitness implements PromiseRecord {
   private final StoreClient witness;
   private long run;
   private long writes;
+  private Optional<Promise> kept = Optional.empty();
+  private boolean superseded;
 
   public PromiseInWitness(Surroundings around) {
     loop = around.loop();
@@ -29,23 +35,53 @@ public final class PromiseInWitness implements PromiseRecord {
   public CompletableFuture<Optional<Promise>> begin() {
     return loop.call(
         () ->
-            witness
-                .record(new StoreCommand.BeginRun(), PromiseKeeper.Run.class, TIMEOUT_MS)
+            beginRun()
                 .thenApply(
                     begun -> {
                       run = begun.number();
-                      return begun.promise();
+                      kept = begun.promise();
+                      return kept;
                     }));
   }
 
-  /** Each write takes a new number, so that a late copy of an earlier one cannot undo it. */
   @Override
   public CompletableFuture<Void> write(Promise promise) {
     return loop.call(
         () ->
-            witness
-                .record(
-                    new StoreCommand.KeepPromise(run, ++writes, promise), Done.class, TIMEOUT_MS)
-                .thenAccept(_ -> {}));
+            keep(promise)
+                .exceptionallyCompose(
+                    failure ->
+                        Refused.reasonOf(failure) == Refusal.STALE && !superseded
+                            ? reclaim(promise)
+                            : failedFuture(failure)));
+  }
+
+  /**
+   * A request to begin can arrive late, from a run that has died or as a copy of this one's, and
+   * would silence this run for good. It may begin again only if nobody else has made a promise.
+   */
+  private CompletableFuture<Void> reclaim(Promise promise) {
+    return beginRun()
+        .thenCompose(
+            begun -> {
+              if (!begun.promise().equals(kept) && !begun.promise().equals(Optional.of(promise))) {
+                superseded = true;
+                throw new Refused(
+                    Refusal.CONFLICT, "Another process has made promises for this one.");
+              }
+              run = begun.number();
+              return keep(promise);
+            });
+  }
+
+  private CompletableFuture<PromiseKeeper.Run> beginRun() {
+    return witness.record(new StoreCommand.BeginRun(), PromiseKeeper.Run.class, TIMEOUT_MS);
+  }
+
+  /** Each write takes a new number, so that a late copy of an earlier one cannot undo it. */
+  private CompletableFuture<Void> keep(Promise promise) {
+    return witness
+        .record(new StoreCommand.KeepPromise(run, ++writes, promise), Done.class, TIMEOUT_MS)
+        .thenAccept(_ -> kept = Optional.of(promise));
   }
 }

@@ -28,6 +28,9 @@ final class PromiseKeeper {
   }
 
   void keep(StoreCommand.KeepPromise keep) {
+    if (keep.run() < run.number() && run.write() == 0) {
+      throw new Refused(Refusal.STALE, "A later run has begun, and has promised nothing.");
+    }
     if (keep.run() < run.number() || (keep.run() == run.number() && keep.write() < run.write())) {
       throw new Refused(Refusal.CONFLICT, "This directory member has made a later promise.");
     }

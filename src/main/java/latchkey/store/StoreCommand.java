@@ -65,7 +65,10 @@ public sealed interface StoreCommand {
   /** Gives a {@link PromiseKeeper.Run}. */
   record BeginRun() implements FromDirectory {}
 
-  /** Gives {@link Done}, or is refused if a later run or write has come first. */
+  /**
+   * Gives {@link Done}, or is refused: as stale if a later run has only begun, and as a conflict if
+   * a later write has come first.
+   */
   record KeepPromise(long run, long write, Promise promise) implements FromDirectory {}
 
   record Accept(Page page) implements StoreCommand {}

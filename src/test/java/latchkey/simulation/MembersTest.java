@@ -22,6 +22,8 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.consensus.Position;
+import latchkey.consensus.Promise;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
@@ -43,6 +45,35 @@ class MembersTest {
     third.start();
     world.runFor(ofSeconds(8));
     assertThat(west.reuse(shell).redeem()).isEqualTo(ALREADY_USED);
+  }
+
+  @InWorlds
+  void aLateRequestToBeginARunDoesNotSilenceTheRunningMember(long seed) {
+    var world = World.threeRegions(seed);
+    Member member = world.directory().getFirst();
+    var late = member.anotherRunsRecord().begin();
+    world.runFor(ofSeconds(2));
+    assertThat(late).isCompleted();
+
+    world.directory().getLast().kill();
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.region(WEST).revoke(BOB)).isEqualTo(SAVED);
+  }
+
+  @InWorlds
+  void aMemberFallsSilentOnceALaterRunHasMadeAPromise(long seed) {
+    var world = World.threeRegions(seed);
+    var later = world.directory().getFirst().anotherRunsRecord();
+    var promised =
+        later.begin().thenCompose(kept -> later.write(new Promise(99, new Position(99, 1))));
+    world.runFor(ofSeconds(2));
+    assertThat(promised).isCompleted();
+
+    world.directory().getLast().kill();
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.region(WEST).revoke(BOB)).isEqualTo(NO_MAJORITY);
   }
 
   @InWorlds

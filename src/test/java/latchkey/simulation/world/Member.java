@@ -82,6 +82,11 @@ public final class Member extends Node {
     memory = new InMemory();
   }
 
+  /** A directory member's promise record, as another run of it would see it. */
+  public PromiseRecord anotherRunsRecord() {
+    return new PromiseInWitness(around());
+  }
+
   public void backUp() {
     backup = disk.copy();
   }
