@@ -111,7 +111,16 @@ final class SharedLine {
   }
 
   private boolean endsItsOwn(Login login) {
-    return !mayBeTaken(login) && !anyOther(login.shell, other -> mayEnd(login, other));
+    return !mayBeTaken(login)
+        && !anyOther(login.shell, other -> mayEnd(login, other) || mayPayFor(login, other));
+  }
+
+  /** A stop with no clue goes first to an expired login that has had none, however old. */
+  private boolean mayPayFor(Login stopper, Login expired) {
+    return !tied.contains(stopper)
+        && !stopper.shell.accounting().givesElapsed()
+        && earliestExpiryMs(expired) <= stopper.stopMs
+        && stopper.stopSentMs() <= expired.stopMs;
   }
 
   private boolean mayTie(Login starter, Login login) {
