@@ -32,18 +32,20 @@ final class Lease {
   void renew(Renewal renewal, long sentAtMs) {
     Terms old = terms;
     long endMs = sentAtMs + renewal.leaseMs();
-    // A slow poll makes the same confirmation seem older, by up to as long as the poll took.
-    long earliestMs = sentAtMs - renewal.confirmationAgeMs();
-    long latestMs = loop.monotonicMs() - renewal.confirmationAgeMs();
     terms =
         new Terms(
             old == null ? endMs : Math.max(old.endMs(), endMs),
-            old == null || old.confirmedAtMs() > latestMs
-                ? earliestMs
-                : Math.max(old.confirmedAtMs(), earliestMs),
+            confirmedAtMs(renewal.confirmationAgeMs(), sentAtMs, old),
             renewal.cut(),
             renewal.timeMs() - loop.monotonicMs());
     renewals.recheck();
+  }
+
+  /** A slow poll makes the same confirmation seem older, by up to as long as the poll took. */
+  private long confirmedAtMs(long ageMs, long sentAtMs, @Nullable Terms old) {
+    return old != null && ageMs < ceilingMs && old.confirmedAtMs() <= loop.monotonicMs() - ageMs
+        ? Math.max(old.confirmedAtMs(), sentAtMs - ageMs)
+        : sentAtMs - ageMs;
   }
 
   /** Read this before the state that a decision rests on: a renewal is published after it. */
