@@ -215,6 +215,7 @@ public final class Broker {
 
   private void follow() {
     new Follower(core.around, core.witness, core.mirror, new Leaseholder()).start();
+    logins.greetShards();
     openUnlessMoved(core.mirror.want());
   }
 
