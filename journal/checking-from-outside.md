@@ -68,7 +68,8 @@ and judged it again, once for each rule. All 29 rules that had a case in that re
 | Moving a device ends its logins; no spelling of a name escapes a mark | Two scenarios (9b32b45) | Held |
 
 One rule changed (a1ba7f4). An edit of the estate may get `conflict`, as the docs say, if the record holds five other edits that
-could have overtaken it. A mark never may. The README lists what is still not checked.
+could have overtaken it. A mark never may. A separate model review found that an edit with no known outcome counted for ever, and
+that a repeated refusal was excused past its receipt's life; cc309bc closes both. The README lists what is still not checked.
 
 ## At the peak, on separate machines: the first run
 
@@ -162,8 +163,9 @@ Those last five still count in this run. The check has since learnt both cases.
 
 ## The repeat
 
-Both checkers passed it, as first judged. **It is of 9d4d1ac, and the store has changed since**, in how stop records find their logins
-(450c3bb, f0812d2). The machines' budget did not allow another run.
+Both checkers passed it, as first judged, and cc309bc's narrower rules give the same result. **It is of 9d4d1ac, and the product has
+changed since**: in how stop records find their logins (450c3bb, f0812d2), and how a server dates a confirmation (5525e0d). The
+machines' budget did not allow another run, so those were checked [on one machine](#later-on-one-machine).
 
 **Method.** As above, with these differences.
 
@@ -226,3 +228,21 @@ check failed it for want of a case past the ceiling.
 
 Not covered by either run: a second shard, failing or full disks, packet loss, replaced machines, overrides, rotations, RADIUS
 disconnects, servers' clocks, logins that expire under load, and the real 4-hour ceiling.
+
+## Later, on one machine
+
+5525e0d, on 16 CPUs, with this check's own load, which is far below the peak. A lab has no power losses.
+
+**The long form passed**: seed 794319101, a 30 s ceiling, 237 faults in 900 s and 572,410 calls. None of these cases broke:
+
+| P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 | P10 | P11 | S1 | D3 | A1 |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12,761 | 14,432 | 1,028 | 635 | 40,923 | 45,965 | 32,943 | 3,723 | 35,024 | 9,708 | 108,754 | 286,124 | 255,142 | 44,803 |
+
+**The scenarios failed.** Twenty-two passed, `shared_lifetimes.py` failed in 3 of its 48 cases, and the one after it did not run.
+
+A bar stayed although every shell on the line had sent its stop record. It needs a revoked login that has expired, a later login
+still on the line, and a stop record that is known by its elapsed time alone. A sweep of the timings showed it in all 7 such
+cases. With a start record, or with no clue at all, the bar lifted in all 36. The scenario sends its stop 2 s after the later
+login's expiry, so it meets the fault only sometimes; we infer that the store had not yet removed that login. It errs toward
+denial. It was open at 5525e0d, and none of the runs above covers a later commit.
