@@ -64,7 +64,7 @@ public final class PromiseInWitness implements PromiseRecord {
     return beginRun()
         .thenCompose(
             begun -> {
-              if (!begun.promise().equals(kept) && !begun.promise().equals(Optional.of(promise))) {
+              if (!mayPassForOwn(begun.promise(), promise)) {
                 superseded = true;
                 throw new Refused(
                     Refusal.CONFLICT, "Another process has made promises for this one.");
@@ -72,6 +72,15 @@ public final class PromiseInWitness implements PromiseRecord {
               run = begun.number();
               return keep(promise);
             });
+  }
+
+  /**
+   * The pending promise may be there already, if only its reply was lost. But a promise names no
+   * vote, so one for a new term may equally be another process's, which has voted otherwise.
+   */
+  private boolean mayPassForOwn(Optional<Promise> recorded, Promise pending) {
+    boolean sameTerm = kept.isPresent() && kept.get().term() == pending.term();
+    return recorded.equals(kept) || (sameTerm && recorded.equals(Optional.of(pending)));
   }
 
   private CompletableFuture<PromiseKeeper.Run> beginRun() {
