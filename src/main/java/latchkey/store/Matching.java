@@ -49,8 +49,8 @@ final class Matching {
     Optional<Login> before = Optional.empty();
     for (Login login : possible) {
       long afterMs = login.openedAtMs() - beganAtMs;
-      if (elapsedMs >= login.expiresAtMs() - login.openedAtMs()) {
-        continue;
+      if (nowMs < login.expiresAtMs() && elapsedMs >= login.expiresAtMs() - login.openedAtMs()) {
+        continue; // The shell has outlived its own login, so that is not this one.
       }
       if (afterMs > 0) {
         boolean nearest =

@@ -266,6 +266,22 @@ class MatchingTest {
     assertThat(state.lines.isBarred(LINE)).isFalse();
   }
 
+  @Test
+  void aTimedStopFindsAnExpiredLoginThatStillHoldsItsLine() {
+    Shell revoked = logIn();
+    pass(20_000);
+    Shell good = logIn();
+    pass(5000);
+    revoke(revoked);
+    stop(good, true);
+    pass(40_000);
+    assertThat(state.lines.isBarred(LINE)).isTrue();
+
+    stop(revoked, true);
+
+    assertThat(state.lines.isBarred(LINE)).isFalse();
+  }
+
   private void stop(Shell shell, long elapsedMs) {
     var stop = new StoreCommand.Stop(LINE, shell.task(), Digest.of(shell.task()), elapsedMs);
     state.apply(new StoreCommand.End(stop, true));
