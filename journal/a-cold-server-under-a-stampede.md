@@ -83,6 +83,14 @@ A server with `crowded.options` has little load and no CPU to spare, and skips i
 Two things went wrong on the way. The server said `current` while its ports were closed, which would have let a rolling restart
 move on too early; it now says `unsure`. And a new cluster is `stale` for its first moments, so its servers skipped the warm-up until 86e9191.
 
+On separate machines, 54 of 57 restarts then denied nothing. The other three followed a region's power loss: the store took 7 s, so its
+servers opened after 5 s to refuse, with no warm-up, and denied 1,810 commands in the 3 s around the store's return. Warming up
+without a store during that wait should help, and is not built.
+
+The warm-up does not slow a server afterwards. Four alternating runs of b856153 and 5525e0d on a quiet 32-CPU VM gave medians of 105 and 106
+thousand authorizations a second with a connection each, and 281 and 289 on 256 held. An earlier three, with CPU withheld by the host, had shown the new
+commit 5 to 12% slower. The peak took the servers and stores the same CPU time in both, though more start records now pass through the log.
+
 A server that has more work than CPU when warm still answers late and denies. Three hundred new servers at the full peak on 104
 cores did ([separate machines](separate-machines.md)), and that was not run again.
 

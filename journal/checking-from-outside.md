@@ -245,4 +245,4 @@ A bar stayed although every shell on the line had sent its stop record. It needs
 still on the line, and a stop record that is known by its elapsed time alone. A sweep of the timings showed it in all 7 such
 cases. With a start record, or with no clue at all, the bar lifted in all 36. The scenario sends its stop 2 s after the later
 login's expiry, so it meets the fault only sometimes; we infer that the store had not yet removed that login. It errs toward
-denial. It was open at 5525e0d, and none of the runs above covers a later commit.
+denial. 4c8a2ab fixes it.

@@ -53,3 +53,21 @@ not needed is ignored, because options get left in unit files.
   compaction. A longer run (seeds 18151 and 4625, 80 faults each) lost nothing, and lowered a floor
   eight times, so that rule is no corner case.
 - Not tested: a real power cut. Kills in these tests keep the page cache.
+
+## Later: a late request to begin
+
+Simulation seed 703930, one of 10,000 at cc309bc, ended with a directory member that was healthy and silent for good: its witness
+refused every promise as older than another. The member and its witness had lost power twice in six seconds. Only a request to begin
+can raise the run's number, so a late one must have been committed after the member's own. The design fences late writes with run numbers, and
+we had never asked what a late *begin* does. 20,000 earlier seeds had not found it.
+
+| Option | Why not |
+|---|---|
+| Begin again on any conflict | An old process that is still alive would take the record from its replacement, and overwrite it |
+| Let a run take effect only at its first write | The new run may then have read a record that the old one goes on to raise. It also changes how old logs replay |
+| Stop the process, so that it is restarted | Safe, but needs a supervisor, and costs the catch-up |
+| **Begin again only if the later run has written nothing, and the record is still our own** (9ead0b8) | Chosen |
+
+Our first version also took the record for its own if it equalled the pending promise, whose reply might have been lost. A separate model
+review showed that a promise names no vote, so two live processes could each vote in one term. That is now accepted only within a term. A lost
+reply to a new term's promise, together with a late begin, therefore still silences a member until it restarts.

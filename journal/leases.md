@@ -46,3 +46,10 @@ The independent check found both.
   leader had missed no round yet. It now also goes by the age of the last confirmation in its log (ca3ef17).
 - A server that started past the ceiling knew that it was `stale`, but kept its device ports closed for up to 5 s more, as if
   another server might do better. None can, and devices that reach no server follow their own configuration. It now opens at once.
+
+## Later: a slow poll aged a confirmation
+
+A server counts a confirmation's age back from its poll's send, so that no delay can make it seem newer. In simulation seed 800 a poll took
+2.75 s, the server replaced what it knew with a date that much earlier, and a cut region refused 2 s before its ceiling. Keeping the later
+of the two dates would never let a wrong one be corrected, as after an override. So the old date stays only if the new reply is consistent with it,
+and never once the witness itself counts the ceiling as passed (5525e0d, 8f50185).

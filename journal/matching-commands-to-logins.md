@@ -90,19 +90,23 @@ The price is a log entry for each start record on a shared or RADIUS line, and v
 replay as they did, because new servers send a new command for a stop, and expired shells are remembered only from the first
 command that no old log can hold.
 
-The drill was clean from there on, and the design was still wrong in five ways. Two separate model reviews found them by reading.
+The drill was clean from there on, and the design was still wrong in six ways. Two separate model reviews found five by reading, and
+the independent check the last, which our first fix had caused.
 
 | Fault | Fix |
 |---|---|
 | A late record gives a stop to the newer of two logins. The older expires and closes the line, so a mark on the newer, whose shell is open, raises no bar | The older holds the line up to a minute longer, for bars only (86e9191) |
 | A live shell's timed stop pays for an expired one's, and the bar then stands after every shell has gone | Elapsed time is tried first (86e9191) |
 | With no clue, an expired shell's stop lifts a revoked login's bar | Expired shells without a task id are counted too (450c3bb) |
-| After one late stop, each later stop finds its own login taken and takes the next, the nearest. The error never ends | Take a later login only if no login at all, stopped or not, is nearer |
-| The timed stop of a shell that has just expired takes a revoked login that opened up to 10 s after it | Under a bar, a guess also makes the bar wait for the expired shells |
+| After one late stop, each later stop finds its own login taken and takes the next, the nearest. The error never ends | Take a later login only if no login at all, stopped or not, is nearer (f0812d2) |
+| The timed stop of a shell that has just expired takes a revoked login that opened up to 10 s after it | Under a bar, a guess also makes the bar wait for the expired shells (f0812d2) |
+| A timed stop skips every login that is shorter than its shell, the expired one that holds the line too, so the bar stays | Only live logins are skipped (4c8a2ab) |
 
 We first wrote the third into the manual as a limit, since the design's own rule allows it. Then the simulation, newly given short
-lifetimes on shared lines, broke P6 that way in 20 of 2,000 seeds, and we fixed it. The lesson of all five: a guess may decide a lifetime,
+lifetimes on shared lines, broke P6 that way in 20 of 2,000 seeds, and we fixed it. The lesson: a guess may decide a lifetime,
 but a bar must rest on a count that no guess can change.
+
+The 30-minute run then passed (450c3bb, seed 153915581), with 87,769 denials of expired logins and no violation in 132 million answers.
 
 What is left is in [the manual](../docs/logins.md#lifetimes). A shell that is past its lifetime works while another on its line is
 live, and a mark saved after that expiry does not bar it.

@@ -106,3 +106,16 @@ seed 2.
 
 A separate model review found this check as strict as the old one, and the faults of
 [two clocks](two-clocks.md) stricter than before.
+
+## Later: short lifetimes on shared lines
+
+We had kept short lifetimes off shared lines, because an expired shell there rides on other logins and the checks could not say what was
+right. That is just where a [fault](matching-commands-to-logins.md#later-shells-that-outlive-their-logins) was. Every tenth seed now has both (4d7ef23).
+
+The first checks for it excused too much. A separate model review found three excuses wider than the manual, one of which hid a real fault, and
+59a15a6 narrowed them. A bug that lets a login expire under a bar without owing its stop then failed 43 of 60 seeds, against none.
+
+| 10,000 fresh seeds | Failed |
+|---|---|
+| From 700,001, at cc309bc | 703930: a [silent member](floor.md#later-a-late-request-to-begin). 703800: a new shard remembered no expired shell until its first stop record, so servers now send it one as they start (e81b82d). 701520: the check was wrong, since the manual lets a stop with no clue pay for any expired shell (7378586; a separate model review agreed, and found the new excuse a little wide) |
+| From 800,001, at e81b82d | None |
