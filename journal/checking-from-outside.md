@@ -164,8 +164,8 @@ Those last five still count in this run. The check has since learnt both cases.
 ## The repeat
 
 Both checkers passed it, as first judged, and cc309bc's narrower rules give the same result. **It is of 9d4d1ac, and the product has
-changed since**: in how stop records find their logins (450c3bb, f0812d2), and how a server dates a confirmation (5525e0d). The
-machines' budget did not allow another run, so those were checked [on one machine](#later-on-one-machine).
+changed since**: in how stop records find their logins, how a confirmation is dated, and how a directory member keeps its promise
+record. The later code was checked [at a quarter of the peak](#the-third-run-at-a-quarter-of-the-peak), and not at all of it.
 
 **Method.** As above, with these differences.
 
@@ -226,7 +226,7 @@ the longest wait, a pause aside, was 1.12 s. The drill also lists 14 mints that 
 A rehearsal on 20 machines (96244d7, seed 911321, 20 faults in 133 s, one region at its share of the peak) had no violation. This
 check failed it for want of a case past the ceiling.
 
-Not covered by either run: a second shard, failing or full disks, packet loss, replaced machines, overrides, rotations, RADIUS
+Not covered by either run at the peak: a second shard, failing or full disks, packet loss, replaced machines, overrides, rotations, RADIUS
 disconnects, servers' clocks, logins that expire under load, and the real 4-hour ceiling.
 
 ## Later, on one machine
@@ -246,3 +246,81 @@ still on the line, and a stop record that is known by its elapsed time alone. A 
 cases. With a start record, or with no clue at all, the bar lifted in all 36. The scenario sends its stop 2 s after the later
 login's expiry, so it meets the fault only sometimes; we infer that the store had not yet removed that login. It errs toward
 denial. 4c8a2ab fixes it.
+
+At 4c8a2ab **all 24 scenarios passed**, with all 48 of those cases. Since they meet the fault only sometimes, we also sent the stop
+while the later login was surely live, in 32 cases. All held. One commit earlier, the 8 with elapsed time alone failed.
+
+## The third run, at a quarter of the peak
+
+Both checkers passed 4c8a2ab, as first judged, in the only run made.
+
+**Method.** As in the first run, with these differences.
+
+- 23 machines, 65 cores: 2 for each member, and 4 for each of 7 servers (3, 2 and 2 a region). The ceiling was 60 s.
+- Three drill processes sent the peak's workload at `--scale 0.25`, with its own regional shares and 2 marks a second. Half the devices
+  picked a server for each exchange, a tenth sent no stop records, and a tenth of sessions came from jump hosts. This check ran three
+  processes. We chose the quarter so that one server could carry central alone; the servers' median CPU use was 34 to 44%.
+- Every clock was steered to within 0.4 ms of one. Faults' edges were widened by 0.05 s, or 0.3 s for a cut or a power loss.
+
+| | The run |
+|---|---|
+| Commit, seed | 4c8a2ab, 870226444 |
+| Faults | 180 in 919 s, and 18 more pauses to copy a disk |
+| Kills, reboots, pauses, power losses | 29, 16, 27, 29. Central and east each lost all power once |
+| Wipes, rollbacks | 16, 16. Three more became kills, since the group was not all at work |
+| Kills of a server with its snapshots deleted, replayed, damaged | 12, 10, 11. Five times both of a region's servers went together |
+| Cuts of a region, a link | 8, 6. One lasted 85 s, past the ceiling |
+| Answered a second: redemptions, authorizations, records | 723, 15,827, 13,384 |
+| Slowest denial in the drill: connected, healed | 0.62 s, 3.01 s |
+| Last permit in this check: after saved, after a heal | 0.87 s, 1.93 s |
+| Restarts of a server; the slowest to its first answer | 55; 5.4 s |
+
+None of these cases broke:
+
+| | This check | The drill |
+|---|--:|--:|
+| P1 | 17,059 | 3,240 |
+| P2 | 21,831 | 41,729 |
+| P3 | 2,575 | 210 |
+| P4 | 923 | 969 |
+| P5 | 56,223 | 1,027,987 |
+| P6 | 84,675 | 1,185,015 |
+| P7 | 22,976, of which 4,457 past the ceiling | 1,575,315 |
+| P8 | 6,161 | 457,293 |
+| P9 | 45,558 | 817,599 |
+| P10 | 7,727 | 1,062,139 |
+| P11 | 102,284 | 10,825,112 |
+| Must be denied (D1, D2, T1) | 58,488 | 2,258,273 |
+| Must be served (S1) | 370,650 | 16,020,681 |
+| Answered in 2 s (D3) | 354,022 |  |
+| Records kept (A1) | 61,705 |  |
+| Status (F1, F2) | 73,851 |  |
+| Changes, locks, bars (M1 to M5) | 13,441 |  |
+| Retried and wrong codes (C1) | 2,779 |  |
+| Well formed (D4) | 728,155 |  |
+
+### What this verdict leaves out
+
+- **No server was overloaded**, so the run says nothing of the repeat's late answers. Counted afterwards, none of the drill's 19 million
+  authorizations took over 1.03 s, unless its server was paused or down. This check's slowest took 1.56 s.
+- **No login expired under load**, because this check assumes the default lifetimes. Only the scenarios reach the latest changes to expired shells.
+- Faults excused 22,098 more of this check's rightful requests. The drill's longest gap in a region's answers was 10.2 s.
+- The drill lists two mints that no fault explains. West asked for east's devices 3 s after central was cut off, got `no_store`, and succeeded
+  at the next server. That fits [P11's limit](../docs/promises.md) for a directory election; we did not trace it.
+- A directory member that rebooted inside the long cut was back at work only after the heal, 70 s later. Every other process took under 18 s.
+- There were no clock jumps and no cuts of one member, and nothing that the runs at the peak left out was added.
+
+### Listing the promises a fourth time
+
+P1 to P11 each have a rule. A model that wrote none of the code found these promised in the docs, with no rule here and no place in the
+README's list of what is not checked.
+
+| Subject | Not checked from outside |
+|---|---|
+| Codes | That one from two steps away is refused; that the wrong-code lock ends by itself; that a locked engineer hears only `bad_credentials` |
+| Invitations | Every way that one ends, but its use |
+| Lines | That a silent bar ends after a lifetime; which login a stop with no clue ends; bounded memory with no stop records |
+| The estate | That a removed device's logins end; that a key left out of a record is revoked; that the last admin stays; dry runs and explanations |
+| Access | A certificate's role on the link; a PROXY header from an unlisted sender; a RADIUS login with no Message-Authenticator |
+| Reports | What `revoke` says of each region; `/readyz`; audit records other than accounting and overrides, such as a token's second use |
+| Clients | The commands' exit codes, `latchkey ssh` and the Java client |
