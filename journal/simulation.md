@@ -119,3 +119,4 @@ The first checks for it excused too much. A separate model review found three ex
 |---|---|
 | From 700,001, at cc309bc | 703930: a [silent member](floor.md#later-a-late-request-to-begin). 703800: a new shard remembered no expired shell until its first stop record, so servers now send it one as they start (e81b82d). 701520: the check was wrong, since the manual lets a stop with no clue pay for any expired shell (7378586; a separate model review agreed, and found the new excuse a little wide) |
 | From 800,001, at e81b82d | None |
+| From 2,697,801, at 4c8a2ab | None. All 30 planted bugs were caught there too |
