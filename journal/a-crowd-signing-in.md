@@ -18,7 +18,7 @@ None had a violation or a time-out.
 | The usual VM, 3,000 | 239, 176, 84; 489, 268, 133 | 45, 41, 33; 68, 58, 47 | 1,584; 1,991 |
 
 On the second VM the waits to authorize are the load's own lateness, and say nothing of the servers. Its host withheld 8 to 467 CPU-s a run. That
-fits the worst runs at half the load, but not those at the full load, which we did not explain. A redemption is due only once its mint is answered, so it carries far less of that lateness.
+fits the worst runs at half the load, but not those at the full load, which we did not explain. Redemptions show far less of that lateness, so we compare those.
 
 ## What they show
 
