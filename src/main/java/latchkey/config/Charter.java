@@ -1,9 +1,9 @@
 package latchkey.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import latchkey.linux.DurableFile;
 import latchkey.model.JobKey;
 import latchkey.model.Layout;
 
@@ -25,6 +25,6 @@ record Charter(String cluster, Layout layout, JobKey.Stored firstAdminKey) {
     document.put("cluster", cluster);
     document.put("regions", ProcessConfig.document(layout));
     document.putAll(DirectoryConfig.document(firstAdminKey));
-    Files.writeString(file, Yaml.format(document));
+    DurableFile.replace(file, Yaml.format(document));
   }
 }

@@ -1,12 +1,12 @@
 package latchkey.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import latchkey.link.Authority;
 import latchkey.link.CertifiedKey;
 import latchkey.link.Pem;
+import latchkey.linux.DurableFile;
 import latchkey.model.Keyring;
 
 /** The authority and the sealing keys in a cluster's folder, from which processes get theirs. */
@@ -24,12 +24,12 @@ public final class ClusterKeys {
   void create() throws IOException {
     SecretFile.write(authorities.inUse(), newAuthority());
     SecretFile.write(sealingKeys.inUse(), newSealingKey());
-    Files.writeString(folder.authority(), trusted());
+    DurableFile.replace(folder.authority(), trusted());
   }
 
   public void rotateAuthority(Rotation.Step step) throws IOException {
     authorities.take(step, newAuthority());
-    Files.writeString(folder.authority(), trusted());
+    DurableFile.replace(folder.authority(), trusted());
   }
 
   public void rotateSealingKey(Rotation.Step step) throws IOException {

@@ -1,13 +1,13 @@
 package latchkey.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.link.Authority;
 import latchkey.link.Identity;
+import latchkey.linux.DurableFile;
 import latchkey.model.Keyring;
 
 /**
@@ -72,7 +72,7 @@ public final class Issuer {
     } else {
       config.put("run_dir", "/dev/shm/latchkey-" + charter.cluster() + "-" + id);
     }
-    Files.writeString(out.config(id), Yaml.format(config));
+    DurableFile.replace(out.config(id), Yaml.format(config));
   }
 
   private void writeServer(Topology.Server server) throws IOException {
@@ -85,12 +85,12 @@ public final class Issuer {
     Map<String, Object> config =
         ProcessConfig.document(topology, charter.cluster(), server.identity());
     config.putAll(ServerConfig.document(server, topology.serverOptions()));
-    Files.writeString(out.config(id), Yaml.format(config));
+    DurableFile.replace(out.config(id), Yaml.format(config));
   }
 
   private KeyFolder writeLinkKeys(Identity identity) throws IOException {
     var keys =
-        new KeyFolder(Files.createDirectories(out.of(identity.id())).resolve(ClusterFolder.KEYS));
+        new KeyFolder(DurableFile.createFolder(out.of(identity.id())).resolve(ClusterFolder.KEYS));
     keys.write(trusted, authority.issue(identity));
     return keys;
   }

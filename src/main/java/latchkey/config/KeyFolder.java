@@ -9,6 +9,7 @@ import latchkey.link.CertifiedKey;
 import latchkey.link.Credentials;
 import latchkey.link.Identity;
 import latchkey.link.Pem;
+import latchkey.linux.DurableFile;
 import latchkey.model.Keyring;
 import latchkey.model.Refused;
 
@@ -53,7 +54,7 @@ public record KeyFolder(Path dir) {
   /** {@code authorities} is the text of the certificates that the process is to trust. */
   void write(String authorities, CertifiedKey link) throws IOException {
     SecretFile.createFolder(dir);
-    Files.writeString(dir.resolve(AUTHORITY), authorities);
+    DurableFile.replace(dir.resolve(AUTHORITY), authorities);
     write(link, LINK_CERTIFICATE, LINK_KEY);
   }
 
@@ -66,7 +67,7 @@ public record KeyFolder(Path dir) {
   }
 
   private void write(CertifiedKey both, String certificateFile, String keyFile) throws IOException {
-    Files.writeString(dir.resolve(certificateFile), Pem.text(both.certificate()));
+    DurableFile.replace(dir.resolve(certificateFile), Pem.text(both.certificate()));
     SecretFile.write(dir.resolve(keyFile), Pem.text(both.key()));
   }
 }

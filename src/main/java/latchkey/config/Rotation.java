@@ -1,12 +1,11 @@
 package latchkey.config;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import latchkey.linux.DurableFile;
 import latchkey.model.Names;
 
 /**
@@ -48,10 +47,10 @@ public record Rotation(Path inUse) {
       case ADD -> SecretFile.write(next(), newKey);
       case USE -> {
         SecretFile.write(old(), current);
-        Files.move(next(), inUse, ATOMIC_MOVE);
+        DurableFile.rename(next(), inUse);
       }
       // Kept, in case something turns out to be sealed with it still.
-      case DROP -> Files.move(old(), dropped(), ATOMIC_MOVE);
+      case DROP -> DurableFile.rename(old(), dropped());
     }
   }
 

@@ -1,8 +1,6 @@
 package latchkey.config;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import latchkey.linux.DurableFile;
 
 /** A file that only its owner may read. */
 public final class SecretFile {
@@ -20,7 +19,7 @@ public final class SecretFile {
 
   /** Creates the folder, and any missing above it, with mode 0700. */
   public static void createFolder(Path folder) throws IOException {
-    Files.createDirectories(
+    DurableFile.createFolder(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
@@ -28,7 +27,6 @@ public final class SecretFile {
   public static void write(Path file, String text) throws IOException {
     Path folder = requireNonNull(file.toAbsolutePath().getParent());
     Path draft = Files.createTempFile(folder, file.getFileName() + ".", ".draft", OWNER_ONLY);
-    Files.writeString(draft, text, WRITE, SYNC);
-    Files.move(draft, file, ATOMIC_MOVE);
+    DurableFile.replace(file, draft, out -> out.write(text.getBytes(UTF_8)));
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import latchkey.consensus.Position;
 import latchkey.consensus.floor.Disk;
 import latchkey.consensus.floor.Standing;
+import latchkey.linux.DurableFile;
 
 /** All that a member keeps on disk, locked against a second process and checked when opened. */
 public final class DataDirectory implements Disk, Closeable {
@@ -152,7 +153,7 @@ public final class DataDirectory implements Disk, Closeable {
     if (!Files.isDirectory(directory)) {
       Files.createDirectories(directory);
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-      FileFormat.syncName(directory);
+      DurableFile.syncName(directory);
     }
     var channel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
     try {

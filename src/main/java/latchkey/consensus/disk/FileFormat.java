@@ -1,10 +1,7 @@
 package latchkey.consensus.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -16,14 +13,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import latchkey.consensus.Position;
+import latchkey.linux.DurableFile;
 
 /** The frame of a member's files: four letters, a version, the content, and a CRC-32C of them. */
 record FileFormat(String letters, int version) {
@@ -53,12 +48,9 @@ record FileFormat(String letters, int version) {
     out.flush();
   }
 
-  /** Writes and syncs a file that is still to be {@linkplain #publish published}. */
+  /** Writes and syncs a file that is still to be {@linkplain DurableFile#rename renamed}. */
   void writeDraft(Path draft, Content content) throws IOException {
-    try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      write(Channels.newOutputStream(channel), content);
-      channel.force(false);
-    }
+    DurableFile.writeDraft(draft, out -> write(out, content));
   }
 
   /** Checks the frame that takes up this many bytes at the start of a file. */
@@ -92,19 +84,6 @@ record FileFormat(String letters, int version) {
       verify(file, channel, channel.size());
       byte[] content = read(channel, HEADER_BYTES, (int) channel.size() - HEADER_BYTES).array();
       return new DataInputStream(new ByteArrayInputStream(content));
-    }
-  }
-
-  /** Gives a synced draft its name. A crash leaves the old file or the new one. */
-  static void publish(Path draft, Path file) throws IOException {
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    syncName(file);
-  }
-
-  /** Makes it durable that the file exists, or that it does not. */
-  static void syncName(Path file) throws IOException {
-    try (var directory = FileChannel.open(file.toAbsolutePath().resolveSibling("."), READ)) {
-      directory.force(true);
     }
   }
 

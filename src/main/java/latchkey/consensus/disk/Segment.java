@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import latchkey.linux.DurableFile;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,7 @@ final class Segment implements Closeable {
     Path draft = directory.resolve("segment.draft");
     Path file = directory.resolve("%020d%s".formatted(firstIndex, SUFFIX));
     FORMAT.writeDraft(draft, out -> out.writeLong(firstIndex));
-    FileFormat.publish(draft, file);
+    DurableFile.rename(draft, file);
     return open(file);
   }
 
@@ -145,7 +146,7 @@ final class Segment implements Closeable {
   void delete() throws IOException {
     close();
     Files.delete(file);
-    FileFormat.syncName(file);
+    DurableFile.syncName(file);
   }
 
   DamagedFileException damageAt(long index) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import latchkey.consensus.Position;
 import latchkey.consensus.ReplicatedLog;
+import latchkey.linux.DurableFile;
 import org.jspecify.annotations.Nullable;
 
 /** A member's one snapshot, and the drafts that may replace it. */
@@ -59,7 +60,7 @@ public final class Snapshots {
 
   /** Makes a synced draft the snapshot. */
   public synchronized void publish(Path draft) throws IOException {
-    FileFormat.publish(draft, file);
+    DurableFile.rename(draft, file);
     note();
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import latchkey.consensus.floor.Standing;
+import latchkey.linux.DurableFile;
 
 /** The file that says whose data directory this is, and holds that member's term and vote. */
 record StandingFile(Path directory, String cluster, String member) {
@@ -41,6 +42,6 @@ record StandingFile(Path directory, String cluster, String member) {
           FileFormat.writePosition(out, standing.reach());
           out.writeBoolean(standing.whole());
         });
-    FileFormat.publish(draft, file());
+    DurableFile.rename(draft, file());
   }
 }

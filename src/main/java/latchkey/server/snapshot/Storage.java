@@ -2,8 +2,8 @@ package latchkey.server.snapshot;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.Map;
+import latchkey.linux.DurableFile.Content;
 
 /** Where snapshots are kept. Anything may have been done to them since they were written. */
 public interface Storage {
@@ -16,9 +16,4 @@ public interface Storage {
   void write(String name, Content content) throws IOException;
 
   void delete(String name) throws IOException;
-
-  /** Bytes that are made as they are written. */
-  interface Content {
-    void writeTo(OutputStream out) throws IOException;
-  }
 }

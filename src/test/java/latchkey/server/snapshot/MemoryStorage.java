@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import latchkey.linux.DurableFile.Content;
 
 /** Snapshots in a map that a test may tamper with. */
 public final class MemoryStorage implements Storage {
