@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import latchkey.lab.Filler;
 import latchkey.lab.FleetOptions;
 import latchkey.lab.FleetSize;
+import latchkey.lab.Isolation;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -104,6 +106,55 @@ final class LabCommand {
     targets.open().resume(targets.ids);
   }
 
+  @Command(name = "slow-disk", description = "Make every sync of these processes slow.")
+  void slowDisk(
+      @Mixin Targets targets,
+      @Option(
+              names = "--sync-ms",
+              required = true,
+              paramLabel = "N",
+              description = "What each sync takes; -1 hangs.")
+          long syncMs) {
+    targets.each((lab, id) -> lab.slowDisk(id, syncMs));
+  }
+
+  @Command(description = "Silently drop the traffic between these processes and some others.")
+  void isolate(
+      @Mixin Targets targets,
+      @Option(
+              names = "--from",
+              required = true,
+              paramLabel = "WHOM",
+              description = "servers, peers or all.")
+          String from,
+      @Option(names = "--one-way", description = "Drop only what these processes send.")
+          boolean oneWay) {
+    var isolation = new Isolation(Isolation.From.named(from), oneWay);
+    targets.each((lab, id) -> lab.isolate(id, isolation));
+  }
+
+  @Command(description = "Hold processes to a share of one CPU.")
+  void starve(
+      @Mixin Targets targets,
+      @Option(
+              names = "--cpu-share",
+              required = true,
+              paramLabel = "F",
+              description = "Such as 0.05.")
+          double cpuShare) {
+    targets.each((lab, id) -> lab.starve(id, cpuShare));
+  }
+
+  @Command(description = "Undo slow-disk, isolate and starve.")
+  void mend(@Mixin Targets targets) {
+    targets.each(
+        (lab, id) -> {
+          lab.slowDisk(id, 0);
+          lab.isolate(id, null);
+          lab.endStarvation(id);
+        });
+  }
+
   @Command(description = "Stop every process. The lab's folder stays.")
   void down(@Mixin Folder folder) {
     folder.open().down();
@@ -121,5 +172,12 @@ final class LabCommand {
   static final class Targets extends Folder {
     @Parameters(arity = "1..*", paramLabel = "ID", description = "Such as west-server-0.")
     List<String> ids = new ArrayList<>();
+
+    /** Does nothing if the lab lacks one of them. */
+    void each(BiConsumer<Lab, String> action) {
+      Lab lab = open();
+      ids.forEach(lab::pid);
+      ids.forEach(id -> action.accept(lab, id));
+    }
   }
 }

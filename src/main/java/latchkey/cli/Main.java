@@ -2,6 +2,7 @@ package latchkey.cli;
 
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import latchkey.lab.InLab;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of every command. */
@@ -35,6 +36,7 @@ public final class Main {
     if (args.length == 3
         && args[1].equals("--config")
         && Commands.named(args[0]) instanceof ProcessCommands.Run process) {
+      InLab.obeyHandicaps();
       process.config = Path.of(args[2]);
       return process;
     }

@@ -6,11 +6,14 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import latchkey.lab.wan.Wan;
 
 /**
  * The one process of a lab that is no part of the cluster. It relays traffic between the regions,
- * holds the lab's claim on its ports, and takes the lab down if the lab's owner dies.
+ * starves processes of CPU, holds the lab's claim on its ports, and takes the lab down if the lab's
+ * owner dies.
  */
 public final class Keeper {
   public static final String ID = "keeper";
@@ -31,7 +34,7 @@ public final class Keeper {
       for (Wan.Route route : plan.routes()) {
         wan.open(route);
       }
-      enforceCuts(wan, new CutBoard(folder), plan);
+      enforce(wan, folder, plan);
     }
     lab.down();
     for (ServerSocket guard : guards) {
@@ -40,7 +43,10 @@ public final class Keeper {
   }
 
   /** Returns when the owner has gone. */
-  private static void enforceCuts(Wan wan, CutBoard board, Plan plan) {
+  private static void enforce(Wan wan, LabFolder folder, Plan plan) {
+    var board = new CutBoard(folder);
+    var processes = new Processes(folder);
+    var limits = new HashMap<String, Thread>();
     long enforced = -1;
     while (plan.owner() == null || plan.owner().running()) {
       CutBoard.Wish wish = board.wish();
@@ -49,7 +55,19 @@ public final class Keeper {
         board.confirm(wish);
         enforced = wish.number();
       }
+      plan.processes().keySet().forEach(id -> limitCpu(id, processes, limits));
       Patience.sleep(POLL_PERIOD);
+    }
+  }
+
+  private static void limitCpu(String id, Processes processes, Map<String, Thread> limits) {
+    Handicaps handicaps = processes.handicaps(id);
+    Thread running = limits.get(id);
+    if (handicaps.cpuShare() > 0 && (running == null || !running.isAlive())) {
+      processes
+          .pid(id)
+          .map(pid -> new CpuLimit(pid, handicaps))
+          .ifPresent(limit -> limits.put(id, Thread.ofPlatform().daemon().start(limit::enforce)));
     }
   }
 }

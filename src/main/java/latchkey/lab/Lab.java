@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lab implements AutoCloseable {
   public static final List<String> REGIONS = List.of("west", "central", "east");
+  public static final int MAX_SYNC_MS = 3_600_000;
+  public static final double MIN_CPU_SHARE = 0.001;
 
   private static final Duration KEEPER_LIMIT = Duration.ofMinutes(1);
 
@@ -169,12 +171,52 @@ public final class Lab implements AutoCloseable {
 
   public void pause(Collection<String> ids) {
     ids.forEach(plan::launch);
-    processes.signal("STOP", ids);
+    processes.setPaused(ids, true);
   }
 
   public void resume(Collection<String> ids) {
     ids.forEach(plan::launch);
-    processes.signal("CONT", ids);
+    processes.setPaused(ids, false);
+  }
+
+  /** Each sync of the process takes this much longer. With -1 they hang, and 0 mends the disk. */
+  public void slowDisk(String id, long syncMs) {
+    if (syncMs < Handicaps.HUNG || syncMs > MAX_SYNC_MS) {
+      throw new IllegalArgumentException("a sync takes 0 to " + MAX_SYNC_MS + " ms, or -1 to hang");
+    }
+    handicaps(id).setSyncMs(syncMs);
+  }
+
+  /** Replaces the process's isolation. Null ends it. Devices and clients still reach a server. */
+  public void isolate(String id, @Nullable Isolation isolation) {
+    handicaps(id).setIsolation(isolation);
+  }
+
+  /** Holds the process to this share of one CPU. */
+  public void starve(String id, double cpuShare) {
+    if (!(cpuShare >= MIN_CPU_SHARE && cpuShare <= 1)) {
+      throw new IllegalArgumentException("a share of a CPU is from " + MIN_CPU_SHARE + " to 1");
+    }
+    handicaps(id).setCpuShare(cpuShare);
+  }
+
+  public void endStarvation(String id) {
+    handicaps(id).setCpuShare(0);
+  }
+
+  private Handicaps handicaps(String id) {
+    plan.launch(id);
+    if (id.equals(Keeper.ID)) {
+      throw new IllegalArgumentException("the keeper is no part of the cluster");
+    }
+    requireUp();
+    return processes.handicaps(id);
+  }
+
+  /** Where the process keeps its audit records. */
+  public Path auditDir(String id) {
+    plan.launch(id);
+    return folder.cluster().auditDir(id);
   }
 
   /** Present while the process runs or is paused. */

@@ -49,12 +49,10 @@ final class Planner {
             Keeper.ID,
             "keeper",
             cpusEach(cluster.size()),
-            Keeper.class.getName(),
-            lab.dir().toString());
+            List.of(Keeper.class.getName(), lab.dir().toString()));
     processes.put(Keeper.ID, new Plan.Launch(keeper, null));
     for (Identity process : cluster) {
-      processes.put(
-          process.id(), launch(process, folder.config(process.id()), options, cluster.size()));
+      processes.put(process.id(), launch(process, lab, options, cluster.size()));
     }
     new Plan(processes, LabTopology.routes(topology), roundTripMs, ports.guards(), owner)
         .write(lab);
@@ -70,26 +68,21 @@ final class Planner {
   }
 
   private static Plan.Launch launch(
-      Identity process, Path config, LabOptions options, int processes) throws IOException {
+      Identity process, LabFolder lab, LabOptions options, int processes) throws IOException {
+    Path config = lab.cluster().config(process.id());
     String server = processes > CROWD ? "crowded" : "server";
     String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
     String role = ProcessConfig.role(process.kind());
+    var arguments = new ArrayList<>(InLab.flags(lab, process.id()));
+    arguments.addAll(List.of("latchkey.cli.Main", role, "--config", config.toString()));
     return new Plan.Launch(
-        command(
-            options.pins(),
-            process.id(),
-            flags,
-            cpusEach(processes),
-            "latchkey.cli.Main",
-            role,
-            "--config",
-            config.toString()),
+        command(options.pins(), process.id(), flags, cpusEach(processes), arguments),
         process.kind() == Kind.STORE ? StoreConfig.read(config).runDir().toString() : null);
   }
 
   private static List<String> command(
-      Map<String, String> pins, String id, String flags, int cpusEach, String... arguments)
+      Map<String, String> pins, String id, String flags, int cpusEach, List<String> arguments)
       throws IOException {
     var command = new ArrayList<String>();
     String cpus = pins.get(id);
@@ -100,7 +93,7 @@ final class Planner {
     if (cpus == null) {
       command.add("-XX:ActiveProcessorCount=" + cpusEach);
     }
-    command.addAll(List.of(arguments));
+    command.addAll(arguments);
     return command;
   }
 }

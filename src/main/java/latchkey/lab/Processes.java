@@ -9,17 +9,20 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import latchkey.linux.OtherProcess;
 
 /** Launches and signals a lab's JVMs. It acts only on processes that it has a pid file for. */
 final class Processes {
   private static final Duration DEATH = Duration.ofSeconds(60);
 
   private final LabFolder folder;
+  private final Map<String, Handicaps> handicaps = new ConcurrentHashMap<>();
 
   Processes(LabFolder folder) {
     this.folder = folder;
@@ -27,8 +30,8 @@ final class Processes {
 
   /** In a session of its own, so that neither Ctrl-C nor a closed terminal reaches it. */
   void launch(String id, List<String> command) {
+    handicaps(id).setPaused(false);
     try {
-
       Process process =
           new ProcessBuilder(Stream.concat(Stream.of("setsid"), command.stream()).toList())
               .directory(folder.logs().toFile())
@@ -84,18 +87,20 @@ final class Processes {
         DEATH, () -> victims.stream().noneMatch(Pid::running), () -> ids + " outlived SIGKILL");
   }
 
-  /** Java can send only TERM and KILL by itself, and every shell has a {@code kill} built in. */
-  void signal(String signal, Collection<String> ids) {
+  /** Sends SIGSTOP, or SIGCONT. */
+  void setPaused(Collection<String> ids, boolean paused) {
     requireRunning(ids);
-    var command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\"", "sh", signal));
-    running(ids).forEach(pid -> command.add(Long.toString(pid.number())));
-    try {
-      if (!ids.isEmpty() && new ProcessBuilder(command).start().onExit().join().exitValue() != 0) {
-        throw new IllegalStateException("could not send SIG" + signal + " to " + ids);
+    ids.forEach(id -> handicaps(id).setPaused(paused));
+    for (Pid pid : running(ids)) {
+      var process = new OtherProcess(pid.number());
+      if (!(paused ? process.stop() : process.wake())) {
+        throw new IllegalStateException("could not signal all of " + ids);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
+  }
+
+  Handicaps handicaps(String id) {
+    return handicaps.computeIfAbsent(id, _ -> new Handicaps(folder, id));
   }
 
   private List<Pid> running(Collection<String> ids) {

@@ -112,6 +112,7 @@ final class Dial {
     connecting.addListener(
         connected -> {
           if (connected.isSuccess()) {
+            Transport.dialled(processId, channel);
             var tls = credentials.dialling(channel, lane);
             channel.pipeline().addLast(tls, new Frame.Decoder(), new Welcome(tls));
           } else {

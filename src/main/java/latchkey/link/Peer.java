@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -157,7 +159,9 @@ final class Peer {
     }
     dial = null;
     disconnect();
-    channel.pipeline().addFirst(new Hearing()).addLast(new Replies());
+    ChannelPipeline pipeline = channel.pipeline();
+    pipeline.addBefore(pipeline.context(SslHandler.class).name(), null, new Hearing());
+    pipeline.addLast(new Replies());
     connection = new FrameWriter(channel);
     if (reportedDown) {
       reportedDown = false;

@@ -14,13 +14,28 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.function.BiConsumer;
 
 /** Netty's sockets on this machine: epoll where it is available, and NIO elsewhere. */
 public final class Transport {
   /** Dials, accepts and carries the bulk lane, so that none of these delays a process's loop. */
   static final EventLoop BACKGROUND = newEventLoop("link-background");
 
+  private static volatile BiConsumer<String, Channel> tap = (_, _) -> {};
+
   private Transport() {}
+
+  /**
+   * For a lab. Each connection that this process dials from now on is first shown to the tap, with
+   * the id of the process that it leads to, so that the tap can put a handler below TLS.
+   */
+  public static void tapDials(BiConsumer<String, Channel> newTap) {
+    tap = newTap;
+  }
+
+  static void dialled(String processId, Channel channel) {
+    tap.accept(processId, channel);
+  }
 
   public static IoHandlerFactory ioHandlers() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

@@ -47,7 +47,7 @@ public final class DurableFile {
   public static void writeDraft(Path draft, Content content) throws IOException {
     try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
       content.writeTo(Channels.newOutputStream(channel));
-      channel.force(false);
+      Syncs.force(channel, false);
     }
   }
 
@@ -71,7 +71,7 @@ public final class DurableFile {
   /** Makes it durable that the file exists, or that it does not. */
   public static void syncName(Path file) throws IOException {
     try (var folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."), READ)) {
-      folder.force(true);
+      Syncs.force(folder, true);
     }
   }
 }

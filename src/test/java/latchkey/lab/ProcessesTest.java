@@ -35,14 +35,15 @@ class ProcessesTest {
   @Test
   void aPausedProcessCanStillBeKilled() {
     Pid pid = processes.pid("sleeper").orElseThrow();
-    processes.signal("STOP", SLEEPER);
+    processes.setPaused(SLEEPER, true);
     Patience.await(
         Duration.ofSeconds(30), () -> status(pid).contains("T (stopped)"), () -> status(pid));
 
     processes.kill(SLEEPER);
 
     assertThat(pid.running()).isFalse();
-    assertThatThrownBy(() -> processes.signal("CONT", SLEEPER)).hasMessageContaining("not running");
+    assertThatThrownBy(() -> processes.setPaused(SLEEPER, false))
+        .hasMessageContaining("not running");
   }
 
   @Test

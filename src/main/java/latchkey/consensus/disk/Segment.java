@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import latchkey.linux.DurableFile;
+import latchkey.linux.Syncs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -113,7 +114,7 @@ final class Segment implements Closeable {
       entries.get(i).writeTo(bytes, i);
     }
     FileFormat.write(channel, start, bytes.clear());
-    channel.force(false);
+    Syncs.force(channel, false);
     fileBytes = Math.max(fileBytes, start + bytes.capacity());
     entries.forEach(this::add);
   }
@@ -140,7 +141,7 @@ final class Segment implements Closeable {
       count = (int) (index - firstIndex);
     }
     fileBytes = end();
-    channel.truncate(fileBytes).force(true);
+    Syncs.force(channel.truncate(fileBytes), true);
   }
 
   void delete() throws IOException {

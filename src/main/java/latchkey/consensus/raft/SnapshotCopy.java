@@ -19,6 +19,7 @@ import latchkey.consensus.disk.DamagedFileException;
 import latchkey.consensus.disk.Snapshots;
 import latchkey.link.Lane;
 import latchkey.link.Link;
+import latchkey.linux.Syncs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -104,7 +105,7 @@ final class SnapshotCopy extends SnapshotCopier {
         out.write(piece);
       } while (piece.length == PIECE_BYTES && !cancelled);
       if (!cancelled) {
-        file.force(false);
+        Syncs.force(file, false);
         snapshots.verify(draft);
         copied = true;
       }

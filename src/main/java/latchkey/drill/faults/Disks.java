@@ -35,6 +35,12 @@ final class Disks {
     children(folder(id)).forEach(Folders::delete);
   }
 
+  /** Deletes all that the process wrote. */
+  void destroy(String id, Path auditDir) {
+    wipe(id);
+    children(auditDir).forEach(Folders::delete);
+  }
+
   void rollBack(String id) {
     wipe(id);
     copy(copies.resolve(id), folder(id));

@@ -6,6 +6,7 @@ import java.util.Optional;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.FaultSpan;
 import latchkey.drill.workload.Fault.Action;
+import latchkey.drill.workload.Fault.Side;
 import latchkey.drill.workload.Json;
 import latchkey.drill.workload.WorkloadFile;
 
@@ -23,6 +24,7 @@ public final class FaultLog {
   private static FaultSpan span(Json json, long startEpochUs) {
     Action action = json.get("do").oneOf(Action.class);
     boolean cut = action == Action.CUT_REGION || action == Action.CUT_LINK;
+    boolean isolate = action == Action.ISOLATE;
     long beginUs = time(json.get("begin"), startEpochUs);
     long appliedUs = time(json.get("applied"), startEpochUs);
     Optional<Long> undoUs = json.find("undo").map(time -> time(time, startEpochUs));
@@ -31,12 +33,13 @@ public final class FaultLog {
             action,
             WorkloadFile.region(json.get("region")),
             action == Action.CUT_LINK ? WorkloadFile.region(json.get("peer")) : -1,
-            cut && json.find("one_way").map(Json::flag).orElse(false),
+            (cut || isolate) && json.find("one_way").map(Json::flag).orElse(false),
             cut ? List.of() : json.get("processes").list(Json::text),
             beginUs,
             appliedUs,
             undoUs.orElse(FaultSpan.NEVER),
-            undoUs.isPresent() ? time(json.get("undone"), startEpochUs) : FaultSpan.NEVER);
+            undoUs.isPresent() ? time(json.get("undone"), startEpochUs) : FaultSpan.NEVER,
+            isolate ? Optional.of(json.get("from").oneOf(Side.class)) : Optional.empty());
     json.require(
         beginUs <= appliedUs && appliedUs <= span.undoUs() && span.undoUs() <= span.undoneUs(),
         "must have begin, applied, undo and undone in that order");

@@ -20,6 +20,7 @@ import latchkey.drill.workload.Fault;
 import latchkey.drill.workload.Fault.Action;
 import latchkey.drill.workload.Fault.Role;
 import latchkey.drill.workload.Workload;
+import latchkey.lab.Isolation;
 import latchkey.lab.Lab;
 
 /**
@@ -27,6 +28,8 @@ import latchkey.lab.Lab;
  * other. Floods of marks are the load's to send.
  */
 public final class Faults {
+  private record Harm(Runnable apply, Runnable undo) {}
+
   private final Lab lab;
   private final Workload workload;
   private final Clock clock;
@@ -121,7 +124,8 @@ public final class Faults {
     switch (fault.action()) {
       case CUT_REGION, CUT_LINK ->
           span(fault, List.of(), () -> cuts.cut(fault), () -> cuts.heal(fault));
-      case KILL, PAUSE, WIPE, ROLLBACK -> hit(fault, targets.takeOne(fault, random), random);
+      case KILL, PAUSE, WIPE, ROLLBACK, DESTROY, SLOW_DISK, ISOLATE, STARVE ->
+          hit(fault, targets.takeOne(fault, random), random);
       case RESTART_STORM -> hit(fault, targets.takeAll(targets.candidates(fault)), random);
       case MARK_FLOOD -> {}
       case POWER_LOSS -> throw new IllegalArgumentException("a lab cannot cut the power");
@@ -136,15 +140,32 @@ public final class Faults {
               + fault.atS()
               + " s found no process that another fault had left running");
     }
-    if (fault.action() == Action.PAUSE) {
-      span(fault, ids, () -> lab.pause(ids), () -> release(ids, () -> lab.resume(ids)));
+    String id = ids.getFirst();
+    Harm harm =
+        switch (fault.action()) {
+          case PAUSE -> new Harm(() -> lab.pause(ids), () -> lab.resume(ids));
+          case SLOW_DISK ->
+              new Harm(() -> lab.slowDisk(id, fault.syncMs()), () -> lab.slowDisk(id, 0));
+          case ISOLATE ->
+              new Harm(() -> lab.isolate(id, isolation(fault)), () -> lab.isolate(id, null));
+          case STARVE ->
+              new Harm(() -> lab.starve(id, fault.cpuShare()), () -> lab.endStarvation(id));
+          default -> new Harm(() -> kill(fault, ids, random), () -> lab.start(ids));
+        };
+    span(fault, ids, harm.apply(), () -> release(ids, harm.undo()));
+  }
+
+  private static Isolation isolation(Fault fault) {
+    return new Isolation(Isolation.From.named(fault.from().orElseThrow().name()), fault.oneWay());
+  }
+
+  private void kill(Fault fault, List<String> ids, RandomGenerator random) {
+    boolean destroy = fault.action() == Action.DESTROY;
+    lab.kill(ids, destroy || fault.reboot());
+    if (destroy) {
+      ids.forEach(id -> disks.destroy(id, lab.auditDir(id)));
     } else {
-      Runnable kill =
-          () -> {
-            lab.kill(ids, fault.reboot());
-            tamper(fault, ids, random);
-          };
-      span(fault, ids, kill, () -> release(ids, () -> lab.start(ids)));
+      tamper(fault, ids, random);
     }
   }
 
@@ -190,6 +211,7 @@ public final class Faults {
             beginUs,
             appliedUs,
             undoUs,
-            undoneUs));
+            undoneUs,
+            fault.from()));
   }
 }

@@ -1,10 +1,13 @@
 package latchkey.drill.workload;
 
+import java.util.Optional;
+
 /**
  * One fault of a workload. Keys that its action does not take hold their defaults.
  *
  * @param peer the other end of a cut link, or -1
  * @param lengthS how long until it is undone, which may be infinite
+ * @param syncMs what each sync of a slow disk takes, or -1 if they hang
  */
 public record Fault(
     double atS,
@@ -18,7 +21,10 @@ public record Fault(
     boolean reboot,
     double deleteShare,
     double replayShare,
-    int count) {
+    int count,
+    long syncMs,
+    Optional<Side> from,
+    double cpuShare) {
 
   /** What a fault does. */
   public enum Action {
@@ -31,7 +37,18 @@ public record Fault(
     RESTART_STORM,
     MARK_FLOOD,
     /** A kill that closes no connection. A lab cannot cause one, so only a fault log names it. */
-    POWER_LOSS
+    POWER_LOSS,
+    SLOW_DISK,
+    ISOLATE,
+    STARVE,
+    DESTROY
+  }
+
+  /** Whom an isolated process loses. */
+  public enum Side {
+    SERVERS,
+    PEERS,
+    ALL
   }
 
   /** The kind of process that a fault hits. */

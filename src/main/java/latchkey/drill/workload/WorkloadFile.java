@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import latchkey.drill.workload.Fault.Action;
 import latchkey.drill.workload.Fault.Role;
 import latchkey.drill.workload.Fault.Which;
+import latchkey.lab.Lab;
 
 /** Reads a workload file, checks it, and scales its rates, fleet and mark counts. */
 public final class WorkloadFile {
@@ -108,10 +110,12 @@ public final class WorkloadFile {
     json.get("do").require(action != Action.POWER_LOSS, "is a fault that a lab cannot cause");
     boolean link = action == Action.CUT_LINK;
     boolean storm = action == Action.RESTART_STORM;
-    boolean disk = action == Action.WIPE || action == Action.ROLLBACK;
-    boolean process = disk || action == Action.KILL || action == Action.PAUSE;
+    boolean disk = action == Action.WIPE || action == Action.ROLLBACK || action == Action.DESTROY;
+    boolean isolate = action == Action.ISOLATE;
+    boolean handicap = isolate || action == Action.SLOW_DISK || action == Action.STARVE;
+    boolean process = disk || handicap || action == Action.KILL || action == Action.PAUSE;
     boolean cut = link || action == Action.CUT_REGION;
-    boolean lastsUntilUndone = cut || action == Action.PAUSE;
+    boolean lastsUntilUndone = cut || handicap || action == Action.PAUSE;
 
     Role role = process ? json.get("role").oneOf(Role.class) : Role.SERVER;
     Which which =
@@ -136,13 +140,27 @@ public final class WorkloadFile {
             .map(seconds -> seconds.number(0, MAX_SECONDS))
             .orElse(lastsUntilUndone ? Double.POSITIVE_INFINITY : 0),
         peer,
-        cut && json.find("one_way").map(Json::flag).orElse(false),
+        (cut || isolate) && json.find("one_way").map(Json::flag).orElse(false),
         role,
         which,
         (process || storm) && json.find("reboot").map(Json::flag).orElse(disk),
         delete,
         replay,
-        action == Action.MARK_FLOOD ? scaled(json.get("count"), 1) : 0);
+        action == Action.MARK_FLOOD ? scaled(json.get("count"), 1) : 0,
+        action == Action.SLOW_DISK ? syncMs(json.get("sync_ms")) : 0,
+        isolate ? Optional.of(json.get("from").oneOf(Fault.Side.class)) : Optional.empty(),
+        action == Action.STARVE ? cpuShare(json.get("cpu_share")) : 0);
+  }
+
+  private static long syncMs(Json json) {
+    double syncMs = json.number(-1, Lab.MAX_SYNC_MS);
+    json.require(syncMs == -1 || syncMs >= 0, "must be -1 for a disk that hangs, or at least 0");
+    return Math.round(syncMs);
+  }
+
+  private static double cpuShare(Json json) {
+    json.require(json.share() >= Lab.MIN_CPU_SHARE, "must be at least " + Lab.MIN_CPU_SHARE);
+    return json.share();
   }
 
   private double rate(Json json) {

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import latchkey.linux.Syncs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ final class RotatingFile implements Closeable {
       while (lines.hasRemaining()) {
         file.write(lines);
       }
-      file.force(false);
+      Syncs.force(file, false);
     } catch (IOException e) {
       close();
       throw e;
@@ -80,7 +81,7 @@ final class RotatingFile implements Closeable {
     long end = endOfLastLine(file);
     file.truncate(end).position(end);
     try (FileChannel names = FileChannel.open(directory)) {
-      names.force(true);
+      Syncs.force(names, true);
     }
     return file;
   }
