@@ -27,3 +27,13 @@ were snapshots, which cost over a millisecond each, so that target is the least 
 
 **What it missed.** A TACACS+ packet numbered 255 got a reply numbered 0. The target asked only that
 replies be even, and reading RFC 8907 §4.1 found it. The target now asks for more.
+
+## The memory limit measured the wrong process
+
+On a machine with 10 CPUs five targets failed with libFuzzer's "out-of-memory", all at 1,696 MB. libFuzzer reads
+its peak from `getrusage`, and Linux carries that figure across `exec` from the process that launched it. With one
+test JVM for the whole suite, that was the suite's own peak. Starting the test JVM with `-Xms1700m -XX:+AlwaysPreTouch`
+reproduced it: every target reported over 1,820 MB against a limit of 1,519 MB.
+
+Raising the limit would have hidden a real leak. Jazzer is now started by a shell that forks, so it inherits the shell's
+peak. Under the same flags the targets report 618 to 664 MB, and the limit is unchanged.

@@ -69,8 +69,17 @@ class FuzzTest {
     return corpus;
   }
 
+  /**
+   * libFuzzer checks its memory limit against the process's peak, and Linux starts a new program at
+   * the peak of the process that launched it. So a small shell stands between this JVM and Jazzer.
+   * The {@code exit} keeps the shell from replacing itself with Jazzer.
+   */
   private static List<String> jazzer(Class<?> target, Path corpus) {
     return List.of(
+        "sh",
+        "-c",
+        "\"$@\"; exit $?",
+        "sh",
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
         "-Xmx256m",
         "-XX:+UseSerialGC",

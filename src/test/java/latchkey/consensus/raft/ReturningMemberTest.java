@@ -205,6 +205,8 @@ class ReturningMemberTest {
 
     remote[0].downAfterTerm = group.leader().position.term();
     group.kill("a");
+    // If b leads, a quick return of a would keep it in office, and there would be no election.
+    await("the group to lose its leader", () -> group.leaderNow().isEmpty());
     group.start("a");
     await("the record to fail", () -> remote[0].failures.get() > 0);
 
