@@ -2,9 +2,12 @@ package latchkey.consensus;
 
 import latchkey.wire.Codec;
 
-/** What any member can be asked. */
+/**
+ * What any member can be asked. What it holds, and the reply, are encoded at the level that it
+ * states.
+ */
 sealed interface Call {
-  Codec<Call> CODEC = Codec.of(Call.class);
+  Codec<Call> CODEC = Codec.labelled(Call.class);
 
   record ReadClock() implements Call {}
 

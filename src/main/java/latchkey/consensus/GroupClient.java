@@ -14,6 +14,7 @@ import latchkey.link.Link;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Loop;
+import latchkey.wire.AboveLevelException;
 import latchkey.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class GroupClient<Q> {
 
   private final Loop loop;
   private final Link link;
+  private final CommittedLevel committed;
   private final List<String> members;
   private final Codec<Q> requests;
   private final Refusal noAnswer;
@@ -50,9 +52,10 @@ public final class GroupClient<Q> {
 
   /** Calls that get no decision in time fail with {@code noAnswer}. */
   public GroupClient(
-      Loop loop, Link link, List<String> members, Codec<Q> requests, Refusal noAnswer) {
-    this.loop = loop;
-    this.link = link;
+      Surroundings around, List<String> members, Codec<Q> requests, Refusal noAnswer) {
+    this.loop = around.loop();
+    this.link = around.link();
+    this.committed = around.level();
     this.members = members;
     this.requests = requests;
     this.noAnswer = noAnswer;
@@ -88,20 +91,38 @@ public final class GroupClient<Q> {
     return call.result;
   }
 
-  /** Asks one member, once. */
+  /**
+   * Asks one member, once. A request that the committed level cannot express is refused as a
+   * conflict, and is not sent.
+   */
   public <T> CompletableFuture<T> ask(
       String member, Q request, Class<T> reply, Lane lane, long timeoutMs) {
-    return send(member, new Call.Ask(requests.encode(request)), reply, lane, timeoutMs);
+    int level = committed.get();
+    try {
+      return send(
+          member, new Call.Ask(requests.encode(request, level)), level, reply, lane, timeoutMs);
+    } catch (AboveLevelException _) {
+      return failedFuture(
+          new Refused(
+              Refusal.CONFLICT,
+              "This needs a feature level that is not committed yet. Run: latchkey upgrade"));
+    }
   }
 
   public CompletableFuture<MemberStatus> describe(String member) {
-    return send(member, new Call.Describe(), MemberStatus.class, Lane.LIVE, DESCRIBE_TIMEOUT_MS);
+    return send(
+        member,
+        new Call.Describe(),
+        committed.get(),
+        MemberStatus.class,
+        Lane.LIVE,
+        DESCRIBE_TIMEOUT_MS);
   }
 
   private <T> CompletableFuture<T> send(
-      String member, Call call, Class<T> reply, Lane lane, long timeoutMs) {
-    return link.call(member, lane, Call.CODEC.encode(call), timeoutMs)
-        .thenApply(bytes -> Reply.open(bytes, reply));
+      String member, Call call, int level, Class<T> reply, Lane lane, long timeoutMs) {
+    return link.call(member, lane, Call.CODEC.encode(call, level), timeoutMs)
+        .thenApply(bytes -> Reply.open(bytes, reply, level));
   }
 
   private void watch() {

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import latchkey.link.Identity;
 import latchkey.link.Lane;
-import latchkey.link.Link;
 import latchkey.link.Service;
 import latchkey.model.Refused;
 import latchkey.runtime.Loop;
@@ -60,31 +59,36 @@ public final class GroupService<Q> implements Service {
     }
     long askedAtMs = loop.monotonicMs();
     for (String peer : peers) {
-      readClock(around.link(), peer).thenAccept(reading -> clock.heard(peer, reading, askedAtMs));
+      readClock(around, peer).thenAccept(reading -> clock.heard(peer, reading, askedAtMs));
     }
     if (clock.waitingFor() != null) {
       for (String referee : referees) {
-        readClock(around.link(), referee)
-            .thenAccept(reading -> clock.heardReferee(reading, askedAtMs));
+        readClock(around, referee).thenAccept(reading -> clock.heardReferee(reading, askedAtMs));
       }
     }
   }
 
-  private static CompletableFuture<GroupClock.Reading> readClock(Link link, String member) {
-    byte[] call = Call.CODEC.encode(new Call.ReadClock());
-    return link.call(member, Lane.LIVE, call, GroupClock.MAX_ROUND_TRIP_MS)
-        .thenApply(reply -> Reply.open(reply, GroupClock.Reading.class));
+  private static CompletableFuture<GroupClock.Reading> readClock(
+      Surroundings around, String member) {
+    int level = around.level().get();
+    byte[] call = Call.CODEC.encode(new Call.ReadClock(), level);
+    return around
+        .link()
+        .call(member, Lane.LIVE, call, GroupClock.MAX_ROUND_TRIP_MS)
+        .thenApply(reply -> Reply.open(reply, GroupClock.Reading.class, level));
   }
 
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] call) {
-    return answer(caller, Call.CODEC.decode(call))
+    int level = Codec.levelOf(call);
+    return answer(caller, Call.CODEC.decode(call), level)
         .handle(
             (body, failure) ->
-                Reply.CODEC.encode(failure == null ? Reply.of(body) : reply(failure)));
+                Reply.CODEC.encode(
+                    failure == null ? Reply.of(body, level) : reply(failure), level));
   }
 
-  private CompletableFuture<?> answer(Identity caller, Call call) {
+  private CompletableFuture<?> answer(Identity caller, Call call, int level) {
     return switch (call) {
       case Call.ReadClock() -> completedFuture(replica.clock().read());
       case Call.Describe() ->
@@ -96,7 +100,7 @@ public final class GroupService<Q> implements Service {
                   Optional.ofNullable(replica.waitingFor())
                       .or(() -> Optional.ofNullable(replica.clock().waitingFor()))));
       case Call.Ask(byte[] encoded) -> {
-        Q request = requests.decode(encoded);
+        Q request = requests.decode(encoded, level);
         if (!handler.allows(caller, request)) {
           throw new SecurityException(
               caller.id() + " may not ask for " + request.getClass().getSimpleName());

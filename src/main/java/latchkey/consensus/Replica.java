@@ -18,8 +18,10 @@ import java.util.random.RandomGenerator;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Loop;
+import latchkey.wire.AboveLevelException;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +38,15 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    */
   public record Pace(int entriesInFlight, long spacingMs, long tickMs) {}
 
-  /** {@code run} and {@code batch} let the member that appended it find who is waiting. */
-  private record Entry(int version, long run, long batch, long timeMs, List<byte[]> commands) {}
+  /**
+   * {@code run} and {@code batch} let the member that appended it find who is waiting.
+   *
+   * @param level the feature level that the commands are encoded at
+   */
+  private record Entry(int level, long run, long batch, long timeMs, List<byte[]> commands) {}
 
   /** With no command, a barrier. */
-  private record Offered(byte @Nullable [] command, CompletableFuture<Object> result) {}
-
-  /** Of an entry, and so of every command in it. */
-  private static final int ENTRY_VERSION = 1;
+  private record Offered(byte @Nullable [] command, int level, CompletableFuture<Object> result) {}
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
   private static final int ENTRY_BYTES = 512 << 10;
@@ -125,7 +128,19 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * with {@link NotLeaderException} if it may or may not commit.
    */
   public CompletableFuture<Object> submit(C command) {
-    return isLeader() ? offer(commands.encode(command)) : failedFuture(new NotLeaderException());
+    return submit(command, machine.level());
+  }
+
+  /** Commits the command that raises the group to this level, which every member must support. */
+  public CompletableFuture<Object> submit(C command, int level) {
+    try {
+      return isLeader()
+          ? offer(commands.encode(command, level), level)
+          : failedFuture(new NotLeaderException());
+    } catch (AboveLevelException _) {
+      // The sender has seen a commit that has yet to reach this group. It will ask again.
+      return failedFuture(new NotLeaderException());
+    }
   }
 
   /**
@@ -133,7 +148,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * call, and holds everything that was committed before it.
    */
   public CompletableFuture<Object> barrier() {
-    return isLeader() ? offer(null) : failedFuture(new NotLeaderException());
+    return isLeader() ? offer(null, machine.level()) : failedFuture(new NotLeaderException());
   }
 
   GroupClock clock() {
@@ -143,7 +158,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   @Override
   public void apply(Position position, byte[] bytes) {
     Entry entry = ENTRIES.decode(bytes);
-    checkVersion(entry.version(), ENTRY_VERSION);
+    checkVersion(entry.level(), Level.NEWEST);
     timeMs = Math.max(timeMs, entry.timeMs());
     clock.logged(timeMs);
     machine.advance(timeMs);
@@ -155,7 +170,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     var results = new ArrayDeque<Object>(entry.commands().size());
     for (byte[] command : entry.commands()) {
       try {
-        results.add(machine.apply(commands.decode(command)));
+        results.add(machine.apply(commands.decode(command, entry.level())));
       } catch (Refused refused) {
         results.add(refused);
       }
@@ -195,14 +210,15 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   public ReplicatedLog.Frozen freeze() {
     Position position = applied;
     long frozenAtMs = timeMs;
+    int level = machine.level();
     FrozenPart state = machine.freeze();
     return stream -> {
       var out = new DataOutputStream(stream);
-      out.writeInt(machine.snapshotVersion());
+      out.writeInt(machine.snapshotVersion(level));
       out.writeLong(position.term());
       out.writeLong(position.index());
       out.writeLong(frozenAtMs);
-      state.writeTo(out);
+      state.writeTo(out, level);
       out.flush();
     };
   }
@@ -211,7 +227,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   public void restore(InputStream stream) throws IOException {
     var in = new DataInputStream(stream);
     int version = in.readInt();
-    checkVersion(version, machine.snapshotVersion());
+    checkVersion(version, machine.snapshotVersion(Level.NEWEST));
     applied = new Position(in.readLong(), in.readLong());
     timeMs = in.readLong();
     clock.logged(timeMs);
@@ -222,15 +238,15 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private void tick() {
     boolean due = !isLeader() || loop.monotonicMs() - appendedAtMs >= pace.tickMs();
     if (elected && clock.isKnown() && due && queue.isEmpty() && inFlight.isEmpty()) {
-      offer(null);
+      offer(null, machine.level());
     }
   }
 
-  private CompletableFuture<Object> offer(byte @Nullable [] command) {
+  private CompletableFuture<Object> offer(byte @Nullable [] command, int level) {
     if (command != null && (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES)) {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }
-    var offered = new Offered(command, new CompletableFuture<>());
+    var offered = new Offered(command, level, new CompletableFuture<>());
     queue.add(offered);
     queuedBytes += command == null ? 0 : command.length;
     flushSoon();
@@ -258,7 +274,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     var batch = new ArrayList<Offered>();
     var encoded = new ArrayList<byte[]>();
     long bytes = 0;
-    while (!queue.isEmpty() && bytes < ENTRY_BYTES) {
+    int level = queue.element().level();
+    while (!queue.isEmpty() && queue.element().level() == level && bytes < ENTRY_BYTES) {
       Offered next = queue.remove();
       batch.add(next);
       if (next.command() != null) {
@@ -271,7 +288,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     inFlight.put(number, batch);
     appendedAtMs = loop.monotonicMs();
     log.append(
-        ENTRIES.encode(new Entry(ENTRY_VERSION, run, number, clock.nowMs(), encoded)),
+        ENTRIES.encode(new Entry(level, run, number, clock.nowMs(), encoded)),
         () -> {
           fail(Objects.requireNonNullElse(inFlight.remove(number), List.of()));
           flushSoon();

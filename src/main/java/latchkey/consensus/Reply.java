@@ -24,13 +24,13 @@ sealed interface Reply {
   record NotLeader() implements Reply {}
 
   @SuppressWarnings("unchecked") // The codec is the one for the body's own class.
-  static Reply of(Object body) {
-    return new Answered(((Codec<Object>) BODIES.get(body.getClass())).encode(body));
+  static Reply of(Object body, int level) {
+    return new Answered(((Codec<Object>) BODIES.get(body.getClass())).encode(body, level));
   }
 
-  static <T> T open(byte[] bytes, Class<T> type) {
-    return switch (CODEC.decode(bytes)) {
-      case Answered(byte[] body) -> type.cast(BODIES.get(type).decode(body));
+  static <T> T open(byte[] bytes, Class<T> type, int level) {
+    return switch (CODEC.decode(bytes, level)) {
+      case Answered(byte[] body) -> type.cast(BODIES.get(type).decode(body, level));
       case Declined(Refusal refusal, String message) -> throw new Refused(refusal, message);
       case NotLeader() -> throw new NotLeaderException();
     };

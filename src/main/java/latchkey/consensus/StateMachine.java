@@ -18,8 +18,11 @@ public interface StateMachine<C> {
   /** An operator overrode a member's floor, so entries that were committed before may be gone. */
   void enterEra(long era);
 
-  /** The version of what {@link #freeze} writes. */
-  int snapshotVersion();
+  /** The feature level that this state has reached. It never falls. */
+  int level();
+
+  /** The version of what {@link #freeze} writes at this level. */
+  int snapshotVersion(int level);
 
   FrozenPart freeze();
 

@@ -18,4 +18,16 @@ public record Surroundings(
     Settings settings,
     Loop loop,
     Link link,
-    RandomGenerator random) {}
+    RandomGenerator random,
+    CommittedLevel level) {
+  /** For a process that has just started, and knows nothing of its cluster's level. */
+  public Surroundings(
+      Identity self,
+      Layout layout,
+      Settings settings,
+      Loop loop,
+      Link link,
+      RandomGenerator random) {
+    this(self, layout, settings, loop, link, random, new CommittedLevel());
+  }
+}

@@ -26,9 +26,7 @@ public final class DirectoryClient {
 
   public DirectoryClient(Surroundings around) {
     List<String> members = around.layout().directoryMembers();
-    group =
-        new GroupClient<>(
-            around.loop(), around.link(), members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+    group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
   }
 
   public List<String> members() {

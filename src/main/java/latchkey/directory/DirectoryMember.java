@@ -22,6 +22,7 @@ import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.wire.Level;
 
 /** One of the directory's three members. Everything here runs on the loop. */
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
@@ -40,17 +41,16 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final List<String> peers;
   private final Publisher publisher;
   private final Gate progress;
-  private final Account firstAdmin;
+  private final DirectoryCommand.Found founding;
   private long foundingReign = -1;
 
-  private DirectoryMember(Surroundings around, ReplicatedLog log, Account firstAdmin) {
+  private DirectoryMember(Surroundings around, ReplicatedLog log, DirectoryCommand.Found founding) {
     this.loop = around.loop();
-    this.firstAdmin = firstAdmin;
+    this.founding = founding;
+    around.level().follow(state::level);
     List<String> members = around.layout().directoryMembers();
     peers = members.stream().filter(id -> !id.equals(around.self().id())).toList();
-    group =
-        new GroupClient<>(
-            loop, around.link(), members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+    group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
     replica = new Replica<>(loop, log, state, DirectoryCommand.CODEC, PACE, around.random());
     service = new GroupService<>(replica, DirectoryRequest.CODEC, this);
     publisher = Publisher.of(state.mirror(), loop);
@@ -63,7 +63,14 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
    * @param firstAdmin used only while the directory has no principal at all
    */
   public static Service start(Surroundings around, ReplicatedLog log, Account firstAdmin) {
-    var member = new DirectoryMember(around, log, firstAdmin);
+    return start(around, log, firstAdmin, Level.NEWEST);
+  }
+
+  /** The same, but a new directory starts at this level, as one that an older release founded. */
+  public static Service start(
+      Surroundings around, ReplicatedLog log, Account firstAdmin, int firstLevel) {
+    var member =
+        new DirectoryMember(around, log, new DirectoryCommand.Found(firstAdmin, firstLevel));
     around.loop().execute(() -> member.join(around));
     return member.service;
   }
@@ -83,7 +90,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     if (replica.isLeader() && foundingReign != replica.reign()) {
       foundingReign = replica.reign();
       if (!state.isFounded()) {
-        replica.submit(new DirectoryCommand.Found(firstAdmin));
+        replica.submit(founding, founding.level());
       }
     }
   }

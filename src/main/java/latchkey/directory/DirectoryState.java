@@ -77,8 +77,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   public Object apply(DirectoryCommand command) {
     return switch (command) {
       case DirectoryCommand.Proposed(Proposal proposal) -> decide(proposal);
-      case DirectoryCommand.Found(Account admin) ->
-          isFounded() ? Done.DONE : publish(new Delta.Edited(admin.edits()));
+      case DirectoryCommand.Found(Account admin, int level) ->
+          isFounded() ? Done.DONE : found(admin, level);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
     };
   }
@@ -90,13 +90,23 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   @Override
   public void enterEra(long era) {
     long index = Math.max(view().index() + 1, era << ERA_INDEX_BITS);
-    mirror.jumpTo(new View(index, view().estate(), view().marks().withHorizon(index), Map.of()));
+    mirror.jumpTo(
+        new View(index, level(), view().estate(), view().marks().withHorizon(index), Map.of()));
     bulks.clear();
     codes.spendAll(nowMs);
   }
 
   boolean isFounded() {
     return !view().estate().accounts().buckets().isEmpty();
+  }
+
+  private Saved found(Account admin, int level) {
+    raise(level);
+    return publish(new Delta.Edited(admin.edits()));
+  }
+
+  private Saved raise(int level) {
+    return level > level() ? publish(new Delta.Raised(level)) : new Saved(view().index());
   }
 
   private Object decide(Proposal proposal) {
@@ -267,7 +277,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         || step.marks().stream().anyMatch(mark -> couldShutOut(mark, before))) {
       ChangeRules.checkAnAdminRemains(step.view());
     }
-    mirror.take(step, Delta.CODEC.encode(delta));
+    mirror.take(step, Delta.CODEC.encode(delta, step.view().level()));
     return new Saved(view().index());
   }
 
@@ -285,8 +295,13 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   @Override
-  public int snapshotVersion() {
-    return 1;
+  public int level() {
+    return mirror.level();
+  }
+
+  @Override
+  public int snapshotVersion(int level) {
+    return level;
   }
 
   @Override

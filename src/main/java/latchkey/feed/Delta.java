@@ -4,10 +4,14 @@ import java.util.List;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
-/** What takes the directory from one index to the next. */
+/**
+ * What takes the directory from one index to the next. It is encoded at the level of the view that
+ * it leads to.
+ */
 public sealed interface Delta {
-  Codec<Delta> CODEC = Codec.of(Delta.class);
+  Codec<Delta> CODEC = Codec.labelled(Delta.class);
 
   record Marked(List<Mark> marks) implements Delta {}
 
@@ -21,4 +25,8 @@ public sealed interface Delta {
   record Discarded(long bulk) implements Delta {}
 
   record HorizonMoved(long horizon) implements Delta {}
+
+  /** This feature level is committed. */
+  @Since(2)
+  record Raised(int level) implements Delta {}
 }

@@ -15,7 +15,10 @@ import latchkey.model.Fingerprints;
 import latchkey.model.Marks;
 import latchkey.wire.Codec;
 
-/** A whole view, in parts. Equal views have the same parts, whichever process cuts them. */
+/**
+ * A whole view, in parts. Equal views have the same parts, whichever process cuts them. The parts
+ * are encoded at the view's level, and state it.
+ */
 public final class Image {
   private sealed interface Content {
     record Horizon(long horizon) implements Content {}
@@ -35,17 +38,19 @@ public final class Image {
     record Chunk(long bulk, List<Edit> edits) implements Content {}
   }
 
-  private static final Codec<Content> CODEC = Codec.of(Content.class);
+  private static final Codec<Content> CODEC = Codec.labelled(Content.class);
   private static final int RECORDS_PER_PART = 2000;
   private static final int LONGS_PER_PART = 32_768;
   private static final int ROLES_PER_PART = 4;
 
   private final long index;
+  private final int level;
   private final List<Supplier<Content>> parts = new ArrayList<>();
 
   /** Cheap: a part is encoded only when it is asked for, on whichever thread asks. */
   public Image(View view) {
     index = view.index();
+    level = view.level();
     Estate estate = view.estate();
     parts.add(() -> new Content.Horizon(view.marks().horizon()));
     addEdits(estate.accounts().buckets(), account -> account.edits().stream());
@@ -81,7 +86,7 @@ public final class Image {
   }
 
   public Page.Part part(int number) {
-    return new Page.Part(index, number, parts.size(), CODEC.encode(parts.get(number).get()));
+    return new Page.Part(index, number, parts.size(), CODEC.encode(parts.get(number).get(), level));
   }
 
   public List<Page.Part> allParts() {
@@ -106,7 +111,8 @@ public final class Image {
       }
     }
     Marks marks = Marks.of(horizon, standings, Fingerprints.ofBuckets(credentials));
-    return new View(parts.getFirst().index(), editor.done(), marks, staged);
+    Page.Part first = parts.getFirst();
+    return new View(first.index(), Codec.levelOf(first.bytes()), editor.done(), marks, staged);
   }
 
   private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {

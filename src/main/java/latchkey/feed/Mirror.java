@@ -45,6 +45,11 @@ public final class Mirror {
     return view.index();
   }
 
+  /** The committed feature level, as far as this mirror knows. It never falls. */
+  public int level() {
+    return view.level();
+  }
+
   public Touches touches() {
     return touches;
   }
@@ -93,7 +98,11 @@ public final class Mirror {
     listeners.forEach(listener -> listener.stepped(next, delta));
   }
 
-  public void jumpTo(View next) {
+  /**
+   * A directory restored from before a level's commit does not take that level from its mirrors.
+   */
+  public void jumpTo(View target) {
+    View next = target.atLeast(view.level());
     collected.clear();
     touches.touchEverything(next.index());
     view = next;
@@ -106,9 +115,9 @@ public final class Mirror {
   public FrozenPart freeze() {
     View frozen = view;
     var unfinished = List.copyOf(collected);
-    return out -> {
-      PARTS.writeAll(new Image(frozen).allParts(), out);
-      PARTS.writeAll(unfinished, out);
+    return (out, level) -> {
+      PARTS.writeAll(new Image(frozen).allParts(), out, level);
+      PARTS.writeAll(unfinished, out, level);
     };
   }
 

@@ -12,15 +12,18 @@ import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The directory's state at one index. Immutable, and safe to share between threads.
  *
+ * @param level the committed feature level
  * @param staged the chunks of each bulk change that is not yet switched on
  */
-public record View(long index, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
-  public static final View EMPTY = new View(0, Estate.EMPTY, Marks.NONE, Map.of());
+public record View(
+    long index, int level, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
+  public static final View EMPTY = new View(0, Level.FIRST, Estate.EMPTY, Marks.NONE, Map.of());
 
   /** A next view, and the marks that came with it, whether written or implied by an edit. */
   public record Step(View view, List<Mark> marks) {}
@@ -37,8 +40,15 @@ public record View(long index, Estate estate, Marks marks, Map<Long, List<List<E
       case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->
-          new Step(new View(index + 1, estate, marks.withHorizon(horizon), staged), List.of());
+          new Step(
+              new View(index + 1, level, estate, marks.withHorizon(horizon), staged), List.of());
+      case Delta.Raised(int to) -> atLeast(to).step(estate, List.of(), staged);
     };
+  }
+
+  /** This view, at no lower a level than this one. */
+  View atLeast(int least) {
+    return least <= level ? this : new View(index, least, estate, marks, staged);
   }
 
   /**
@@ -60,7 +70,8 @@ public record View(long index, Estate estate, Marks marks, Map<Long, List<List<E
   }
 
   private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {
-    return new Step(new View(index + 1, next, marks.with(written, index + 1), nextStaged), written);
+    return new Step(
+        new View(index + 1, level, next, marks.with(written, index + 1), nextStaged), written);
   }
 
   private Map<Long, List<List<Edit>>> with(long bulk, List<Edit> edits) {

@@ -57,6 +57,7 @@ final class Core {
     this.keyring = keyring;
     this.audit = audit;
     this.mirror = mirror;
+    around.level().follow(mirror::level);
     lease = new Lease(loop, settings);
     progress = new Gate(loop);
     directory = new DirectoryClient(around);

@@ -344,7 +344,7 @@ final class Lines {
     Supplier<List<Login>> frozen = logins.freeze();
     return FrozenPart.all(
         FrozenPart.ofLongs(lastNumber, sweptAtMs, sweptNumber, sweptIndex),
-        out -> LOGINS.writeAll(frozen.get(), out),
+        (out, level) -> LOGINS.writeAll(frozen.get(), out, level),
         FrozenPart.of(BARS, bars.values()),
         FrozenPart.of(STOPS, stops.values()),
         overdue.freeze());

@@ -8,6 +8,7 @@ import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Level;
 
 /**
  * Shells whose logins expired before their stop records came. Such a record must end no other
@@ -76,6 +77,6 @@ final class Overdue {
   }
 
   private static Digest nameOf(Line line, String task) {
-    return Digest.of(StoreCommand.CODEC.encode(new StoreCommand.Start(line, task)));
+    return Digest.of(StoreCommand.CODEC.encode(new StoreCommand.Start(line, task), Level.FIRST));
   }
 }

@@ -29,9 +29,7 @@ public final class StoreClient {
 
   public StoreClient(Surroundings around, Layout.Shard shard) {
     List<String> members = around.layout().members(shard);
-    group =
-        new GroupClient<>(
-            around.loop(), around.link(), members, StoreRequest.CODEC, Refusal.NO_STORE);
+    group = new GroupClient<>(around, members, StoreRequest.CODEC, Refusal.NO_STORE);
   }
 
   public List<String> members() {

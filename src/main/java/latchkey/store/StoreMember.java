@@ -44,6 +44,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
     this.around = around;
     this.shard = shard;
+    around.level().follow(state::level);
     replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
     service = new GroupService<>(replica, StoreRequest.CODEC, this);
     progress = new Gate(around.loop());

@@ -65,8 +65,13 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   @Override
-  public int snapshotVersion() {
-    return 2;
+  public int level() {
+    return mirror.level();
+  }
+
+  @Override
+  public int snapshotVersion(int level) {
+    return level + 1;
   }
 
   @Override

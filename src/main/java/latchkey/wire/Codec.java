@@ -10,46 +10,79 @@ import java.util.List;
  * Encodes one record type, or one sealed family of records.
  *
  * <p>The input never names a class: it only picks among the cases that the type itself permits.
- * Cases and enum constants are numbered in the order of their declaration, so add new ones last.
+ * Cases and enum constants are numbered in the order of their declaration, so add new ones last,
+ * and mark them {@link Since}.
  */
 public final class Codec<T> {
   private static final int ITEMS_PER_BLOCK = 1024;
 
   private final Class<T> type;
   private final Shape shape;
+  private final boolean labelled;
 
-  private Codec(Class<T> type) {
+  private Codec(Class<T> type, boolean labelled) {
     this.type = type;
     this.shape = Shape.of(type);
+    this.labelled = labelled;
   }
 
+  /** A codec whose reader must know from elsewhere at which level the bytes were written. */
   public static <T> Codec<T> of(Class<T> type) {
-    return new Codec<>(type);
+    return new Codec<>(type, false);
   }
 
+  /** A codec of a sealed type, whose bytes state their own level. */
+  public static <T> Codec<T> labelled(Class<T> type) {
+    if (!type.isSealed()) {
+      throw new IllegalArgumentException("a label could be taken for the start of " + type);
+    }
+    return new Codec<>(type, true);
+  }
+
+  /** The level at which a {@link #labelled} codec wrote these bytes. */
+  public static int levelOf(byte[] bytes) {
+    return Source.labelled(bytes).level();
+  }
+
+  /** At the newest level, and so not for what a process of another release may read. */
   public byte[] encode(T value) {
-    var sink = new Sink();
+    return encode(value, Level.NEWEST);
+  }
+
+  /**
+   * The value, without the components that came after this level.
+   *
+   * @throws AboveLevelException if it holds a case or a constant that did
+   */
+  public byte[] encode(T value, int level) {
+    var sink = labelled ? new Sink(level).label() : new Sink(level);
     shape.write(sink, value);
     return sink.toArray();
   }
 
+  /** Reads bytes at the level that they state, or for a codec without labels at the newest. */
+  public T decode(byte[] bytes) {
+    return decode(bytes, Level.NEWEST);
+  }
+
   /**
-   * The value that these bytes encode.
+   * The value that these bytes encode at this level, or at their own if they are labelled.
    *
    * @throws MalformedException unless they are exactly one valid value
    */
-  public T decode(byte[] bytes) {
-    var source = new Source(bytes);
+  public T decode(byte[] bytes, int level) {
+    var source = labelled ? Source.labelled(bytes) : new Source(bytes, level);
     T value = type.cast(shape.read(source));
     source.expectEnd();
     return value;
   }
 
   /** Writes any number of values, in blocks, without holding their whole encoding in memory. */
-  public void writeAll(List<? extends T> values, DataOutputStream out) throws IOException {
+  public void writeAll(List<? extends T> values, DataOutputStream out, int level)
+      throws IOException {
     for (int from = 0; from < values.size(); from += ITEMS_PER_BLOCK) {
       var block = values.subList(from, Math.min(values.size(), from + ITEMS_PER_BLOCK));
-      var sink = new Sink();
+      var sink = new Sink(level).label();
       sink.number(block.size());
       for (T value : block) {
         shape.write(sink, value);
@@ -61,11 +94,11 @@ public final class Codec<T> {
     out.writeInt(0);
   }
 
-  /** Reads what one call of {@link #writeAll} wrote. */
+  /** Reads what one call of {@link #writeAll} wrote. Each block states its own level. */
   public List<T> readAll(DataInputStream in) throws IOException {
     var values = new ArrayList<T>();
     for (int length = in.readInt(); length != 0; length = in.readInt()) {
-      var source = new Source(in.readNBytes(length));
+      var source = Source.labelled(in.readNBytes(length));
       for (int left = source.count(1); left > 0; left--) {
         values.add(type.cast(shape.read(source)));
       }

@@ -8,16 +8,17 @@ import java.util.List;
 
 /** Some state that no longer changes, which another thread may write out. */
 public interface FrozenPart {
-  void writeTo(DataOutputStream out) throws IOException;
+  /** {@code level} is the feature level that the state had when it was frozen. */
+  void writeTo(DataOutputStream out, int level) throws IOException;
 
   /** The values as they are now. They must be immutable. */
   static <T> FrozenPart of(Codec<T> codec, Collection<? extends T> values) {
     List<T> copy = new ArrayList<>(values);
-    return out -> codec.writeAll(copy, out);
+    return (out, level) -> codec.writeAll(copy, out, level);
   }
 
   static FrozenPart ofLongs(long... values) {
-    return out -> {
+    return (out, _) -> {
       for (long value : values) {
         out.writeLong(value);
       }
@@ -25,9 +26,9 @@ public interface FrozenPart {
   }
 
   static FrozenPart all(FrozenPart... parts) {
-    return out -> {
+    return (out, level) -> {
       for (FrozenPart part : parts) {
-        part.writeTo(out);
+        part.writeTo(out, level);
       }
     };
   }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A record is its components, in order. It is read through its constructor, which checks it. */
 final class RecordShape implements Shape {
-  private record Members(Constructor<?> constructor, Method[] accessors, Shape[] shapes) {}
+  private record Members(
+      Constructor<?> constructor, Method[] accessors, Shape[] shapes, int[] levels) {}
 
   private final Class<?> type;
 
@@ -24,7 +25,9 @@ final class RecordShape implements Shape {
     try {
       Members known = members();
       for (int i = 0; i < known.shapes.length; i++) {
-        known.shapes[i].write(sink, known.accessors[i].invoke(value));
+        if (known.levels[i] <= sink.level) {
+          known.shapes[i].write(sink, known.accessors[i].invoke(value));
+        }
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot encode " + type, e);
@@ -33,11 +36,24 @@ final class RecordShape implements Shape {
 
   @Override
   public Object read(Source source) {
+    return build(source);
+  }
+
+  @Override
+  public Object zero() {
+    return build(null);
+  }
+
+  /** Each component that the source does not hold is its zero. */
+  private Object build(@Nullable Source source) {
     try {
       Members known = members();
       var values = new Object[known.shapes.length];
       for (int i = 0; i < values.length; i++) {
-        values[i] = known.shapes[i].read(source);
+        values[i] =
+            source != null && known.levels[i] <= source.level()
+                ? known.shapes[i].read(source)
+                : known.shapes[i].zero();
       }
       return known.constructor.newInstance(values);
     } catch (InvocationTargetException e) {
@@ -54,13 +70,15 @@ final class RecordShape implements Shape {
       var types = new Class<?>[components.length];
       var accessors = new Method[components.length];
       var shapes = new Shape[components.length];
+      var levels = new int[components.length];
       for (int i = 0; i < components.length; i++) {
+        levels[i] = Level.of(components[i]);
         types[i] = components[i].getType();
         accessors[i] = components[i].getAccessor();
         accessors[i].setAccessible(true);
         shapes[i] = Shape.of(components[i].getGenericType());
       }
-      known = new Members(type.getDeclaredConstructor(types), accessors, shapes);
+      known = new Members(type.getDeclaredConstructor(types), accessors, shapes, levels);
       known.constructor.setAccessible(true);
       members = known;
     }

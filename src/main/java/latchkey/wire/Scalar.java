@@ -39,6 +39,18 @@ enum Scalar implements Shape {
   }
 
   @Override
+  public Object zero() {
+    return switch (this) {
+      case LONG -> 0L;
+      case INT -> 0;
+      case BOOLEAN -> false;
+      case TEXT -> "";
+      case BYTES -> new byte[0];
+      case LONGS -> new long[0];
+    };
+  }
+
+  @Override
   public Object read(Source source) {
     return switch (this) {
       case LONG -> source.number();

@@ -2,7 +2,6 @@ package latchkey.wire;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,6 +10,9 @@ interface Shape {
   void write(Sink sink, Object value);
 
   Object read(Source source);
+
+  /** What a component of this type reads as, below the level that brought it. */
+  Object zero();
 
   static Shape of(Type type) {
     if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
@@ -26,9 +28,9 @@ interface Shape {
       return new RecordShape(raw);
     }
     if (raw.isEnum()) {
-      return enumeration(raw.getEnumConstants());
+      return new EnumShape(raw);
     }
-    return raw.isSealed() ? choice(raw.getPermittedSubclasses()) : Scalar.of(raw);
+    return raw.isSealed() ? new ChoiceShape(raw) : Scalar.of(raw);
   }
 
   private static Shape list(Shape element) {
@@ -50,6 +52,11 @@ interface Shape {
         }
         return List.of(items);
       }
+
+      @Override
+      public Object zero() {
+        return List.of();
+      }
     };
   }
 
@@ -66,40 +73,10 @@ interface Shape {
       public Object read(Source source) {
         return source.between(0, 1) == 1 ? Optional.of(element.read(source)) : Optional.empty();
       }
-    };
-  }
-
-  private static Shape enumeration(Object[] constants) {
-    return new Shape() {
-      @Override
-      @SuppressWarnings("EnumOrdinal") // StoredFormatsTest pins the order
-      public void write(Sink sink, Object value) {
-        sink.number(((Enum<?>) value).ordinal());
-      }
 
       @Override
-      public Object read(Source source) {
-        return constants[source.between(0, constants.length - 1)];
-      }
-    };
-  }
-
-  private static Shape choice(Class<?>[] cases) {
-    Shape[] shapes = Arrays.stream(cases).map(Shape::of).toArray(Shape[]::new);
-    return new Shape() {
-      @Override
-      public void write(Sink sink, Object value) {
-        int tag = 0;
-        while (!cases[tag].isInstance(value)) {
-          tag++;
-        }
-        sink.number(tag);
-        shapes[tag].write(sink, value);
-      }
-
-      @Override
-      public Object read(Source source) {
-        return shapes[source.between(0, shapes.length - 1)].read(source);
+      public Object zero() {
+        return Optional.empty();
       }
     };
   }

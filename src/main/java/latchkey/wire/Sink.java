@@ -8,6 +8,21 @@ final class Sink {
   private byte[] bytes = new byte[128];
   private int length;
 
+  /** The feature level that values are written at. */
+  final int level;
+
+  Sink(int level) {
+    this.level = level;
+  }
+
+  /** States the level, as a negative number. The first level has no label. */
+  Sink label() {
+    if (level > Level.FIRST) {
+      number(-level);
+    }
+    return this;
+  }
+
   /** Seven bits a byte, low bits first; the sign goes in the lowest bit. */
   void number(long value) {
     reserve(10);

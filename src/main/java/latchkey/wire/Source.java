@@ -9,9 +9,25 @@ import java.util.Arrays;
 final class Source {
   private final byte[] bytes;
   private int at;
+  private int level;
 
-  Source(byte[] bytes) {
+  Source(byte[] bytes, int level) {
     this.bytes = bytes;
+    this.level = level;
+  }
+
+  /** For bytes that start with a label, or else with a number that is not negative. */
+  static Source labelled(byte[] bytes) {
+    var source = new Source(bytes, Level.FIRST);
+    if (bytes.length > 0 && (bytes[0] & 1) == 1) {
+      source.level = -source.between(-Level.NEWEST, -Level.FIRST - 1);
+    }
+    return source;
+  }
+
+  /** The feature level that values are read at. */
+  int level() {
+    return level;
   }
 
   long number() {
@@ -32,6 +48,15 @@ final class Source {
       throw new MalformedException(value + " is not between " + least + " and " + most);
     }
     return (int) value;
+  }
+
+  /** The number of a case or a constant, given the level that brought each. */
+  int tag(int[] levels) {
+    int tag = between(0, levels.length - 1);
+    if (levels[tag] > level) {
+      throw new MalformedException("level " + level + " has no case " + tag);
+    }
+    return tag;
   }
 
   /** How many items follow, each of at least this many bytes. */

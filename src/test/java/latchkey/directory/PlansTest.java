@@ -21,6 +21,7 @@ import latchkey.model.Role;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +39,8 @@ class PlansTest {
             new Account(
                 new Principal("admin", Principal.Kind.JOB, List.of(), true),
                 Optional.empty(),
-                List.of(new JobKey.Stored(ADMIN.keySerial(), new Bytes(new byte[32]))))));
+                List.of(new JobKey.Stored(ADMIN.keySerial(), new Bytes(new byte[32])))),
+            Level.NEWEST));
   }
 
   @Test
@@ -80,11 +82,11 @@ class PlansTest {
 
   private void restart() throws IOException {
     var bytes = new ByteArrayOutputStream();
-    state.freeze().writeTo(new DataOutputStream(bytes));
+    state.freeze().writeTo(new DataOutputStream(bytes), state.level());
     state = new DirectoryState();
     state.restore(
         new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),
-        state.snapshotVersion());
+        state.snapshotVersion(state.level()));
   }
 
   private Object decide(Proposal proposal) {

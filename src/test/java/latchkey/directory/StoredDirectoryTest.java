@@ -20,6 +20,7 @@ import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Totp;
 import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -61,7 +62,7 @@ class StoredDirectoryTest {
         .write(
             folder,
             List.of(
-                new DirectoryCommand.Found(admin),
+                new DirectoryCommand.Found(admin, Level.FIRST),
                 new DirectoryCommand.Proposed(
                     new Proposal.ApplyEdits(origin("edits"), Sample.EDITS)),
                 marking(Sample.REVOCATION),

@@ -322,11 +322,11 @@ class MatchingTest {
 
   private void restartFromASnapshot() throws IOException {
     var bytes = new ByteArrayOutputStream();
-    state.freeze().writeTo(new DataOutputStream(bytes));
+    state.freeze().writeTo(new DataOutputStream(bytes), state.level());
     state = new StoreState();
     state.restore(
         new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),
-        state.snapshotVersion());
+        state.snapshotVersion(state.level()));
     state.advance(nowMs);
   }
 }

@@ -93,8 +93,8 @@ class CodecTest {
   void streamsOfValuesFollowEachOther() throws IOException {
     List<Figure> many = Collections.nCopies(2500, PATH);
     var bytes = new ByteArrayOutputStream();
-    FIGURES.writeAll(many, new DataOutputStream(bytes));
-    FIGURES.writeAll(List.of(), new DataOutputStream(bytes));
+    FIGURES.writeAll(many, new DataOutputStream(bytes), Level.FIRST);
+    FIGURES.writeAll(List.of(), new DataOutputStream(bytes), Level.FIRST);
 
     var in = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
     assertThat(FIGURES.readAll(in)).isEqualTo(many);

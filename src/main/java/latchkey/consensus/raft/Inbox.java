@@ -47,7 +47,8 @@ final class Inbox implements Service {
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] request) {
     return switch (Rpc.CODEC.decode(request)) {
-      case Rpc.FloorQuestion _ -> completedFuture(ANSWERS.encode(floor.answer()));
+      case Rpc.FloorQuestion _ ->
+          completedFuture(ANSWERS.encode(floor.answer(), Codec.levelOf(request)));
       case Rpc.SnapshotPiece piece -> snapshots.read(piece);
       case Rpc.Raft raft ->
           deliver(raft.message())

@@ -30,6 +30,7 @@ import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
 import latchkey.runtime.Loop;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,8 +228,8 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   }
 
   private CompletableFuture<Answer> ask(String peer) {
-    byte[] question = Rpc.CODEC.encode(new Rpc.FloorQuestion());
+    byte[] question = Rpc.CODEC.encode(new Rpc.FloorQuestion(), Level.FIRST);
     return link.call(peer, Lane.CONSENSUS, question, QUESTION_TIMEOUT_MS)
-        .thenApply(Inbox.ANSWERS::decode);
+        .thenApply(answer -> Inbox.ANSWERS.decode(answer, Level.FIRST));
   }
 }

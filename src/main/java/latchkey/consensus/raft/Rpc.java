@@ -14,10 +14,11 @@ import com.google.protobuf.Message;
 import java.util.List;
 import latchkey.consensus.Position;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
 
 /** What one member asks of another on the consensus lane. */
 sealed interface Rpc {
-  Codec<Rpc> CODEC = Codec.of(Rpc.class);
+  Codec<Rpc> CODEC = Codec.labelled(Rpc.class);
 
   /** Answered with the member's {@link latchkey.consensus.floor.Answer}. */
   record FloorQuestion() implements Rpc {}
@@ -43,7 +44,7 @@ sealed interface Rpc {
     static byte[] encode(Message message) {
       for (int kind = 0; kind < KINDS.size(); kind++) {
         if (KINDS.get(kind).getClass().isInstance(message)) {
-          return CODEC.encode(new Raft(kind, message.toByteArray()));
+          return CODEC.encode(new Raft(kind, message.toByteArray()), Level.FIRST);
         }
       }
       throw new IllegalArgumentException("members do not exchange " + message.getClass());

@@ -20,6 +20,7 @@ import latchkey.consensus.disk.Snapshots;
 import latchkey.link.Lane;
 import latchkey.link.Link;
 import latchkey.linux.Syncs;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +99,7 @@ final class SnapshotCopy extends SnapshotCopier {
       byte[] piece;
       do {
         for (; pieces.size() < PIECES_IN_FLIGHT; offset += PIECE_BYTES) {
-          byte[] request = Rpc.CODEC.encode(new Rpc.SnapshotPiece(offer, offset));
+          byte[] request = Rpc.CODEC.encode(new Rpc.SnapshotPiece(offer, offset), Level.FIRST);
           pieces.add(link.call(leader, Lane.CONSENSUS, request, PIECE_TIMEOUT_MS));
         }
         piece = pieces.remove().join();

@@ -134,7 +134,7 @@ final class ChangeEndpoints implements AutoCloseable {
                 // Of a real change the directory checks this, once it knows the change to be no
                 // retry.
                 ChangeRules.checkAnAdminRemains(
-                    new View(view.index() + 1, plan.after(), view.marks(), Map.of()));
+                    new View(view.index() + 1, view.level(), plan.after(), view.marks(), Map.of()));
               }
               return new Planned(plan.edits(), plan.diff());
             }));

@@ -12,29 +12,33 @@ import latchkey.feed.Page;
 import latchkey.model.Keyring;
 import latchkey.model.Keyring.Purpose;
 import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 
 /**
- * The snapshot format: a magic number, a version, and pages of the feed, each sealed by itself so
- * that no whole snapshot is ever in memory.
+ * The snapshot format: a magic number, a feature level, and pages of the feed, each sealed by
+ * itself so that no whole snapshot is ever in memory.
  *
- * <p>A page opens only for this version, cluster and region, under its file's name, and after the
+ * <p>A page opens only for this level, cluster and region, under its file's name, and after the
  * page that was written before it. That proves who wrote a snapshot, not that it was the last one.
  */
 public record Seal(Keyring keyring, String cluster, String region) {
   private static final int MAGIC = 0x4c4b534e; // "LKSN"
-  private static final int FORMAT_VERSION = 1;
   private static final int MAX_PAGE_BYTES = 16 << 20;
   private static final int LINK_BYTES = 16;
 
-  void write(Span span, Iterator<? extends Page> pages, OutputStream stream) throws IOException {
+  void write(Span span, int level, Iterator<? extends Page> pages, OutputStream stream)
+      throws IOException {
     var out = new DataOutputStream(stream);
     out.writeInt(MAGIC);
-    out.writeInt(FORMAT_VERSION);
+    out.writeInt(level);
     String link = "";
     while (pages.hasNext()) {
       byte[] sealed =
           keyring
-              .seal(Purpose.SNAPSHOT, context(span, link), Page.CODEC.encode(pages.next()))
+              .seal(
+                  Purpose.SNAPSHOT,
+                  context(span, level, link),
+                  Page.CODEC.encode(pages.next(), level))
               .array();
       out.writeInt(sealed.length);
       out.write(sealed);
@@ -49,9 +53,10 @@ public record Seal(Keyring keyring, String cluster, String region) {
     if (in.readInt() != MAGIC) {
       throw new IOException("it is not a snapshot");
     }
-    int version = in.readInt();
-    if (version != FORMAT_VERSION) {
-      throw new IOException("its format version is " + version + ", not " + FORMAT_VERSION);
+    int level = in.readInt();
+    if (level < Level.FIRST || level > Level.NEWEST) {
+      throw new IOException(
+          "its format version is " + level + ", and this release reads up to " + Level.NEWEST);
     }
     String link = "";
     for (int length = in.readInt(); length != 0; length = in.readInt()) {
@@ -62,17 +67,17 @@ public record Seal(Keyring keyring, String cluster, String region) {
       in.readFully(sealed);
       byte[] page =
           keyring
-              .open(Purpose.SNAPSHOT, context(span, link), new Bytes(sealed))
+              .open(Purpose.SNAPSHOT, context(span, level, link), new Bytes(sealed))
               .orElseThrow(
                   () ->
                       new IOException("it is damaged, renamed, or from another cluster or region"));
-      pages.accept(Page.CODEC.decode(page));
+      pages.accept(Page.CODEC.decode(page, level));
       link = linkFrom(sealed);
     }
   }
 
-  private String context(Span span, String link) {
-    return String.join("\n", Integer.toString(FORMAT_VERSION), cluster, region, span.name(), link);
+  private String context(Span span, int level, String link) {
+    return String.join("\n", Integer.toString(level), cluster, region, span.name(), link);
   }
 
   private static String linkFrom(byte[] sealed) {

@@ -86,11 +86,14 @@ public final class Snapshots {
     try {
       Plan plan = Plan.of(Span.allIn(storage), deltas);
       if (plan.increment()) {
-        write(Span.increment(deltas.after(), deltas.reach()), Stream.of(deltas));
+        write(Span.increment(deltas.after(), deltas.reach()), view.level(), Stream.of(deltas));
       }
       if (plan.base()) {
         var image = new Image(view);
-        write(Span.base(view.index()), IntStream.range(0, image.partCount()).mapToObj(image::part));
+        write(
+            Span.base(view.index()),
+            view.level(),
+            IntStream.range(0, image.partCount()).mapToObj(image::part));
         for (Span old : Plan.surplus(Span.allIn(storage))) {
           storage.delete(old.name());
         }
@@ -102,8 +105,8 @@ public final class Snapshots {
     }
   }
 
-  private void write(Span span, Stream<? extends Page> pages) throws IOException {
-    storage.write(span.name(), out -> seal.write(span, pages.iterator(), out));
+  private void write(Span span, int level, Stream<? extends Page> pages) throws IOException {
+    storage.write(span.name(), out -> seal.write(span, level, pages.iterator(), out));
   }
 
   private void failed(IOException cause) {

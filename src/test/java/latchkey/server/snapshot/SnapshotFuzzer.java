@@ -12,6 +12,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.Sample;
 import latchkey.fuzz.Target;
+import latchkey.wire.Level;
 
 /**
  * A server's snapshot folder, which may never stop a start. The input is tried as a file, and then,
@@ -87,7 +88,7 @@ public final class SnapshotFuzzer implements Target {
 
   private static byte[] sealed(Span span, List<? extends Page> pages) throws IOException {
     var out = new ByteArrayOutputStream();
-    SEAL.write(span, pages.iterator(), out);
+    SEAL.write(span, Level.NEWEST, pages.iterator(), out);
     return out.toByteArray();
   }
 }

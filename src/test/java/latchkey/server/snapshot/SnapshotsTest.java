@@ -132,8 +132,9 @@ class SnapshotsTest {
     }
     assertThat(new String(storage.files.get("increment-0-1.snapshot"), UTF_8))
         .doesNotContain("alice");
-    storage.files.get("increment-0-1.snapshot")[7] = 2;
-    assertThat(Union.of(storage, SEAL).unopened()).containsValue("its format version is 2, not 1");
+    storage.files.get("increment-0-1.snapshot")[7] = 9;
+    assertThat(Union.of(storage, SEAL).unopened())
+        .containsValue("its format version is 9, and this release reads up to 2");
   }
 
   @Test

@@ -12,6 +12,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.Sample;
 import latchkey.formats.Samples;
+import latchkey.wire.Level;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,6 +42,7 @@ class StoredSnapshotsTest {
   }
 
   private static void write(Path folder, Span span, List<? extends Page> pages) throws IOException {
-    new Folder(folder).write(span.name(), out -> SEAL.write(span, pages.iterator(), out));
+    new Folder(folder)
+        .write(span.name(), out -> SEAL.write(span, Level.NEWEST, pages.iterator(), out));
   }
 }

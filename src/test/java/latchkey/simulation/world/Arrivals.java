@@ -14,7 +14,7 @@ public final class Arrivals {
   public static final long NEVER = Long.MAX_VALUE;
 
   /** As a replica writes it. */
-  private record Entry(int version, long run, long batch, long timeMs, List<byte[]> commands) {}
+  private record Entry(int level, long run, long batch, long timeMs, List<byte[]> commands) {}
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
 
@@ -31,9 +31,10 @@ public final class Arrivals {
     return stops.getOrDefault(shell.task(), NEVER);
   }
 
-  void committed(byte[] entry, long nowMs) {
-    for (byte[] command : ENTRIES.decode(entry).commands()) {
-      switch (StoreCommand.CODEC.decode(command)) {
+  void committed(byte[] bytes, long nowMs) {
+    Entry entry = ENTRIES.decode(bytes);
+    for (byte[] command : entry.commands()) {
+      switch (StoreCommand.CODEC.decode(command, entry.level())) {
         case StoreCommand.Start start -> starts.put(start.task(), nowMs);
         case StoreCommand.End end -> stops.putIfAbsent(end.stop().task(), nowMs);
         default -> {}
