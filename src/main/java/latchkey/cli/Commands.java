@@ -64,6 +64,7 @@ final class Commands {
     all.put("directory", () -> new ProcessCommands.Directory());
     all.put("store", () -> new ProcessCommands.Store());
     all.put("server", () -> new ProcessCommands.Server());
+    all.put("vouch", () -> new VouchCommand());
     all.put("revoke", () -> new MarkCommand.Revoke());
     all.put("lock", () -> new MarkCommand.Lock());
     all.put("unlock", () -> new MarkCommand.Unlock());

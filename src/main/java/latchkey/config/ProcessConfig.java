@@ -1,5 +1,6 @@
 package latchkey.config;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -62,6 +63,13 @@ public record ProcessConfig(
         peers(yaml.get("peers"), layout),
         new KeyFolder(yaml.get("keys_dir").path()),
         yaml.get("audit_dir").path());
+  }
+
+  /** The data directory that a member's configuration names, whichever kind of member it is. */
+  public static Path dataDirIn(Path file) throws IOException {
+    Yaml yaml = Yaml.read(file);
+    checkVersion(yaml);
+    return yaml.get("data_dir").path();
   }
 
   static void checkVersion(Yaml yaml) {

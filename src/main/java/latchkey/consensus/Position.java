@@ -7,6 +7,22 @@ public record Position(long term, long index) implements Comparable<Position> {
   /** An operator's override moves a group to a new era, which is the high half of each term. */
   public static final int ERA_SHIFT = 32;
 
+  /** The terms of an era fall into stretches of this many. */
+  private static final long STRETCH_TERMS = 1 << 16;
+
+  /** The last term of the stretch that this term is in. */
+  public static long endOfStretch(long term) {
+    return term | (STRETCH_TERMS - 1);
+  }
+
+  /**
+   * Changes where two members at once could not show that their disks were current. A power loss
+   * does that, and so does a restore of the whole group from backups.
+   */
+  public long stretch() {
+    return term / STRETCH_TERMS;
+  }
+
   /** Changes only where entries that were committed earlier may have been lost. */
   public long era() {
     return term >>> ERA_SHIFT;

@@ -33,6 +33,8 @@ public final class MemberNode {
   private static final Logger LOG = LoggerFactory.getLogger(MemberNode.class);
   private static final long WAIT_REPORT_MS = 15_000;
 
+  private static final long VOUCHING_PERIOD_MS = 500;
+
   private MemberNode() {}
 
   public static void runDirectory(Path configFile, @Nullable String overrideReason)
@@ -84,11 +86,26 @@ public final class MemberNode {
                 node.addresses,
                 listener,
                 record,
-                what -> auditOverride(node, what)));
+                what -> audit(node, "floor_override", System.getProperty("user.name"), what)));
+    listenForVouching(node, log, new Vouching(options.dataDirectory()));
     listener.bind(listen.resolve());
     listener.serve(node.loop, logic.apply(log));
     node.loop.every(WAIT_REPORT_MS, () -> reportWait(node, log));
     node.runUntilStopped("link " + listen);
+  }
+
+  private static void listenForVouching(Node node, RaftLog log, Vouching vouching)
+      throws IOException {
+    vouching.clear();
+    node.loop.every(
+        VOUCHING_PERIOD_MS,
+        () -> {
+          if (log.waitingFor() != null) {
+            vouching.look(
+                (operator, reason) ->
+                    log.vouchForDisk(what -> audit(node, "vouch", operator, what + ": " + reason)));
+          }
+        });
   }
 
   /** A region whose members wait may be unable to sign in whoever would ask for its status. */
@@ -99,12 +116,10 @@ public final class MemberNode {
     }
   }
 
-  /** Returns once the record is on disk. An override that cannot be audited does not happen. */
-  private static void auditOverride(Node node, String what) {
+  /** Returns once the record is on disk. A step that cannot be audited does not happen. */
+  private static void audit(Node node, String event, String operator, String what) {
     try (var audit = AuditFile.open(AuditFile.Options.in(node.config.auditDir()), node.id())) {
-      audit
-          .record("floor_override", "operator", System.getProperty("user.name"), "detail", what)
-          .join();
+      audit.record(event, "operator", operator, "detail", what).join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,6 +6,7 @@ import static latchkey.consensus.floor.FloorRules.max;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import latchkey.consensus.Position;
 import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
@@ -22,6 +23,13 @@ import org.slf4j.LoggerFactory;
  * {@link #admits} about every election. Any thread may call.
  */
 public final class Floor {
+  /** What this run found in its promise record. */
+  private enum Memory {
+    UNREAD,
+    NONE,
+    RECORDED
+  }
+
   private static final long FIND_AGAIN_MS = 100;
   private static final long LOWER_AGAIN_MS = 1000;
 
@@ -41,6 +49,7 @@ public final class Floor {
   private volatile @Nullable Position floor;
   private volatile Promise promised = FloorRules.NOTHING;
   private volatile Position sent = Position.START;
+  private volatile Memory memory = Memory.UNREAD;
   private volatile boolean overriding;
   private volatile boolean caughtUp;
 
@@ -75,10 +84,40 @@ public final class Floor {
 
   /** Given at any time, so that members that all start at once can find each other's floors. */
   public Answer answer() {
-    Standing standing = disk.standing();
+    boolean whole = disk.standing().whole();
     Position actual = max(disk.position(), sent);
-    var own = new Promise(Math.max(standing.term(), actual.term()), actual);
-    return new Answer(max(promised, own), actual, standing.whole(), overriding);
+    Promise own = ownPromise();
+    boolean current = whole && (floor != null || memory == Memory.RECORDED || own.term() == 0);
+    long term = current ? own.term() : Position.endOfStretch(own.term());
+    return new Answer(new Promise(term, own.position()), actual, whole, overriding);
+  }
+
+  /**
+   * Takes an operator's word that this disk was not restored, and so is its own floor. No era
+   * begins. Fails with the reason unless the member has no promise record, and waits for a floor.
+   *
+   * @param audit is told what was done, before it takes effect
+   */
+  public CompletableFuture<Void> vouchForDisk(Consumer<String> audit) {
+    return CompletableFuture.runAsync(
+        () -> {
+          Standing standing = disk.standing();
+          if (floor != null || memory != Memory.NONE) {
+            String waiting = waitingFor();
+            throw new IllegalStateException(
+                self
+                    + " does not wait for a floor"
+                    + (waiting == null ? "" : ", but for " + waiting));
+          }
+          if (!standing.whole()) {
+            throw new IllegalStateException(self + " knows that its disk is empty or old");
+          }
+          var own = new Promise(standing.term(), max(disk.position(), standing.reach()));
+          audit.accept(
+              "%s starts from %s without %s".formatted(self, describe(own.position()), lacking));
+          adopt(own, "its own disk, on an operator's word");
+        },
+        loop);
   }
 
   /** Follows each sync of the term, the vote or the log. Acknowledge only once it completes. */
@@ -135,7 +174,9 @@ public final class Floor {
       return "its promise record" + (trouble == null ? "" : ": " + trouble);
     }
     if (current == null) {
-      return "a floor: it has no promise record, and needs " + lack;
+      String otherWay =
+          disk.standing().whole() ? ", or 'latchkey vouch' if its disk was not restored" : "";
+      return "a floor: it has no promise record, and needs " + lack + otherWay;
     }
     if (admits(disk.position())) {
       return "a leader to commit an entry";
@@ -143,6 +184,11 @@ public final class Floor {
     return "a leader to refill its log from %s to its floor at %s%s"
         .formatted(
             describe(disk.position()), describe(current), lack == null ? "" : ", or " + lack);
+  }
+
+  private Promise ownPromise() {
+    Position actual = max(disk.position(), sent);
+    return max(promised, new Promise(Math.max(disk.standing().term(), actual.term()), actual));
   }
 
   private void begin(@Nullable Promise recorded) {
@@ -153,6 +199,7 @@ public final class Floor {
         disk.update(standing -> standing.withWhole(false));
       }
     }
+    memory = recorded == null ? Memory.NONE : Memory.RECORDED;
     if (recorded != null
         && (override == null || disk.position().compareTo(recorded.position()) >= 0)) {
       adopt(recorded, "its promise record");
@@ -167,14 +214,17 @@ public final class Floor {
   }
 
   private void decide(@Nullable Promise recorded, Map<String, Answer> answers, long overrideAtMs) {
+    if (floor != null) {
+      return;
+    }
     boolean vouched = vouch(answers);
     Position longest = max(disk.position(), longestLog(answers.values()));
     if (recorded != null && (vouched || longest.compareTo(recorded.position()) >= 0)) {
       adopt(recorded, "its promise record");
     } else if (vouched) {
-      adopt(highestPromise(answers.values()), "both peers");
+      adopt(FloorRules.fromPeers(ownPromise(), answers.values()), "both peers");
     } else if (override != null && loop.monotonicMs() >= overrideAtMs) {
-      long known = max(answer().promised(), highestPromise(answers.values())).term();
+      long known = max(ownPromise(), highestPromise(answers.values())).term();
       var era = new Promise(FloorRules.newEra(known, loop.wallMs()), longest);
       override
           .audit()
@@ -195,7 +245,7 @@ public final class Floor {
 
   /** The vote goes to this member itself, which never asks for it in a term that it starts in. */
   private synchronized void adopt(Promise newFloor, String source) {
-    long term = Math.max(newFloor.term(), answer().promised().term());
+    long term = Math.max(newFloor.term(), ownPromise().term());
     LOG.info("{} takes its floor from {}: {}", self, source, describe(newFloor.position()));
     disk.update(standing -> standing.withVote(term, self).reaching(newFloor.position()));
     lacking = null;

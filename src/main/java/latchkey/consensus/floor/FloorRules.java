@@ -27,6 +27,20 @@ final class FloorRules {
     return answers.stream().map(Answer::promised).reduce(NOTHING, FloorRules::max);
   }
 
+  /**
+   * The floor of a member that has no record. If a peer is in doubt too, the two may have forgotten
+   * something together. The floor then uses up the stretch, so that the log shows where that was.
+   */
+  static Promise fromPeers(Promise own, Collection<Answer> peers) {
+    Promise highest = highestPromise(peers);
+    boolean inDoubt =
+        peers.stream()
+            .map(peer -> peer.promised().term())
+            .anyMatch(term -> term == Position.endOfStretch(term));
+    long term = Math.max(own.term(), highest.term());
+    return new Promise(inDoubt ? Position.endOfStretch(term) : term, highest.position());
+  }
+
   static Position longestLog(Collection<Answer> answers) {
     return answers.stream().map(Answer::actual).reduce(Position.START, FloorRules::max);
   }

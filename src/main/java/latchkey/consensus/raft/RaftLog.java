@@ -162,6 +162,11 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     return floor.waitingFor();
   }
 
+  /** See {@link Floor#vouchForDisk}. Any thread may call it. */
+  public CompletableFuture<Void> vouchForDisk(Consumer<String> audit) {
+    return floor.vouchForDisk(audit);
+  }
+
   /** Hands over the leadership, if this member has it, and stops. Not to be called on the loop. */
   @Override
   public void close() throws IOException {

@@ -53,7 +53,7 @@ class FloorTest {
     c.holds(2, 3).start();
 
     assertThat(List.of(a.found, b.found, c.found)).allMatch(CompletableFuture::isDone);
-    assertThat(a.promised).isEqualTo(new Promise(2, at(2, 3)));
+    assertThat(a.promised).isEqualTo(new Promise(Position.endOfStretch(2), at(2, 3)));
   }
 
   @Test
@@ -162,6 +162,71 @@ class FloorTest {
     long wallMs = Instant.parse("2025-01-02T00:00:30Z").toEpochMilli();
     assertThat(at(FloorRules.newEra(7, wallMs), 0).era()).isEqualTo(1440);
     assertThat(at(FloorRules.newEra(7, 0), 0).era()).isEqualTo(1);
+  }
+
+  @Test
+  void oneMemberWithoutARecordStaysInItsStretch() {
+    b.holds(2, 5).recorded().start();
+    c.holds(2, 5).recorded().start();
+
+    a.holds(1, 3).start();
+
+    assertThat(a.promised).isEqualTo(new Promise(2, at(2, 5)));
+  }
+
+  @Test
+  void twoMembersInDoubtUseUpTheLatestStretchEvenIfOneLagsInAnEarlierOne() {
+    long term = Position.endOfStretch(2) + 3;
+    b.holds(term, 5).recorded().start();
+    c.holds(2, 3).promised = new Promise(2, at(2, 4));
+    c.start();
+
+    a.holds(term, 5).start();
+
+    assertThat(a.promised.term()).isEqualTo(Position.endOfStretch(term));
+  }
+
+  @Test
+  void aNewGroupStartsInTheFirstTerm() {
+    List.of(a, b, c).forEach(Member::start);
+    assertThat(List.of(a, b, c)).allMatch(member -> member.promised.term() == 0);
+  }
+
+  @Test
+  void anOperatorsWordMakesTheDiskItsOwnFloorWithAllThatItKnowsToHavePromised() {
+    a.holds(3, 5).standing = a.standing.reaching(at(3, 7));
+    a.start();
+    assertThat(a.floor.waitingFor()).contains("latchkey vouch");
+    var audit = new ArrayList<String>();
+
+    a.floor.vouchForDisk(audit::add);
+    loop.run(500);
+
+    assertThat(a.found).isDone();
+    assertThat(a.promised).isEqualTo(new Promise(3, at(3, 7)));
+    assertThat(audit).singleElement().asString().contains("without an answer from b and c");
+  }
+
+  @Test
+  void anOperatorsWordIsRefusedForAnEmptyDiskWithARecordOrWithoutAnAudit() {
+    a.standing = Standing.EMPTY;
+    b.holds(1, 5).promised = new Promise(1, at(1, 9));
+    List.of(a, b, c.holds(1, 5)).forEach(Member::start);
+    var audit = new ArrayList<String>();
+
+    var answers =
+        List.of(
+            a.floor.vouchForDisk(audit::add),
+            b.floor.vouchForDisk(audit::add),
+            c.floor.vouchForDisk(
+                _ -> {
+                  throw new IllegalStateException("the disk is full");
+                }));
+    loop.run(500);
+
+    assertThat(answers).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(audit).isEmpty();
+    assertThat(List.of(a, b, c)).noneMatch(member -> member.floor.admits(at(1, 5)));
   }
 
   private static Position at(long term, long index) {
