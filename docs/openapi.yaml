@@ -337,6 +337,7 @@ components:
         require_message_authenticator: {type: boolean, default: true}
         disconnect_port: {type: integer}
         change_secret_by: {type: string, format: date, description: From this day (UTC) the reply warns. Not stored.}
+        no_fallback: {type: boolean, default: false, description: The device runs no command that a server has not permitted. A server that cannot decide then answers ERROR.}
     RoleSpec:
       type: object
       required: [name, privilege, rules]

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param requireMessageAuthenticator for RADIUS; true if absent
  * @param disconnectPort where it takes a RADIUS Disconnect-Request, if it does
  * @param changeSecretBy an ISO date from which applying this record warns; it is not stored
+ * @param noFallback true if it has no other way to authorize a command; false if absent
  */
 public record DeviceSpec(
     String name,
@@ -22,7 +23,8 @@ public record DeviceSpec(
     @Nullable String secondSecret,
     @Nullable Boolean requireMessageAuthenticator,
     @Nullable Integer disconnectPort,
-    @Nullable String changeSecretBy) {
+    @Nullable String changeSecretBy,
+    @Nullable Boolean noFallback) {
 
   public static DeviceSpec of(
       String name,
@@ -31,7 +33,23 @@ public record DeviceSpec(
       String region,
       List<String> groups,
       String secret) {
-    return new DeviceSpec(name, address, platform, region, groups, secret, null, null, null, null);
+    return new DeviceSpec(
+        name, address, platform, region, groups, secret, null, null, null, null, null);
+  }
+
+  public DeviceSpec withNoFallback(@Nullable Boolean value) {
+    return new DeviceSpec(
+        name,
+        address,
+        platform,
+        region,
+        groups,
+        secret,
+        secondSecret,
+        requireMessageAuthenticator,
+        disconnectPort,
+        changeSecretBy,
+        value);
   }
 
   @Override

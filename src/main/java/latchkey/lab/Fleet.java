@@ -61,7 +61,7 @@ final class Fleet {
     IntStream.range(0, size.jobs()).forEach(this::addJob);
     int[] perRegion = divide(size.devices(), size.regionShare(), PLATFORMS.size());
     for (int region = 0; region < regions.size(); region++) {
-      addDevices(regions.get(region), perRegion[region]);
+      addDevices(regions.get(region), perRegion[region], size.noFallback());
     }
   }
 
@@ -77,7 +77,8 @@ final class Fleet {
             .map(
                 d ->
                     DeviceSpec.of(
-                        d.name(), d.address(), d.platform(), d.region(), List.of(), d.secret()))
+                            d.name(), d.address(), d.platform(), d.region(), List.of(), d.secret())
+                        .withNoFallback(Boolean.TRUE.equals(d.noFallback()) ? true : null))
             .toList();
     return ChangesRequest.upserting(requestId, principals, inventory, ROLES, grants);
   }
@@ -110,14 +111,16 @@ final class Fleet {
         PrincipalSpec.job(name, List.of(role(number)), List.of(PrincipalSpec.Key.of(key))));
   }
 
-  private void addDevices(String region, int count) {
+  private void addDevices(String region, int count, boolean noFallback) {
     int[] perPlatform = divide(count, PLATFORMS.stream().map(PLATFORM_SHARE::get).toList(), 1);
     for (int i = 0; i < PLATFORMS.size(); i++) {
       String platform = PLATFORMS.get(i).label();
       String secret = newSecret();
       for (int number = 0; number < perPlatform[i]; number++) {
         String name = region + "-" + platform + "-" + number;
-        devices.add(new LabFile.Device(name, address(devices.size()), platform, region, secret));
+        devices.add(
+            new LabFile.Device(
+                name, address(devices.size()), platform, region, secret, noFallback));
       }
     }
   }

@@ -24,12 +24,16 @@ public final class FleetOptions {
       description = "How the devices divide among the three regions (default 1,1,1).")
   private @Nullable List<Double> regionShare;
 
+  @Option(names = "--no-fallback", description = "Give every device no_fallback: true.")
+  private boolean noFallback;
+
   /** That size, except for what the command line gave. */
   public FleetSize over(FleetSize size) {
     return new FleetSize(
         requireNonNullElse(devices, size.devices()),
         requireNonNullElse(engineers, size.engineers()),
         requireNonNullElse(jobs, size.jobs()),
-        requireNonNullElse(regionShare, size.regionShare()));
+        requireNonNullElse(regionShare, size.regionShare()),
+        noFallback || size.noFallback());
   }
 }

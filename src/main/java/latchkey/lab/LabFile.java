@@ -3,6 +3,7 @@ package latchkey.lab;
 import java.nio.file.Path;
 import java.util.List;
 import latchkey.model.Totp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code lab.json}: where a cluster listens, and the secrets of the fleet that was put in it.
@@ -36,8 +37,14 @@ public record LabFile(
 
   public record Job(String name, String key, String role) {}
 
+  /** {@code noFallback} is false if absent. */
   public record Device(
-      String name, String address, String platform, String region, String secret) {}
+      String name,
+      String address,
+      String platform,
+      String region,
+      String secret,
+      @Nullable Boolean noFallback) {}
 
   /** Where a lab's folder has this file. */
   public static Path in(Path labDir) {

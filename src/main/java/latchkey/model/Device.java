@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.util.List;
 import latchkey.wire.Bytes;
+import latchkey.wire.Since;
 
 /**
  * A router or switch.
@@ -10,6 +11,8 @@ import latchkey.wire.Bytes;
  * @param region its home, whose store alone holds its tokens and logins
  * @param sealedSecrets its shared secret, and a second one during a rotation
  * @param disconnectPort where it takes RADIUS Disconnect-Request, or 0
+ * @param noFallback it runs no command that a server has not permitted, so it can safely be told to
+ *     ask another server
  */
 public record Device(
     String name,
@@ -19,7 +22,8 @@ public record Device(
     List<String> groups,
     List<Bytes> sealedSecrets,
     boolean requiresMessageAuthenticator,
-    int disconnectPort) {
+    int disconnectPort,
+    @Since(2) boolean noFallback) {
   public Device {
     name = Names.device(name);
     region = Names.label("region", region);
@@ -42,7 +46,8 @@ public record Device(
         groups,
         sealed,
         requiresMessageAuthenticator,
-        disconnectPort);
+        disconnectPort,
+        noFallback);
   }
 
   /** A whole network has no one address to send a Disconnect-Request to. */

@@ -30,6 +30,10 @@ public record AuthorizationReply(Status status, Arguments arguments, String mess
     return new AuthorizationReply(Status.FAIL, Arguments.NONE, message);
   }
 
+  public static AuthorizationReply error(String message) {
+    return new AuthorizationReply(Status.ERROR, Arguments.NONE, message);
+  }
+
   static AuthorizationReply read(FieldReader in) throws MalformedPacketException {
     Status status = StatusCode.read(in, Status.values());
     int count = in.u8();

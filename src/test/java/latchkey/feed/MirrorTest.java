@@ -94,7 +94,8 @@ class MirrorTest {
                         List.of(),
                         List.of(new Bytes(new byte[1])),
                         true,
-                        0)))
+                        0,
+                        false)))
         .toList();
   }
 }

@@ -39,7 +39,8 @@ public final class Sample {
           List.of("core"),
           List.of(KEYRING.seal(Keyring.Purpose.DEVICE_SECRET, DEVICE_SECRET.getBytes(UTF_8))),
           true,
-          3799);
+          3799,
+          false);
 
   public static final Enrolment ENROLMENT = Enrolment.of(PASSWORD_HASH, new byte[20], KEYRING);
 

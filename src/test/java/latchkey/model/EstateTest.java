@@ -81,7 +81,8 @@ class EstateTest {
             List.of(),
             List.of(new Bytes(new byte[1])),
             true,
-            0));
+            0,
+            false));
   }
 
   private static Estate edited(Estate before, Edit... edits) {

@@ -78,7 +78,8 @@ class ResealingTest {
             .map(text -> OLD.seal(Purpose.DEVICE_SECRET, text.getBytes(UTF_8)))
             .toList();
     return new Edit.PutDevice(
-        new Device(name, Prefix.parse(address), Platform.IOS, "west", List.of(), sealed, true, 0));
+        new Device(
+            name, Prefix.parse(address), Platform.IOS, "west", List.of(), sealed, true, 0, false));
   }
 
   private static EstateEditor editor(Estate before, List<Edit> edits) {

@@ -75,6 +75,7 @@ final class Columns {
     cell(row, "region").ifPresent(text -> device.put("region", slug(text)));
     cell(row, "requiremessageauthenticator")
         .ifPresent(text -> device.put("require_message_authenticator", truth(text)));
+    cell(row, "nofallback").ifPresent(text -> device.put("no_fallback", truth(text)));
     var groups = device.putArray("groups");
     cell(row, "groups").stream().flatMap(BETWEEN_GROUPS::splitAsStream).forEach(groups::add);
     cell(row, "tags").stream()

@@ -120,7 +120,11 @@ final class ChangeEndpoints implements AutoCloseable {
     Digest content = Digest.of(body.getMessageDigest().digest());
     String requestId = Specs.requestId(request.requestId());
     var specs =
-        new Specs(broker.keyring(), broker.layout(), broker.settings().shortestDeviceSecret());
+        new Specs(
+            broker.keyring(),
+            broker.layout(),
+            broker.settings().shortestDeviceSecret(),
+            broker.view().level());
     return edit(
         call,
         new Editing(

@@ -39,7 +39,8 @@ final class Differences {
           new Field<>("secret", device -> device.sealedSecrets().getFirst()),
           new Field<>("second_secret", device -> device.sealedSecrets().stream().skip(1).toList()),
           new Field<>("require_message_authenticator", Device::requiresMessageAuthenticator),
-          new Field<>("disconnect_port", Device::disconnectPort));
+          new Field<>("disconnect_port", Device::disconnectPort),
+          new Field<>("no_fallback", Device::noFallback));
   private static final List<Field<Role>> ROLE =
       List.of(new Field<>("privilege", Role::privilege), new Field<>("rules", Role::rules));
   private static final List<Field<Grant>> GRANT =

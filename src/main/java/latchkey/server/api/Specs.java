@@ -56,9 +56,11 @@ final class Specs {
   private final Keyring keyring;
   private final Layout layout;
   private final int shortestSecret;
+  private final int level;
   private final Map<String, Bytes> sealedSecrets = new HashMap<>();
 
-  Specs(Keyring keyring, Layout layout, int shortestSecret) {
+  Specs(Keyring keyring, Layout layout, int shortestSecret, int level) {
+    this.level = level;
     this.shortestSecret = shortestSecret;
     this.keyring = keyring;
     this.layout = layout;
@@ -179,6 +181,10 @@ final class Specs {
       throw Refused.invalid(
           "This cluster takes no secret of under " + shortestSecret + " characters.");
     }
+    boolean noFallback = requireNonNullElse(spec.noFallback(), false);
+    if (noFallback && level < 2) {
+      throw Refused.invalid("'no_fallback' needs feature level 2. Run: latchkey upgrade");
+    }
     return new Device(
         required(spec.name(), "name"),
         prefix(required(spec.address(), "address")),
@@ -189,7 +195,8 @@ final class Specs {
             .map(secret -> sealedSecrets.computeIfAbsent(secret, this::seal))
             .toList(),
         requireNonNullElse(spec.requireMessageAuthenticator(), true),
-        requireNonNullElse(spec.disconnectPort(), 0));
+        requireNonNullElse(spec.disconnectPort(), 0),
+        noFallback);
   }
 
   /** An interface's address with its mask would make every neighbour pass for this device. */

@@ -32,8 +32,6 @@ final class TacacsDevice extends KnownDevice implements Client {
   /** The broker answers sooner, unless its loop is stalled. Silence would let the command run. */
   private static final long DENY_ANYWAY_MS = 1950;
 
-  private static final AuthorizationReply TOO_SLOW =
-      AuthorizationReply.fail(Refusal.OVERLOADED.message());
   private static final AuthorizationReply PERMITTED = AuthorizationReply.pass(Arguments.NONE);
   private static final AuthenticationReply PASS = new AuthenticationReply(Status.PASS, "");
   private static final AccountingReply KEPT =
@@ -102,21 +100,28 @@ final class TacacsDevice extends KnownDevice implements Client {
         .handle((_, failure) -> failure == null ? KEPT : NOT_KEPT);
   }
 
-  private static CompletableFuture<AuthorizationReply> reply(
+  private CompletableFuture<AuthorizationReply> reply(
       CompletableFuture<Authorization> decision, Function<Rights, AuthorizationReply> permit) {
     return decision.isDone()
         ? completedFuture(reply(decision.join(), permit))
         : decision
             .thenApply(authorization -> reply(authorization, permit))
-            .completeOnTimeout(TOO_SLOW, DENY_ANYWAY_MS, MILLISECONDS);
+            .completeOnTimeout(refusal(Refusal.OVERLOADED), DENY_ANYWAY_MS, MILLISECONDS);
   }
 
-  private static AuthorizationReply reply(
+  private AuthorizationReply reply(
       Authorization authorization, Function<Rights, AuthorizationReply> permit) {
     return switch (authorization) {
       case Authorization.Permit(Rights rights) -> permit.apply(rights);
-      case Authorization.Deny(Refusal reason) -> AuthorizationReply.fail(reason.message());
+      case Authorization.Deny(Refusal reason) -> refusal(reason);
     };
+  }
+
+  /** ERROR sends a device to its next server, but makes one with a fallback run the command. */
+  private AuthorizationReply refusal(Refusal reason) {
+    return device.noFallback() && reason.undecided()
+        ? AuthorizationReply.error(reason.message())
+        : AuthorizationReply.fail(reason.message());
   }
 
   private Arguments execArguments(Rights rights) {

@@ -68,7 +68,8 @@ public final class WarmUp implements Clients {
             List.of(),
             List.of(new Bytes(key)),
             true,
-            0);
+            0,
+            false);
   }
 
   /**

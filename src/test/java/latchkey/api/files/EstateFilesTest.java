@@ -136,6 +136,17 @@ class EstateFilesTest {
   }
 
   @Test
+  void noFallbackIsAColumnAndAField() throws IOException {
+    String csv =
+        "name,address,platform,region,groups,secret,No fallback\nr1,192.0.2.1,ios,west,core edge,0123,Yes\n";
+    String yaml =
+        "devices: [{name: r1, address: 192.0.2.1, platform: ios, region: west, groups: [core, edge], secret: '0123', no_fallback: true}]";
+
+    assertThat(request("a.csv", csv).devices()).containsExactly(R1.withNoFallback(true));
+    assertThat(request("a.yaml", yaml).devices()).containsExactly(R1.withNoFallback(true));
+  }
+
+  @Test
   void aNetBoxExportGivesHostsNotSubnets() throws IOException {
     assertThat(
             request(

@@ -58,6 +58,7 @@ public final class TestFleet implements AutoCloseable {
             null,
             null,
             port,
+            null,
             null);
     var change =
         ChangesRequest.upserting(

@@ -22,6 +22,7 @@ import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Passwords;
 import latchkey.server.api.http.Rejection;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 class ChangePlanTest {
@@ -35,6 +36,21 @@ class ChangePlanTest {
   private Estate estate = Estate.EMPTY;
   private Keyring keyring = Keyring.generate(new Random(0));
   private int shortestSecret = 1;
+  private int level = Level.NEWEST;
+
+  @Test
+  void noFallbackIsRefusedWhileItCouldNotBeStoredAndThenShowsInTheDiff() {
+    String flagged = R1.replace("'s'", "'s', 'no_fallback': true");
+    level = Level.FIRST;
+    apply("'devices': [%s]", R1);
+    assertThatThrownBy(() -> apply("'devices': [%s]", flagged))
+        .hasMessageContaining("latchkey upgrade");
+
+    level = Level.NEWEST;
+
+    assertThat(apply("'devices': [%s]", flagged).entries())
+        .containsExactly(new Diff.Entry("change", "device", "r1", List.of("no_fallback")));
+  }
 
   @Test
   void aSecretUnderTheLeastLengthCanOnlyBeRotatedOut() {
@@ -198,7 +214,8 @@ class ChangePlanTest {
     String json = ("{" + fields.formatted(values) + "}").replace('\'', '"');
     ChangesRequest request =
         Json.readRequest(new ByteArrayInputStream(json.getBytes(UTF_8)), ChangesRequest.class);
-    var plan = new ChangePlan(request, estate, new Specs(keyring, LAYOUT, shortestSecret), TODAY);
+    var plan =
+        new ChangePlan(request, estate, new Specs(keyring, LAYOUT, shortestSecret, level), TODAY);
     var editor = new EstateEditor(estate);
     plan.edits().forEach(editor::apply);
     estate = editor.done();

@@ -76,7 +76,8 @@ public final class Population {
         List.of(),
         List.of(new Bytes(new byte[secretBytes])),
         false,
-        0);
+        0,
+        false);
   }
 
   /** An engineer whom random runs leave alone, like {@link #MONITOR}. */
