@@ -1,6 +1,9 @@
 package latchkey.consensus;
 
+import latchkey.link.Identity;
+import latchkey.link.Lane;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
 /**
  * What any member can be asked. What it holds, and the reply, are encoded at the level that it
@@ -15,4 +18,15 @@ sealed interface Call {
 
   /** An encoded request of the directory's, or of the store's. */
   record Ask(byte[] request) implements Call {}
+
+  /**
+   * Asks a follower to pass an encoded {@link Ask} or {@link Describe} on to its leader, and to
+   * return the leader's reply as it is.
+   */
+  @Since(2)
+  record Relay(byte[] call, Lane lane, long timeoutMs) implements Call {}
+
+  /** What the follower then sends. Only a member of the same group is believed about the caller. */
+  @Since(2)
+  record Relayed(Identity caller, byte[] call) implements Call {}
 }

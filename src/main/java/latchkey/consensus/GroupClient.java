@@ -2,10 +2,8 @@ package latchkey.consensus;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,20 +14,24 @@ import latchkey.model.Refused;
 import latchkey.runtime.Loop;
 import latchkey.wire.AboveLevelException;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a group, through whichever member leads it. Call it on the loop.
  *
  * <p>A slow leader is never sent a request twice, since that would feed an overload. While it is
- * silent the members are asked who leads, and waiting requests move only when another one does.
+ * silent the members are asked who leads, and waiting requests move only when another one does, or
+ * when a follower can reach it and this process cannot.
  */
 public final class GroupClient<Q> {
-  private static final long SEARCH_PERIOD_MS = 40;
-
   /** Longer than the witness holds a poll, so that idle servers do not search. */
   private static final long SILENCE_MS = 350;
 
+  /** A starved leader that has been replaced may still answer a little, and so never be silent. */
+  private static final long SUSPICIOUS_WAIT_MS = 600;
+
+  private static final int RELAY_LEVEL = Level.of(Call.Relay.class);
   private static final long DESCRIBE_TIMEOUT_MS = 1000;
   private static final int MAX_PENDING = 50_000;
 
@@ -41,12 +43,7 @@ public final class GroupClient<Q> {
   private final Refusal noAnswer;
   private final Set<Pending<?>> pending = new LinkedHashSet<>();
 
-  /** When each member may next be asked whether it leads. */
-  private final Map<String, Long> askAgainAtMs = new HashMap<>();
-
-  private @Nullable String leader;
-  private long leaderTerm;
-  private long heardAtMs;
+  private final LeaderSearch leader;
   private boolean watching;
   private boolean anyParked;
 
@@ -59,6 +56,7 @@ public final class GroupClient<Q> {
     this.members = members;
     this.requests = requests;
     this.noAnswer = noAnswer;
+    leader = new LeaderSearch(loop, members, new Searcher());
   }
 
   public List<String> members() {
@@ -77,15 +75,16 @@ public final class GroupClient<Q> {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }
     if (pending.isEmpty()) {
-      heardAtMs = loop.monotonicMs();
+      leader.heard();
     }
     var call = new Pending<>(request, reply, lane, loop.monotonicMs() + timeoutMs);
     pending.add(call);
-    if (leader == null) {
+    Route route = leader.route();
+    if (route == null) {
       anyParked = true;
-      search();
+      leader.search();
     } else {
-      call.sendTo(leader);
+      call.sendTo(route);
     }
     watch();
     return call.result;
@@ -97,10 +96,19 @@ public final class GroupClient<Q> {
    */
   public <T> CompletableFuture<T> ask(
       String member, Q request, Class<T> reply, Lane lane, long timeoutMs) {
+    return ask(new Route(member, false), request, reply, lane, timeoutMs);
+  }
+
+  public CompletableFuture<MemberStatus> describe(String member) {
+    return describe(new Route(member, false));
+  }
+
+  private <T> CompletableFuture<T> ask(
+      Route route, Q request, Class<T> reply, Lane lane, long timeoutMs) {
     int level = committed.get();
     try {
       return send(
-          member, new Call.Ask(requests.encode(request, level)), level, reply, lane, timeoutMs);
+          route, new Call.Ask(requests.encode(request, level)), level, reply, lane, timeoutMs);
     } catch (AboveLevelException _) {
       return failedFuture(
           new Refused(
@@ -109,20 +117,23 @@ public final class GroupClient<Q> {
     }
   }
 
-  public CompletableFuture<MemberStatus> describe(String member) {
-    return send(
-        member,
-        new Call.Describe(),
-        committed.get(),
-        MemberStatus.class,
-        Lane.LIVE,
-        DESCRIBE_TIMEOUT_MS);
+  private CompletableFuture<MemberStatus> describe(Route route) {
+    int level = committed.get();
+    return route.relayed() && level < RELAY_LEVEL
+        ? failedFuture(new NotLeaderException())
+        : send(
+            route, new Call.Describe(), level, MemberStatus.class, Lane.LIVE, DESCRIBE_TIMEOUT_MS);
   }
 
   private <T> CompletableFuture<T> send(
-      String member, Call call, int level, Class<T> reply, Lane lane, long timeoutMs) {
-    return link.call(member, lane, Call.CODEC.encode(call, level), timeoutMs)
-        .thenApply(bytes -> Reply.open(bytes, reply, level));
+      Route route, Call call, int level, Class<T> reply, Lane lane, long timeoutMs) {
+    byte[] bytes = Call.CODEC.encode(call, level);
+    if (route.relayed()) {
+      bytes =
+          Call.CODEC.encode(new Call.Relay(bytes, lane, timeoutMs), Math.max(level, RELAY_LEVEL));
+    }
+    return link.call(route.member(), lane, bytes, timeoutMs)
+        .thenApply(answer -> Reply.open(answer, reply, level));
   }
 
   private void watch() {
@@ -131,7 +142,7 @@ public final class GroupClient<Q> {
     }
     watching = true;
     loop.schedule(
-        SEARCH_PERIOD_MS,
+        LeaderSearch.PERIOD_MS,
         () -> {
           watching = false;
           long now = loop.monotonicMs();
@@ -140,41 +151,29 @@ public final class GroupClient<Q> {
             anyParked = pending.stream().anyMatch(call -> call.sentTo == null);
           }
           if (anyParked || pending.stream().anyMatch(call -> call.isUnheard(now))) {
-            search();
+            leader.search();
+          } else {
+            leader.tryToGoDirect();
           }
           watch();
         });
   }
 
-  private void search() {
-    for (String member : members) {
-      if (askAgainAtMs.getOrDefault(member, Long.MIN_VALUE) <= loop.monotonicMs()) {
-        askAgainAtMs.put(member, Long.MAX_VALUE);
-        describe(member)
-            .whenComplete(
-                (status, failure) -> {
-                  askAgainAtMs.put(member, loop.monotonicMs() + SEARCH_PERIOD_MS / 2);
-                  if (failure == null
-                      && status.leader()
-                      && (leader == null || status.term() >= leaderTerm)) {
-                    follow(member, status.term());
-                  }
-                });
-      }
+  private final class Searcher implements LeaderSearch.Client {
+    @Override
+    public CompletableFuture<MemberStatus> describe(Route route) {
+      return GroupClient.this.describe(route);
     }
-  }
 
-  private void follow(String member, long term) {
-    boolean moved = !member.equals(leader);
-    leader = member;
-    leaderTerm = term;
-    heardAtMs = loop.monotonicMs();
-    if (moved || anyParked) {
-      anyParked = false;
-      pending.stream()
-          .filter(call -> !member.equals(call.sentTo))
-          .toList()
-          .forEach(call -> call.sendTo(member));
+    @Override
+    public void found(Route route, boolean lastIsSound) {
+      if (!lastIsSound || anyParked) {
+        anyParked = false;
+        pending.stream()
+            .filter(call -> !route.equals(call.sentTo))
+            .toList()
+            .forEach(call -> call.sendTo(route));
+      }
     }
   }
 
@@ -186,7 +185,7 @@ public final class GroupClient<Q> {
     final long deadlineMs;
 
     /** Null while it waits for a leader. */
-    @Nullable String sentTo;
+    @Nullable Route sentTo;
 
     long sentAtMs;
     int attempts;
@@ -203,32 +202,33 @@ public final class GroupClient<Q> {
     }
 
     boolean isUnheard(long now) {
-      return now - Math.max(sentAtMs, heardAtMs)
-          > Math.min(SILENCE_MS, (deadlineMs - sentAtMs) / 4);
+      return now - sentAtMs > SUSPICIOUS_WAIT_MS
+          || now - Math.max(sentAtMs, leader.heardAtMs())
+              > Math.min(SILENCE_MS, (deadlineMs - sentAtMs) / 4);
     }
 
-    void sendTo(String member) {
+    void sendTo(Route route) {
       sentAtMs = loop.monotonicMs();
       if (sentAtMs >= deadlineMs) {
         giveUp();
         return;
       }
-      sentTo = member;
+      sentTo = route;
       int attempt = ++attempts;
-      ask(member, request.get(), reply, lane, deadlineMs - sentAtMs)
+      ask(route, request.get(), reply, lane, deadlineMs - sentAtMs)
           .whenComplete(
               (answer, failure) -> {
                 // Only the last attempt may answer: the caller may have made each one differently.
                 if (attempt == attempts && !result.isDone()) {
-                  answered(member, answer, failure);
+                  answered(route, answer, failure);
                 }
               });
     }
 
-    void answered(String member, T answer, @Nullable Throwable failure) {
+    void answered(Route route, T answer, @Nullable Throwable failure) {
       Refused refused = failure == null ? null : Refused.in(failure);
       if (failure == null || refused != null) {
-        heardAtMs = loop.monotonicMs();
+        leader.heard();
         pending.remove(this);
         if (refused == null) {
           result.complete(answer);
@@ -237,15 +237,13 @@ public final class GroupClient<Q> {
         }
         return;
       }
-      if (member.equals(leader)) {
-        leader = null;
-      }
+      leader.failed(route);
       sentTo = null;
       anyParked = true;
       if (isOverdue(loop.monotonicMs())) {
         giveUp();
       }
-      search();
+      leader.search();
     }
 
     void giveUp() {

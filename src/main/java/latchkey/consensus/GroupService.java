@@ -14,7 +14,10 @@ import latchkey.model.Refused;
 import latchkey.runtime.Loop;
 import latchkey.wire.Codec;
 
-/** A member's side of its links: it keeps the group's clock, and hands requests to the member. */
+/**
+ * A member's side of its links: it keeps the group's clock, hands requests to the member, and
+ * passes calls on for a process that cannot reach the leader.
+ */
 public final class GroupService<Q> implements Service {
   /** The directory's or the store's own requests. */
   public interface Handler<Q> {
@@ -29,12 +32,22 @@ public final class GroupService<Q> implements Service {
 
   private static final long CLOCK_PERIOD_MS = 250;
   private static final int PERIODS_BETWEEN_READINGS = 4;
+  private static final long MAX_RELAY_MS = 60_000;
 
+  private final Surroundings around;
+  private final List<String> peers;
   private final Replica<?> replica;
   private final Codec<Q> requests;
   private final Handler<Q> handler;
 
-  public GroupService(Replica<?> replica, Codec<Q> requests, Handler<Q> handler) {
+  public GroupService(
+      Surroundings around,
+      List<String> members,
+      Replica<?> replica,
+      Codec<Q> requests,
+      Handler<Q> handler) {
+    this.around = around;
+    this.peers = members.stream().filter(id -> !id.equals(around.self().id())).toList();
     this.replica = replica;
     this.requests = requests;
     this.handler = handler;
@@ -45,31 +58,29 @@ public final class GroupService<Q> implements Service {
    *
    * @param referees members of another group, asked only while two clocks here are in dispute
    */
-  public void compareClocks(Surroundings around, List<String> peers, List<String> referees) {
-    compareClocks(around, peers, referees, 0);
+  public void compareClocks(List<String> referees) {
+    compareClocks(referees, 0);
   }
 
-  private void compareClocks(
-      Surroundings around, List<String> peers, List<String> referees, long period) {
+  private void compareClocks(List<String> referees, long period) {
     Loop loop = around.loop();
-    loop.schedule(CLOCK_PERIOD_MS, () -> compareClocks(around, peers, referees, period + 1));
+    loop.schedule(CLOCK_PERIOD_MS, () -> compareClocks(referees, period + 1));
     GroupClock clock = replica.clock();
     if (clock.isKnown() && period % PERIODS_BETWEEN_READINGS != 0) {
       return;
     }
     long askedAtMs = loop.monotonicMs();
     for (String peer : peers) {
-      readClock(around, peer).thenAccept(reading -> clock.heard(peer, reading, askedAtMs));
+      readClock(peer).thenAccept(reading -> clock.heard(peer, reading, askedAtMs));
     }
     if (clock.waitingFor() != null) {
       for (String referee : referees) {
-        readClock(around, referee).thenAccept(reading -> clock.heardReferee(reading, askedAtMs));
+        readClock(referee).thenAccept(reading -> clock.heardReferee(reading, askedAtMs));
       }
     }
   }
 
-  private static CompletableFuture<GroupClock.Reading> readClock(
-      Surroundings around, String member) {
+  private CompletableFuture<GroupClock.Reading> readClock(String member) {
     int level = around.level().get();
     byte[] call = Call.CODEC.encode(new Call.ReadClock(), level);
     return around
@@ -81,36 +92,75 @@ public final class GroupService<Q> implements Service {
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] call) {
     int level = Codec.levelOf(call);
-    return answer(caller, Call.CODEC.decode(call), level)
-        .handle(
-            (body, failure) ->
-                Reply.CODEC.encode(
-                    failure == null ? Reply.of(body, level) : reply(failure), level));
-  }
-
-  private CompletableFuture<?> answer(Identity caller, Call call, int level) {
-    return switch (call) {
-      case Call.ReadClock() -> completedFuture(replica.clock().read());
-      case Call.Describe() ->
-          completedFuture(
-              new MemberStatus(
-                  replica.isLeader(),
-                  replica.term(),
-                  handler.markIndex(),
-                  Optional.ofNullable(replica.waitingFor())
-                      .or(() -> Optional.ofNullable(replica.clock().waitingFor()))));
-      case Call.Ask(byte[] encoded) -> {
-        Q request = requests.decode(encoded, level);
-        if (!handler.allows(caller, request)) {
-          throw new SecurityException(
-              caller.id() + " may not ask for " + request.getClass().getSimpleName());
+    return switch (Call.CODEC.decode(call)) {
+      case Call.ReadClock() -> encoded(completedFuture(replica.clock().read()), level);
+      case Call.Describe() -> encoded(completedFuture(status()), level);
+      case Call.Ask ask -> encoded(answer(caller, allowed(caller, ask, level)), level);
+      case Call.Relay relay -> relay(caller, relay, level);
+      case Call.Relayed(Identity origin, byte[] passed) -> {
+        if (!peers.contains(caller.id())) {
+          throw new SecurityException(caller.id() + " may not speak for another process");
         }
-        // Below its floor, a member may have forgotten what it once revealed.
-        yield replica.waitingFor() == null
-            ? handler.handle(caller, request)
-            : failedFuture(new NotLeaderException());
+        requireRelayable(origin, passed);
+        yield handle(origin, passed);
       }
     };
+  }
+
+  private MemberStatus status() {
+    return new MemberStatus(
+        replica.isLeader(),
+        replica.term(),
+        handler.markIndex(),
+        Optional.ofNullable(replica.waitingFor())
+            .or(() -> Optional.ofNullable(replica.clock().waitingFor())));
+  }
+
+  private Q allowed(Identity caller, Call.Ask ask, int level) {
+    Q request = requests.decode(ask.request(), level);
+    if (!handler.allows(caller, request)) {
+      throw new SecurityException(
+          caller.id() + " may not ask for " + request.getClass().getSimpleName());
+    }
+    return request;
+  }
+
+  /** Below its floor, a member may have forgotten what it once revealed. */
+  private CompletableFuture<?> answer(Identity caller, Q request) {
+    return replica.waitingFor() == null
+        ? handler.handle(caller, request)
+        : failedFuture(new NotLeaderException());
+  }
+
+  /** The leader judges the call by the first caller's certificate, as if it had come directly. */
+  private CompletableFuture<byte[]> relay(Identity caller, Call.Relay relay, int level) {
+    requireRelayable(caller, relay.call());
+    byte[] notLeader = Reply.CODEC.encode(new Reply.NotLeader(), Codec.levelOf(relay.call()));
+    String leader = replica.leader();
+    if (leader == null || !peers.contains(leader)) {
+      return completedFuture(notLeader);
+    }
+    byte[] passed = Call.CODEC.encode(new Call.Relayed(caller, relay.call()), level);
+    Lane lane = relay.lane() == Lane.BULK ? Lane.BULK : Lane.LIVE;
+    return around
+        .link()
+        .call(leader, lane, passed, Math.clamp(relay.timeoutMs(), 0, MAX_RELAY_MS))
+        .exceptionally(_ -> notLeader);
+  }
+
+  /** A call is passed on once at most, so none can go round in a circle. */
+  private void requireRelayable(Identity caller, byte[] call) {
+    switch (Call.CODEC.decode(call)) {
+      case Call.Ask ask -> allowed(caller, ask, Codec.levelOf(call));
+      case Call.Describe() -> {}
+      default -> throw new SecurityException(caller.id() + " may not have that call passed on");
+    }
+  }
+
+  private static CompletableFuture<byte[]> encoded(CompletableFuture<?> answer, int level) {
+    return answer.handle(
+        (body, failure) ->
+            Reply.CODEC.encode(failure == null ? Reply.of(body, level) : reply(failure), level));
   }
 
   private static Reply reply(Throwable failure) {

@@ -151,6 +151,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     return isLeader() ? offer(null, machine.level()) : failedFuture(new NotLeaderException());
   }
 
+  /** The member that is believed to lead. */
+  @Nullable String leader() {
+    return log.leader();
+  }
+
   GroupClock clock() {
     return clock;
   }

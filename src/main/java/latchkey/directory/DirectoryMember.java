@@ -52,7 +52,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     peers = members.stream().filter(id -> !id.equals(around.self().id())).toList();
     group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
     replica = new Replica<>(loop, log, state, DirectoryCommand.CODEC, PACE, around.random());
-    service = new GroupService<>(replica, DirectoryRequest.CODEC, this);
+    service = new GroupService<>(around, members, replica, DirectoryRequest.CODEC, this);
     publisher = Publisher.of(state.mirror(), loop);
     progress = new Gate(loop);
   }
@@ -77,7 +77,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
 
   private void join(Surroundings around) {
     Layout layout = around.layout();
-    service.compareClocks(around, peers, layout.members(layout.witnessOf(around.self().region())));
+    service.compareClocks(layout.members(layout.witnessOf(around.self().region())));
     long markLifetimeMs = around.settings().markLifetime().toMillis() + PRUNE_SLACK_MS;
     loop.every(
         Math.min(MAX_PRUNE_PERIOD_MS, markLifetimeMs / 10),

@@ -82,6 +82,7 @@ public final class MemberNode {
             RaftLog.open(
                 options,
                 node.loop,
+                node.around.level(),
                 node.credentials,
                 node.addresses,
                 listener,

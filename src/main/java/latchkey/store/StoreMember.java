@@ -46,7 +46,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     this.shard = shard;
     around.level().follow(state::level);
     replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
-    service = new GroupService<>(replica, StoreRequest.CODEC, this);
+    service =
+        new GroupService<>(
+            around, around.layout().members(shard), replica, StoreRequest.CODEC, this);
     progress = new Gate(around.loop());
   }
 
@@ -58,14 +60,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   private void join() {
-    List<String> peers =
-        around.layout().members(shard).stream()
-            .filter(id -> !id.equals(around.self().id()))
-            .toList();
     Layout layout = around.layout();
     service.compareClocks(
-        around,
-        peers,
         shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
       witness = new Witness(around, replica, state, progress);

@@ -32,6 +32,7 @@ final class Applier extends StateMachineAdapter {
   private final Floor floor;
   private final Storage storage;
   private final Compaction compaction;
+  private final Resignation resignation;
   private final Semaphore room = new Semaphore(MAX_EVENTS_QUEUED);
   private volatile @Nullable Listener listener;
   private volatile Position reached = Position.START;
@@ -40,12 +41,19 @@ final class Applier extends StateMachineAdapter {
   private @Nullable String leader;
   private long leadingTerm;
 
-  Applier(String self, Loop loop, Floor floor, Storage storage, Compaction compaction) {
+  Applier(
+      String self,
+      Loop loop,
+      Floor floor,
+      Storage storage,
+      Compaction compaction,
+      Resignation resignation) {
     this.self = self;
     this.loop = loop;
     this.floor = floor;
     this.storage = storage;
     this.compaction = compaction;
+    this.resignation = resignation;
   }
 
   void drive(Listener driven) {
@@ -112,26 +120,42 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
+    if (resignation.covers(term)) {
+      return;
+    }
     LOG.info("{} leads in term {}", self, term);
     pass(
         driven -> {
-          leader = self;
-          leadingTerm = term;
-          driven.leading(true);
+          if (!resignation.covers(term)) {
+            leader = self;
+            leadingTerm = term;
+            driven.leading(true);
+          }
         });
   }
 
   @Override
   public void onLeaderStop(Status why) {
     LOG.info("{} stops leading: {}", self, why.getErrorMsg());
-    pass(
-        driven -> {
-          leader = null;
-          if (leadingTerm != 0) {
-            leadingTerm = 0;
-            driven.leading(false);
+    pass(_ -> stopLeading());
+  }
+
+  /** Does not wait for JRaft to say so, since its thread may be waiting for this member's disk. */
+  void resigned(long term) {
+    loop.execute(
+        () -> {
+          if (leadingTerm == term && !storage.failed()) {
+            stopLeading();
           }
         });
+  }
+
+  private void stopLeading() {
+    leader = null;
+    if (leadingTerm != 0) {
+      leadingTerm = 0;
+      Objects.requireNonNull(listener).leading(false);
+    }
   }
 
   @Override

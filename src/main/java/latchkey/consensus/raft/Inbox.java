@@ -16,6 +16,8 @@ import java.util.function.Function;
 import latchkey.consensus.Position;
 import latchkey.consensus.floor.Answer;
 import latchkey.consensus.floor.Floor;
+import latchkey.consensus.health.Condition;
+import latchkey.consensus.health.Health;
 import latchkey.link.Identity;
 import latchkey.link.LinkException;
 import latchkey.link.Service;
@@ -25,18 +27,21 @@ import org.jspecify.annotations.Nullable;
 /** Answers the other members, and passes to JRaft what the floor allows. */
 final class Inbox implements Service {
   static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
+  static final Codec<Condition> CONDITIONS = Codec.of(Condition.class);
 
   private final Floor floor;
   private final Storage storage;
   private final SnapshotAdapter snapshots;
   private final Applier applier;
+  private final Health health;
   private volatile @Nullable RaftServerService running;
 
-  Inbox(Floor floor, Storage storage, SnapshotAdapter snapshots, Applier applier) {
+  Inbox(Floor floor, Storage storage, SnapshotAdapter snapshots, Applier applier, Health health) {
     this.floor = floor;
     this.storage = storage;
     this.snapshots = snapshots;
     this.applier = applier;
+    this.health = health;
   }
 
   /** Until this is called, the member answers only questions about the floor. */
@@ -49,6 +54,8 @@ final class Inbox implements Service {
     return switch (Rpc.CODEC.decode(request)) {
       case Rpc.FloorQuestion _ ->
           completedFuture(ANSWERS.encode(floor.answer(), Codec.levelOf(request)));
+      case Rpc.HealthQuestion _ ->
+          completedFuture(CONDITIONS.encode(health.condition(), Codec.levelOf(request)));
       case Rpc.SnapshotPiece piece -> snapshots.read(piece);
       case Rpc.Raft raft ->
           deliver(raft.message())
@@ -68,9 +75,12 @@ final class Inbox implements Service {
     }
     return switch (message) {
       case AppendEntriesRequest append when contradictsApplied(append) -> refused("diverged");
-      case AppendEntriesRequest append ->
-          reply(done -> node.handleAppendEntriesRequest(append, done));
+      case AppendEntriesRequest append -> {
+        health.heardLeader();
+        yield reply(done -> node.handleAppendEntriesRequest(append, done));
+      }
       case RequestVoteRequest vote -> completedFuture(vote(node, vote));
+      case TimeoutNowRequest _ when !health.mayStand() -> refused("unwell");
       case TimeoutNowRequest stand when floor.admits(storage.data().position()) ->
           reply(done -> node.handleTimeoutNowRequest(stand, done));
       case TimeoutNowRequest _ -> refused("below its floor");

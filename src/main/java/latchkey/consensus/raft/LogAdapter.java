@@ -12,6 +12,7 @@ import java.util.List;
 import latchkey.consensus.Position;
 import latchkey.consensus.disk.Entry;
 import latchkey.consensus.disk.SegmentedLog;
+import latchkey.consensus.health.Health;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,11 @@ final class LogAdapter implements LogStorage {
   private final Storage storage;
   private final SegmentedLog log;
   private final Configuration members;
+  private final Health health;
 
-  LogAdapter(Storage storage, Configuration members) {
+  LogAdapter(Storage storage, Health health, Configuration members) {
     this.storage = storage;
+    this.health = health;
     this.log = storage.data().log();
     this.members = members;
   }
@@ -88,8 +91,10 @@ final class LogAdapter implements LogStorage {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
+    health.syncBegan();
     boolean kept =
         storage.promise(() -> log.append(entries.stream().map(LogAdapter::ours).toList()));
+    health.syncEnded();
     return kept ? entries.size() : 0;
   }
 

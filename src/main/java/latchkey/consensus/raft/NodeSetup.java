@@ -74,7 +74,7 @@ final class NodeSetup extends NodeOptions implements JRaftServiceFactory {
 
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions options) {
-    return new LogAdapter(storage, getInitialConf());
+    return new LogAdapter(storage, outbox.health(), getInitialConf());
   }
 
   @Override

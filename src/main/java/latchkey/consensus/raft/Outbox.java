@@ -1,23 +1,26 @@
 package latchkey.consensus.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import latchkey.consensus.floor.Floor;
+import latchkey.consensus.health.Health;
 import latchkey.link.Lane;
 import latchkey.link.Link;
 import latchkey.link.LinkException;
 import latchkey.runtime.Loop;
 
 /**
- * Sends JRaft's requests, as far as the floor allows.
+ * Sends JRaft's requests, as far as the floor and the member's health allow.
  *
  * <p>The link pairs a reply with its call on one connection of one process, so a vote can only ever
  * count for the run that asked for it.
  */
-record Outbox(Loop loop, Link link, Floor floor, Storage storage) {
+record Outbox(
+    Loop loop, Link link, Floor floor, Storage storage, Health health, Resignation resignation) {
   /** The outcome arrives later and on the loop, never within JRaft's call and under its locks. */
   void send(String to, Message request, long timeoutMs, BiConsumer<Message, Throwable> outcome) {
     if (request instanceof AppendEntriesRequest append) {
@@ -33,11 +36,17 @@ record Outbox(Loop loop, Link link, Floor floor, Storage storage) {
 
   private boolean allowed(Message request) {
     return !storage.silent()
-        && (!(request instanceof RequestVoteRequest vote) || floor.admits(Rpc.candidateLog(vote)));
+        && switch (request) {
+          case RequestVoteRequest vote -> floor.admits(Rpc.candidateLog(vote)) && health.mayStand();
+          case AppendEntriesRequest append ->
+              resignation.allows(append.getTerm(), append.getEntriesCount() > 0);
+          case InstallSnapshotRequest install -> resignation.allows(install.getTerm(), false);
+          default -> true;
+        };
   }
 
   private static CompletableFuture<byte[]> withheld() {
     return CompletableFuture.failedFuture(
-        new LinkException("this member is below its floor, or cannot keep a promise"));
+        new LinkException("this member is below its floor or unwell, or cannot keep a promise"));
   }
 }

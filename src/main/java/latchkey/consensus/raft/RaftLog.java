@@ -12,10 +12,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.disk.DataDirectory;
@@ -23,12 +25,16 @@ import latchkey.consensus.floor.Answer;
 import latchkey.consensus.floor.Floor;
 import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Peers;
+import latchkey.consensus.health.Condition;
+import latchkey.consensus.health.Health;
 import latchkey.link.Credentials;
 import latchkey.link.Halt;
 import latchkey.link.Lane;
+import latchkey.link.LinkException;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
+import latchkey.runtime.Lag;
 import latchkey.runtime.Loop;
 import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +63,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private final MemberOptions options;
   private final Loop loop;
   private final NettyLoop raftLoop;
+  private final NettyLoop healthLoop;
   private final TlsLink link;
   private final Peers peers;
   private final Floor floor;
@@ -65,11 +72,14 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private final Compaction compaction;
   private final Applier applier;
   private final Inbox inbox;
+  private final Resignation resignation;
+  private final Health health;
   private volatile @Nullable NodeImpl node;
 
   /** What a member shares with the rest of its process. */
   record Host(
       Loop loop,
+      CommittedLevel level,
       Credentials credentials,
       Map<String, InetSocketAddress> addresses,
       LinkListener listener,
@@ -96,8 +106,17 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     storage = new Storage(data, floor, host.onFailure());
     snapshots = new SnapshotAdapter(self, options.members(), storage, link);
     compaction = new Compaction(data.snapshots(), options.compactAfterBytes());
-    applier = new Applier(self, loop, floor, storage, compaction);
-    inbox = new Inbox(floor, storage, snapshots, applier);
+    resignation = new Resignation(loop, options.timing());
+    applier = new Applier(self, loop, floor, storage, compaction, resignation);
+    healthLoop = new NettyLoop("health", host.onFailure());
+    health =
+        new Health(
+            self,
+            peers.ids(),
+            options.timing().electionMs(),
+            healthLoop,
+            new Watched(host.level()));
+    inbox = new Inbox(floor, storage, snapshots, applier, health);
     host.listener().serveGroup(raftLoop, Set.copyOf(peers.ids()), inbox);
   }
 
@@ -116,6 +135,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   public static RaftLog open(
       MemberOptions options,
       Loop loop,
+      CommittedLevel level,
       Credentials credentials,
       Map<String, InetSocketAddress> addresses,
       LinkListener listener,
@@ -125,12 +145,13 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     return new RaftLog(
         options,
         record,
-        new Host(loop, credentials, addresses, listener, onOverride, Halt::because));
+        new Host(loop, level, credentials, addresses, listener, onOverride, Halt::because));
   }
 
   @Override
   public void start(Listener listener) {
     applier.drive(listener);
+    health.start();
     floor.find().thenRunAsync(this::join, Thread.ofPlatform().daemon().name("raft-start")::start);
     // Followers otherwise never talk, and an election would have to wait for their handshake.
     raftLoop.execute(() -> peers.ids().forEach(this::ask));
@@ -181,6 +202,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
       Thread.currentThread().interrupt();
     }
     abandon();
+    healthLoop.close();
     link.close();
     raftLoop.close();
     storage.data().close();
@@ -209,7 +231,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private synchronized void join() {
     storage.write(
         () -> {
-          var outbox = new Outbox(raftLoop, link, floor, storage);
+          var outbox = new Outbox(raftLoop, link, floor, storage, health, resignation);
           var started = NodeSetup.startNode(self, options, applier, outbox, storage, snapshots);
           node = started;
           inbox.deliverTo(started);
@@ -236,5 +258,54 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     byte[] question = Rpc.CODEC.encode(new Rpc.FloorQuestion(), Level.FIRST);
     return link.call(peer, Lane.CONSENSUS, question, QUESTION_TIMEOUT_MS)
         .thenApply(answer -> Inbox.ANSWERS.decode(answer, Level.FIRST));
+  }
+
+  /**
+   * This member, as its {@link Health} sees it. JRaft's lock may be held for a sync, so none of
+   * this takes it.
+   */
+  private final class Watched implements Health.Member {
+    private final CommittedLevel committed;
+    private final Lag lag = new Lag(loop);
+
+    Watched(CommittedLevel committed) {
+      this.committed = committed;
+    }
+
+    /** JRaft announces a leader only once it has applied an entry, which a hung disk prevents. */
+    @Override
+    public long leadingTerm() {
+      NodeImpl running = node;
+      return running != null && running.isLeader(false) ? storage.data().standing().term() : 0;
+    }
+
+    @Override
+    public boolean isAble() {
+      return !storage.silent() && floor.waitingFor() == null;
+    }
+
+    @Override
+    public long stuckMs() {
+      return lag.ms();
+    }
+
+    @Override
+    public CompletableFuture<Condition> ask(String peer, long timeoutMs) {
+      int level = committed.get();
+      if (level < Level.of(Rpc.HealthQuestion.class)) {
+        return CompletableFuture.failedFuture(new LinkException("peers may not know the question"));
+      }
+      byte[] question = Rpc.CODEC.encode(new Rpc.HealthQuestion(), level);
+      return link.call(peer, Lane.CONSENSUS, question, timeoutMs)
+          .thenApply(answer -> Inbox.CONDITIONS.decode(answer, level));
+    }
+
+    @Override
+    public void resign(long term, String successor) {
+      resignation.give(term);
+      applier.resigned(term);
+      raftLoop.execute(
+          () -> Objects.requireNonNull(node).transferLeadershipTo(NodeSetup.peer(successor)));
+    }
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import latchkey.consensus.Position;
 import latchkey.wire.Codec;
 import latchkey.wire.Level;
+import latchkey.wire.Since;
 
 /** What one member asks of another on the consensus lane. */
 sealed interface Rpc {
@@ -58,6 +59,10 @@ sealed interface Rpc {
       }
     }
   }
+
+  /** Answered with the member's {@link latchkey.consensus.health.Condition}. */
+  @Since(2)
+  record HealthQuestion() implements Rpc {}
 
   static Position candidateLog(RequestVoteRequest request) {
     return new Position(request.getLastLogTerm(), request.getLastLogIndex());

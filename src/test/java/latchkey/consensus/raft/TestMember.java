@@ -13,12 +13,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.Position;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.link.Credentials;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
+import latchkey.wire.Level;
 
 /** One run of a member, whose state is the list of the lines of text that it has applied. */
 final class TestMember implements ReplicatedLog.Listener {
@@ -45,8 +47,11 @@ final class TestMember implements ReplicatedLog.Listener {
     id = credentials.identity().id();
     loop = new NettyLoop(id, failure::complete);
     listener = new LinkListener(credentials);
+    var level = new CommittedLevel();
+    level.follow(() -> Level.NEWEST);
     var host =
-        new RaftLog.Host(loop, credentials, peers, listener, overrides::add, failure::complete);
+        new RaftLog.Host(
+            loop, level, credentials, peers, listener, overrides::add, failure::complete);
     log = new RaftLog(options, record, host);
     address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     loop.execute(() -> log.start(this));

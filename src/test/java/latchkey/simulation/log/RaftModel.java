@@ -11,12 +11,15 @@ import latchkey.consensus.floor.Answer;
 import latchkey.consensus.floor.Floor;
 import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Peers;
+import latchkey.consensus.health.Condition;
+import latchkey.consensus.health.Health;
 import latchkey.simulation.machine.SimulatedLink;
 import latchkey.simulation.machine.SimulatedProcess;
 
 /**
- * One run of a member of a small Raft, with pre-votes, held to the real {@link Floor} at the same
- * points as the real log. A reply goes to the run that asked, and to no later one.
+ * One run of a member of a small Raft, with pre-votes, held to the real {@link Floor} and {@link
+ * Health} at the same points as the real log. A reply goes to the run that asked, and to no later
+ * one.
  */
 public final class RaftModel implements ReplicatedLog {
   private static final long QUESTION_TIMEOUT_MS = 2000;
@@ -27,6 +30,7 @@ public final class RaftModel implements ReplicatedLog {
   final String id;
   final List<String> peers;
   final Floor floor;
+  final Health health;
   final Syncer syncer;
   Applier applier;
 
@@ -54,13 +58,15 @@ public final class RaftModel implements ReplicatedLog {
     disk.sync();
     floor =
         new Floor(id, process, process, disk, new Peers(peers, this::askFloor), record, override);
-    syncer = new Syncer(process, disk, floor);
+    health = new Health(id, peers, group.timing.electionMs(), process.sideLoop(), new Watched());
+    syncer = new Syncer(process, disk, floor, health);
     group.join(id, this);
   }
 
   @Override
   public void start(Listener listener) {
     applier = new Applier(this, listener);
+    health.start();
     floor.find().thenRun(() -> syncer.whenKept(this::join));
   }
 
@@ -112,6 +118,7 @@ public final class RaftModel implements ReplicatedLog {
     learn(append.term());
     leader = sender.id;
     leaderHeardAtMs = process.monotonicMs();
+    health.heardLeader();
     postponeStanding();
     if (append.snapshot() != null && !disk.holds(append.previous())) {
       syncer.retracting(disk.snapshotIndex());
@@ -159,9 +166,21 @@ public final class RaftModel implements ReplicatedLog {
       follow();
     } else if (leadership != null) {
       leadership.sendToAll();
-    } else if (process.monotonicMs() >= standAtMs && floor.admits(disk.last())) {
+    } else if (process.monotonicMs() >= standAtMs && mayStand()) {
       follow();
       canvass(term() + 1, true, this::stand);
+    }
+  }
+
+  private boolean mayStand() {
+    return floor.admits(disk.last()) && health.mayStand();
+  }
+
+  /** The leader of this term has resigned, and asks this member to stand without a pre-vote. */
+  private void succeed(long term) {
+    if (term == term() && leadership == null && mayStand()) {
+      follow();
+      stand();
     }
   }
 
@@ -259,5 +278,39 @@ public final class RaftModel implements ReplicatedLog {
     RaftModel asked = group.run(peer);
     return new SimulatedLink(group.network, process)
         .call(asked.process, 0, _ -> completedFuture(asked.floor.answer()), QUESTION_TIMEOUT_MS);
+  }
+
+  private final class Watched implements Health.Member {
+    @Override
+    public long leadingTerm() {
+      return leadership == null ? 0 : leadership.term;
+    }
+
+    @Override
+    public boolean isAble() {
+      return takesPart() && floor.waitingFor() == null;
+    }
+
+    @Override
+    public long stuckMs() {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Condition> ask(String peer, long timeoutMs) {
+      RaftModel asked = group.run(peer);
+      return new SimulatedLink(group.network, process)
+          .call(asked.process, 0, _ -> completedFuture(asked.health.condition()), timeoutMs);
+    }
+
+    /** The real transfer may fail too, and the followers then find their leader silent. */
+    @Override
+    public void resign(long term, String successor) {
+      follow();
+      RaftModel next = group.run(successor);
+      if (!group.network.scheduler().oneIn(4)) {
+        send(next, 0, () -> next.succeed(term));
+      }
+    }
   }
 }

@@ -4,20 +4,25 @@ import java.util.ArrayList;
 import java.util.List;
 import latchkey.consensus.Position;
 import latchkey.consensus.floor.Floor;
+import latchkey.consensus.health.Health;
 import latchkey.simulation.machine.SimulatedProcess;
 
 /** Keeps the order that the floor needs: sync, record, acknowledge. Each is a step of its own. */
 final class Syncer {
   private static final long SYNC_MS = 1;
+  private static final long MENDED_YET_MS = 25;
 
   private final SimulatedProcess process;
   private final MemberDisk disk;
   private final Floor floor;
+  private final Health health;
   private List<Runnable> waiting = new ArrayList<>();
+  private int unkeptBatches;
   private long keptIndex;
   private long keptTerm = -1;
 
-  Syncer(SimulatedProcess process, MemberDisk disk, Floor floor) {
+  Syncer(SimulatedProcess process, MemberDisk disk, Floor floor, Health health) {
+    this.health = health;
     this.process = process;
     this.disk = disk;
     this.floor = floor;
@@ -35,7 +40,11 @@ final class Syncer {
       return;
     }
     if (waiting.isEmpty()) {
-      process.schedule(SYNC_MS + process.machine().lagMs(), this::sync);
+      if (unkeptBatches++ == 0) {
+        health.syncBegan();
+      }
+      long beganAtMs = process.monotonicMs();
+      process.schedule(SYNC_MS + process.machine().lagMs(), () -> awaitDisk(beganAtMs));
     }
     waiting.add(then);
   }
@@ -44,6 +53,15 @@ final class Syncer {
   void retracting(long index) {
     floor.truncating();
     keptIndex = Math.min(keptIndex, index);
+  }
+
+  private void awaitDisk(long beganAtMs) {
+    long leftMs = process.machine().slowSyncMs() - (process.monotonicMs() - beganAtMs);
+    if (leftMs > 0) {
+      process.schedule(Math.min(leftMs, MENDED_YET_MS), () -> awaitDisk(beganAtMs));
+    } else {
+      sync();
+    }
   }
 
   private void sync() {
@@ -57,6 +75,10 @@ final class Syncer {
   }
 
   private void kept(Position position, long term, List<Runnable> batch) {
+    health.syncEnded();
+    if (--unkeptBatches > 0) {
+      health.syncBegan();
+    }
     keptTerm = Math.max(keptTerm, term);
     if (disk.holds(position)) {
       keptIndex = Math.max(keptIndex, position.index());

@@ -1,9 +1,16 @@
 package latchkey.simulation.machine;
 
+import java.util.function.Predicate;
 import latchkey.link.Identity;
 
 /** Where one process runs, again after each crash. */
 public final class Machine {
+  /** The time that a sync takes on a disk that hangs. */
+  public static final long HUNG = Long.MAX_VALUE;
+
+  /** A starved process runs for this long at a time. */
+  private static final long SLICE_MS = 8;
+
   final Network network;
   final Scheduler scheduler;
   final int number;
@@ -15,6 +22,11 @@ public final class Machine {
   private long slownessMs;
   private boolean unplugged;
   private boolean estranged;
+  private long slowSyncMs;
+  private Predicate<Machine> deafTo = _ -> false;
+  private Predicate<Machine> muteTo = _ -> false;
+  private boolean isolated;
+  private double cpuShare = 1;
 
   Machine(Network network, Identity identity, int number, int region) {
     this.network = network;
@@ -64,16 +76,62 @@ public final class Machine {
     this.estranged = estranged;
   }
 
+  /** Each of a member's syncs takes this much longer, until the disk is mended with 0. */
+  public void setSlowSyncs(long syncMs) {
+    slowSyncMs = syncMs;
+  }
+
+  public long slowSyncMs() {
+    return slowSyncMs;
+  }
+
+  /**
+   * What it sends to these machines is lost, if {@code mute}, and what they send to it, if {@code
+   * deaf}.
+   */
+  public void isolate(Predicate<Machine> others, boolean mute, boolean deaf) {
+    muteTo = mute ? others : _ -> false;
+    deafTo = deaf ? others : _ -> false;
+    isolated = mute || deaf;
+    network.changed();
+  }
+
+  public void rejoin() {
+    isolate(_ -> false, false, false);
+    network.rejoined();
+  }
+
+  /** Its process runs in short slices that add up to this share of the time. */
+  public void setCpuShare(double share) {
+    cpuShare = share;
+  }
+
+  /** How long it is until its process may run again. */
+  long starvedForMs() {
+    if (cpuShare == 1) {
+      return 0;
+    }
+    long periodMs = (long) (SLICE_MS / cpuShare);
+    long intoMs = scheduler.nowMs() % periodMs;
+    return intoMs < SLICE_MS ? 0 : periodMs - intoMs;
+  }
+
+  boolean isIsolatedFrom(Machine receiver) {
+    return (isolated || receiver.isolated)
+        && receiver != this
+        && (muteTo.test(receiver) || receiver.deafTo.test(this));
+  }
+
   public boolean isEstranged() {
     return estranged;
   }
 
   public boolean isWellConnected() {
-    return !unplugged && slownessMs == 0;
+    return !unplugged && slownessMs == 0 && !isolated && cpuShare == 1;
   }
 
   public boolean isHealthy() {
-    return process.isRunning() && isWellConnected() && !estranged;
+    return process.isRunning() && isWellConnected() && !estranged && slowSyncMs == 0;
   }
 
   public long lagMs() {

@@ -31,6 +31,7 @@ public final class Network {
   private final Map<String, Machine> machines = new HashMap<>();
   private final Path[][] paths = new Path[Layout.REGIONS][Layout.REGIONS];
   private final long[][] lastOrderedArrivalMs = new long[MAX_MACHINES][MAX_MACHINES];
+  private final List<Runnable> heldByIsolation = new ArrayList<>();
   private final RoundTrips roundTrips;
   private Runnable onChange = () -> {};
 
@@ -102,6 +103,12 @@ public final class Network {
     carry(from, target, lastMs[target.number] - scheduler.nowMs(), () -> to.receive(message));
   }
 
+  /** What another machine's isolation still stops is lost, or held again. */
+  void rejoined() {
+    heldByIsolation.forEach(Runnable::run);
+    heldByIsolation.clear();
+  }
+
   void changed() {
     onChange.run();
   }
@@ -120,20 +127,26 @@ public final class Network {
     if (from.number != to.number && (from.isUnplugged() || to.isUnplugged())) {
       return;
     }
+    if (from.isIsolatedFrom(to)) {
+      if (scheduler.oneIn(4)) {
+        buffer(heldByIsolation, 0, () -> carry(from, to, delayMs, message));
+      }
+      return;
+    }
     Runnable arrival =
         from.region == to.region ? message : roundTrips.track(from.region, to.region, message);
     Path path = paths[from.region][to.region];
     if (path.cuts == 0) {
       scheduler.after(delayMs, arrival);
     } else if (scheduler.oneIn(4)) {
-      buffer(path, delayMs, arrival);
+      buffer(path.buffered, delayMs, arrival);
     }
   }
 
-  private void buffer(Path path, long delayMs, Runnable arrival) {
+  private void buffer(List<Runnable> buffered, long delayMs, Runnable arrival) {
     long givenUpAtMs = scheduler.nowMs() + MAX_BUFFERED_MS;
-    if (path.buffered.size() < 1000) {
-      path.buffered.add(
+    if (buffered.size() < 1000) {
+      buffered.add(
           () -> {
             if (scheduler.nowMs() < givenUpAtMs) {
               scheduler.after(delayMs + scheduler.random().nextInt(500), arrival);

@@ -1,7 +1,9 @@
 package latchkey.simulation.machine;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import latchkey.link.Service;
 import latchkey.runtime.Loop;
@@ -15,6 +17,7 @@ public final class SimulatedProcess implements Loop {
   private final long monotonicOriginMs;
 
   private final List<Step> missed = new ArrayList<>();
+  private final Deque<Step> starved = new ArrayDeque<>();
   private Service service;
   private Runnable afterEachStep = () -> {};
   private Runnable interruption;
@@ -52,6 +55,34 @@ public final class SimulatedProcess implements Loop {
     var step = new Step(task, false);
     scheduler.after(delayMs, step);
     return step;
+  }
+
+  /** Another thread of this process. Its steps are not observed, and not counted. */
+  public Loop sideLoop() {
+    return new Loop() {
+      @Override
+      public long monotonicMs() {
+        return SimulatedProcess.this.monotonicMs();
+      }
+
+      @Override
+      public long wallMs() {
+        return machine.wallMs();
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        schedule(0, task);
+      }
+
+      @Override
+      public Timer schedule(long delayMs, Runnable task) {
+        var step = new Step(task, false);
+        step.onTheSide = true;
+        scheduler.after(delayMs, step);
+        return step;
+      }
+    };
   }
 
   public void serve(Service service) {
@@ -107,9 +138,17 @@ public final class SimulatedProcess implements Loop {
     new Step(message, true).run();
   }
 
+  /** Steps that waited for the CPU keep their order. */
+  private void runStarved() {
+    while (!starved.isEmpty()) {
+      starved.remove().take();
+    }
+  }
+
   private final class Step implements Runnable, Timer {
     final boolean isMessage;
     Runnable task;
+    boolean onTheSide;
 
     Step(Runnable task, boolean isMessage) {
       this.task = task;
@@ -123,6 +162,18 @@ public final class SimulatedProcess implements Loop {
 
     @Override
     public void run() {
+      long waitMs = machine.starvedForMs();
+      if (waitMs == 0 && starved.isEmpty()) {
+        take();
+        return;
+      }
+      if (starved.isEmpty()) {
+        scheduler.after(waitMs, SimulatedProcess.this::runStarved);
+      }
+      starved.add(this);
+    }
+
+    void take() {
       if (task == null || dead) {
         return;
       }
@@ -131,6 +182,9 @@ public final class SimulatedProcess implements Loop {
         return;
       }
       task.run();
+      if (onTheSide) {
+        return;
+      }
       afterEachStep.run();
       if (interruption != null && --stepsToInterruption <= 0) {
         Runnable fault = interruption;

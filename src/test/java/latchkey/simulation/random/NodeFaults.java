@@ -54,6 +54,9 @@ final class NodeFaults {
         () ->
             hamper(anyNode(), "slow", (it, on) -> it.setSlowness(on ? chance.between(5, 1500) : 0)),
         () -> stutter(anyNode(), chance.random().nextInt(2, 8)),
+        () -> slowDisk(oftenALeader(), anyLengthMs()),
+        () -> isolate(chance.oneIn(6) ? stage.anyServer() : oftenALeader(), anyLengthMs()),
+        () -> starve(chance.oneIn(6) ? stage.anyServer() : oftenALeader(), anyLengthMs()),
         this::jumpAClock,
         this::returnAsAPairWithAWrongClock,
         this::blackOutARegion,
@@ -132,10 +135,73 @@ final class NodeFaults {
   }
 
   private void hamper(Node node, String words, BiConsumer<Machine, Boolean> set) {
-    long forMs = chance.between(200, 15_000);
+    hamper(node, words, anyLengthMs(), set);
+  }
+
+  private void hamper(Node node, String words, long forMs, BiConsumer<Machine, Boolean> set) {
     stage.tell(words + " " + node + " for " + forMs + " ms");
     set.accept(node.machine(), true);
     stage.undo(forMs, () -> set.accept(node.machine(), false));
+  }
+
+  /** One fault of one member, of any kind that P12 covers. It is over after this long. */
+  void makeOneMemberBad(long forMs) {
+    Member member = oftenALeader();
+    switch (chance.random().nextInt(5)) {
+      case 0 -> slowDisk(member, forMs);
+      case 1 -> isolate(member, forMs);
+      case 2 -> starve(member, forMs);
+      case 3 -> pause(member, forMs);
+      default -> {
+        member.kill();
+        startAfter(member, "crash", forMs);
+      }
+    }
+  }
+
+  private void slowDisk(Member member, long forMs) {
+    long syncMs = chance.oneIn(3) ? Machine.HUNG : chance.between(20, 3000);
+    String words =
+        syncMs == Machine.HUNG ? "hang the disk of" : "add " + syncMs + " ms to syncs of";
+    hamper(member, words, forMs, (it, on) -> it.setSlowSyncs(on ? syncMs : 0));
+  }
+
+  private void isolate(Node node, long forMs) {
+    List<? extends Node> peers = node instanceof Member member ? groupOf(member) : world.servers();
+    int side = chance.random().nextInt(3);
+    List<? extends Node> others = List.of(world.servers(), peers, world.nodes()).get(side);
+    List<Machine> machines = others.stream().map(Node::machine).toList();
+    boolean mute = !chance.oneIn(3);
+    boolean deaf = !mute || chance.oneIn(2);
+    String words =
+        "isolate from %s%s,"
+            .formatted(
+                List.of("servers", "peers", "all").get(side),
+                mute == deaf ? "" : mute ? " outward" : " inward");
+    hamper(
+        node,
+        words,
+        forMs,
+        (it, on) -> {
+          if (on) {
+            it.isolate(machines::contains, mute, deaf);
+          } else {
+            it.rejoin();
+          }
+        });
+  }
+
+  private void starve(Node node, long forMs) {
+    long percent = chance.between(1, 50);
+    hamper(
+        node,
+        "leave " + percent + "% of a CPU to",
+        forMs,
+        (it, on) -> it.setCpuShare(on ? percent / 100.0 : 1));
+  }
+
+  private long anyLengthMs() {
+    return chance.between(200, 15_000);
   }
 
   private void jumpAClock() {
@@ -216,6 +282,11 @@ final class NodeFaults {
   private Member anyMember() {
     List<Member> group = chance.oneIn(4) ? world.directory() : chance.oneOf(world.groups());
     return chance.oneIn(3) ? leaderOrAny(group) : chance.oneOf(group);
+  }
+
+  private Member oftenALeader() {
+    Member any = anyMember();
+    return chance.oneIn(2) ? leaderOrAny(groupOf(any)) : any;
   }
 
   private Member leaderOrAny(List<Member> group) {

@@ -25,6 +25,8 @@ public final class World {
   static {
     // Thousands of starts and damaged snapshots are the point here, and no news.
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.floor", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.health", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.LeaderSearch", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.GroupClock", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.server.snapshot", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.Rounds", "error");

@@ -1,0 +1,275 @@
+package latchkey.consensus.health;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.health.Ailment.Kind;
+import latchkey.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches one run of a member, and makes it give up the lead when it is unwell and both its
+ * followers are not (P12).
+ *
+ * <p>Raft replaces only a leader that is silent, and one with a hung disk or hardly any CPU still
+ * sends heartbeats. A member cannot tell from itself alone whether another would do better: where
+ * the three share a busy host or a slow disk, an election would only add to the wait. So a leader
+ * that feels unwell asks its followers how they are. Nothing here bears on safety.
+ *
+ * <p>Its loop should have no other work, because the loop's lateness is taken for a lack of CPU.
+ * Any thread may call the public methods.
+ */
+public final class Health {
+  /** The member that is watched. These are called on the loop, and none may block. */
+  public interface Member {
+    /** The term that it leads, or 0. */
+    long leadingTerm();
+
+    /** Whether it has caught up, and takes part in Raft. */
+    boolean isAble();
+
+    /** How long a task has been waiting for its main loop. */
+    long stuckMs();
+
+    /** May fail, and may complete on any thread. */
+    CompletableFuture<Condition> ask(String peer, long timeoutMs);
+
+    /** Stops leading that term for good, and asks the successor to stand at once. */
+    void resign(long term, String successor);
+  }
+
+  private record Report(String peer, Condition condition, long askedAtMs) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+  private static final long NEVER = Long.MIN_VALUE / 2;
+  private static final Comparator<Report> BEST_FIRST =
+      Comparator.comparing((Report report) -> !report.condition().rested())
+          .thenComparingLong(report -> report.condition().longestSyncMs());
+
+  private static final int STARVED_PERCENT = 65;
+  private static final int SHORT_OF_CPU_PERCENT = 40;
+
+  /** Of the short window. A starved process takes long to ask, so it begins before it is sure. */
+  private static final int SUSPECT_PERCENT = 25;
+
+  /** A well leader asks too, since one that is starved has no CPU to spare for a first use. */
+  private static final long ROUTINE_QUESTION_MS = 1000;
+
+  private static final long URGENT_QUESTION_MS = 40;
+
+  /** A member is well again once it has shown no ailment for this long. */
+  private static final long RECOVERY_MS = 5000;
+
+  /**
+   * If it is the leader's work that makes a member ill, each would fall ill in turn. So a member
+   * that has handed over takes the lead from another this soon only in an emergency.
+   */
+  private static final long REST_MS = 60_000;
+
+  private final String self;
+  private final List<String> peers;
+  private final Loop loop;
+  private final Member member;
+  private final long electionMs;
+  private final long overdueMs;
+  private final long shortWindowMs;
+  private final long longWindowMs;
+  private final Vitals vitals;
+  private final Map<String, Report> reports = new HashMap<>();
+  private final Set<String> unanswered = new HashSet<>();
+
+  private long askedAtMs = NEVER;
+  private long calmAtMs = NEVER;
+  private long ailingAtMs = NEVER;
+  private long resignedTerm;
+  private boolean unwell;
+  private volatile long stuckMs;
+  private volatile long resignedAtMs = NEVER;
+  private volatile long leaderHeardAtMs = NEVER;
+
+  /** From handing over until it is well again. */
+  private volatile boolean recovering;
+
+  /** Every limit is in proportion to the silence after which the group holds an election. */
+  public Health(String self, List<String> peers, long electionMs, Loop loop, Member member) {
+    this.self = self;
+    this.peers = peers;
+    this.loop = loop;
+    this.member = member;
+    this.electionMs = electionMs;
+    overdueMs = Math.min(electionMs * 3 / 4, 750);
+    shortWindowMs = electionMs * 3 / 2;
+    longWindowMs = electionMs * 5;
+    vitals = new Vitals(loop.monotonicMs(), longWindowMs);
+  }
+
+  public void start() {
+    loop.every(Vitals.PULSE_MS, this::look);
+  }
+
+  /** Precedes each write to the log. */
+  public void syncBegan() {
+    vitals.syncBegan(loop.monotonicMs());
+  }
+
+  /** Follows once that write is synced and in the promise record. */
+  public void syncEnded() {
+    vitals.syncEnded(loop.monotonicMs());
+  }
+
+  public void heardLeader() {
+    leaderHeardAtMs = loop.monotonicMs();
+  }
+
+  /**
+   * A member that has handed over leaves elections to the others until it is well. If they elect
+   * nobody it stands after all, because its log may be the only one that can win.
+   */
+  public boolean mayStand() {
+    return !recovering || loop.monotonicMs() - leaderHeardAtMs > 4 * electionMs;
+  }
+
+  public Condition condition() {
+    long nowMs = loop.monotonicMs();
+    return new Condition(
+        vitals.longestSyncMs(nowMs, shortWindowMs),
+        vitals.stalledPercent(nowMs, shortWindowMs),
+        stuckMs,
+        member.isAble() && !recovering,
+        nowMs - resignedAtMs > REST_MS);
+  }
+
+  private void look() {
+    long nowMs = loop.monotonicMs();
+    vitals.pulse(nowMs);
+    stuckMs = member.stuckMs();
+    List<Ailment> ailments = ailments(nowMs);
+    boolean calm =
+        ailments.isEmpty() && vitals.stalledPercent(nowMs, shortWindowMs) < SUSPECT_PERCENT;
+    if (calm) {
+      calmAtMs = nowMs;
+    }
+    long term = member.leadingTerm();
+    if (term > resignedTerm) {
+      handOverIfBetter(term, ailments, nowMs);
+      if (nowMs - askedAtMs >= (calm ? ROUTINE_QUESTION_MS : URGENT_QUESTION_MS)) {
+        askFollowers(nowMs);
+      }
+    }
+    note(ailments, nowMs);
+  }
+
+  /** The worst comes first. */
+  private List<Ailment> ailments(long nowMs) {
+    var found = new ArrayList<Ailment>(0);
+    check(found, Kind.STARVED, vitals.stalledPercent(nowMs, shortWindowMs), STARVED_PERCENT);
+    check(found, Kind.OVERDUE_SYNC, vitals.pendingSyncMs(nowMs), overdueMs);
+    check(
+        found,
+        Kind.SHORT_OF_CPU,
+        Math.min(
+            vitals.stalledPercent(nowMs, longWindowMs),
+            vitals.stalledPercent(nowMs, shortWindowMs)),
+        SHORT_OF_CPU_PERCENT);
+    check(found, Kind.SLOW_SYNCS, vitals.usualSyncMs(), overdueMs / 4);
+    check(found, Kind.STUCK, stuckMs, 2 * electionMs);
+    return found;
+  }
+
+  private static void check(List<Ailment> found, Kind kind, long size, long limit) {
+    if (size >= limit) {
+      found.add(new Ailment(kind, size));
+    }
+  }
+
+  private void askFollowers(long nowMs) {
+    askedAtMs = nowMs;
+    for (String peer : peers) {
+      if (unanswered.add(peer)) {
+        member
+            .ask(peer, 2 * electionMs)
+            .whenCompleteAsync(
+                (condition, failure) -> {
+                  unanswered.remove(peer);
+                  if (failure == null) {
+                    reports.put(peer, new Report(peer, condition, nowMs));
+                    decide();
+                  }
+                },
+                loop);
+      }
+    }
+  }
+
+  private void decide() {
+    long term = member.leadingTerm();
+    long nowMs = loop.monotonicMs();
+    if (term > resignedTerm) {
+      handOverIfBetter(term, ailments(nowMs), nowMs);
+    }
+  }
+
+  /**
+   * Both followers must be sound, because they will have to commit without this member. A report
+   * from before the trouble began would not show whether they share it.
+   */
+  private void handOverIfBetter(long term, List<Ailment> ailments, long nowMs) {
+    // Elected again so soon, this member has seen that the others cannot do without it.
+    if (ailments.isEmpty() || nowMs - resignedAtMs < 10 * electionMs) {
+      return;
+    }
+    List<Report> sound =
+        peers.stream()
+            .map(reports::get)
+            .filter(Objects::nonNull)
+            .filter(report -> report.askedAtMs() > Math.max(calmAtMs, nowMs - 2 * electionMs))
+            .filter(report -> isSound(report.condition()))
+            .toList();
+    if (sound.size() < peers.size()) {
+      return;
+    }
+    Report best = Collections.min(sound, BEST_FIRST);
+    for (Ailment ailment : ailments) {
+      if ((ailment.kind().acute || best.condition().rested())
+          && sound.stream().allMatch(report -> ailment.spares(report.condition()))) {
+        resignedTerm = term;
+        resignedAtMs = nowMs;
+        leaderHeardAtMs = nowMs;
+        ailingAtMs = nowMs;
+        recovering = true;
+        member.resign(term, best.peer());
+        LOG.warn("{} hands the lead to {}, because {}", self, best.peer(), ailment);
+        return;
+      }
+    }
+  }
+
+  private boolean isSound(Condition follower) {
+    return follower.able()
+        && follower.longestSyncMs() < overdueMs
+        && follower.stalledPercent() < SUSPECT_PERCENT
+        && follower.stuckMs() < electionMs;
+  }
+
+  private void note(List<Ailment> ailments, long nowMs) {
+    if (!ailments.isEmpty()) {
+      ailingAtMs = nowMs;
+      if (!unwell) {
+        unwell = true;
+        LOG.warn("{} is unwell: {}", self, ailments.getFirst());
+      }
+    } else if ((unwell || recovering) && nowMs - ailingAtMs >= RECOVERY_MS) {
+      unwell = false;
+      recovering = false;
+      LOG.info("{} is well again", self);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BOB;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import latchkey.server.SignIns.SignedIn;
+import latchkey.simulation.machine.Machine;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** P12. */
+class BadMemberTest {
+  private static final long LONGEST_WAIT_MS = 2000;
+
+  @InWorlds
+  void aLeaderWhoseDiskHangsHandsOver(long seed) {
+    assertReplacedInTime(seed, machine -> machine.setSlowSyncs(Machine.HUNG));
+  }
+
+  @InWorlds
+  void aLeaderWhoseDiskIsMuchSlowerThanItsFollowersHandsOver(long seed) {
+    assertReplacedInTime(seed, machine -> machine.setSlowSyncs(450));
+    assertReplacedInTime(seed, machine -> machine.setSlowSyncs(100));
+  }
+
+  @InWorlds
+  void aLeaderThatIsStarvedOfCpuHandsOver(long seed) {
+    assertReplacedInTime(seed, machine -> machine.setCpuShare(0.05));
+  }
+
+  @InWorlds
+  void aLeaderWhoseMessagesToItsPeersAreLostIsReplaced(long seed) {
+    assertReplacedInTime(
+        seed, machine -> machine.isolate(other -> other.id().contains("-store-"), true, false));
+  }
+
+  @InWorlds
+  void serversThatCannotReachTheLeaderGoThroughAFollowerUntilTheyCan(long seed) {
+    for (List<Boolean> muteAndDeaf :
+        List.of(List.of(true, true), List.of(true, false), List.of(false, true))) {
+      var world = World.threeRegions(seed);
+      List<Member> witness = world.witness(WEST);
+      Member leader = world.leaderOf(witness);
+      long term = leader.status().term();
+
+      assertServedThroughout(world, () -> isolateFromServers(world, leader, muteAndDeaf));
+      assertThat(leader.status().term()).isEqualTo(term);
+
+      leader.machine().rejoin();
+      world.runFor(ofSeconds(2));
+      assertServedThroughout(
+          world,
+          () ->
+              witness.stream()
+                  .filter(member -> member != leader)
+                  .forEach(follower -> isolateFromServers(world, follower, List.of(true, true))));
+    }
+  }
+
+  @InWorlds
+  void aRevocationIsSavedWhateverAilsTheDirectorysLeader(long seed) {
+    for (boolean hung : List.of(true, false)) {
+      var world = World.threeRegions(seed);
+      Member leader = world.leaderOf(world.directory());
+      if (hung) {
+        leader.machine().setSlowSyncs(Machine.HUNG);
+      } else {
+        isolateFromServers(world, leader, List.of(true, true));
+      }
+
+      assertThat(world.region(WEST).revoke(BOB)).isEqualTo(SAVED);
+    }
+  }
+
+  @InWorlds
+  void troubleThatAllThreeShareCausesNoElection(long seed) {
+    var world = World.threeRegions(seed);
+    List<Member> witness = world.witness(WEST);
+    Member leader = world.leaderOf(witness);
+    long term = leader.status().term();
+
+    witness.forEach(member -> member.machine().setSlowSyncs(350));
+    world.runFor(ofSeconds(10));
+    witness.forEach(member -> member.machine().setSlowSyncs(0));
+    witness.forEach(member -> member.machine().setCpuShare(0.1));
+    world.runFor(ofSeconds(10));
+
+    assertThat(leader.leads()).isTrue();
+    assertThat(leader.status().term()).isEqualTo(term);
+  }
+
+  @InWorlds
+  void anUnwellLeaderStaysWhileAFollowerIsDown(long seed) {
+    var world = World.threeRegions(seed);
+    List<Member> witness = world.witness(WEST);
+    Member leader = world.leaderOf(witness);
+    long term = leader.status().term();
+
+    witness.stream().filter(member -> member != leader).findFirst().orElseThrow().kill();
+    leader.machine().setSlowSyncs(350);
+    world.runFor(ofSeconds(10));
+
+    assertThat(leader.leads()).isTrue();
+    assertThat(leader.status().term()).isEqualTo(term);
+  }
+
+  @InWorlds
+  void aMemberThatHandedOverLeavesTheNextElectionToTheOthersWhileItIsUnwell(long seed) {
+    var world = World.threeRegions(seed);
+    List<Member> witness = world.witness(WEST);
+    Member unwell = world.leaderOf(witness);
+    unwell.machine().setSlowSyncs(100);
+
+    for (int election = 0; election < 5; election++) {
+      world.runFor(ofSeconds(5));
+      Member leader = world.leaderOf(witness);
+      assertThat(leader).isNotSameAs(unwell);
+      leader.restart();
+      assertThat(world.leaderOf(witness)).isNotSameAs(unwell);
+    }
+  }
+
+  private static void isolateFromServers(World world, Member member, List<Boolean> muteAndDeaf) {
+    List<Machine> servers = world.servers().stream().map(Node::machine).toList();
+    member.machine().isolate(servers::contains, muteAndDeaf.getFirst(), muteAndDeaf.getLast());
+  }
+
+  private static void assertReplacedInTime(long seed, Consumer<Machine> fault) {
+    var world = World.threeRegions(seed);
+    Member leader = world.leaderOf(world.witness(WEST));
+
+    assertServedThroughout(world, () -> fault.accept(leader.machine()));
+
+    assertThat(leader.leads()).isFalse();
+  }
+
+  /** For 10 s from the fault, commands are permitted, and each mint and login succeeds in time. */
+  private static void assertServedThroughout(World world, Runnable fault) {
+    Client west = world.region(WEST);
+    SignedIn job = west.signIn(MONITOR);
+    Shell open = west.logIn(job, ROUTER);
+    var shells = new ArrayList<Shell>();
+    for (int i = 0; i < 50; i++) {
+      shells.add(west.connect(job, ROUTER));
+    }
+
+    fault.run();
+    var attempts = new ArrayList<Attempt<?>>();
+    for (Shell shell : shells) {
+      attempts.add(open.runAt(west.server(), "show version"));
+      attempts.add(world.history().mint(west.server(), job, ROUTER).attempt());
+      attempts.add(shell.redeemAt(west.server()));
+      world.scheduler().runFor(200);
+    }
+
+    for (Attempt<?> attempt : attempts) {
+      attempt.awaitYes();
+      assertThat(attempt.endedMs() - attempt.beganMs())
+          .as("%s", attempt)
+          .isLessThan(LONGEST_WAIT_MS);
+    }
+  }
+}
