@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The lab's commands, each in its own process, on one lab that outlives them. */
 @Timeout(300)
@@ -129,11 +131,36 @@ class LabCommandIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "west, slow-disk --sync-ms -1",
+    "central, starve --cpu-share 0.002",
+    "east, isolate --from peers --one-way"
+  })
+  void aLeaderWithAHandicapIsReplaced(String region, String fault) throws Exception {
+    List<String> witness =
+        lab.file().region(region).stores().stream().map(LabFile.Member::id).toList();
+    String old = Patience.awaitValue(PATIENCE, () -> lab.leader(witness), () -> "no leader");
+    List<String> others = witness.stream().filter(id -> !id.equals(old)).toList();
+
+    succeeds((fault + " " + old).split(" "));
+    Patience.awaitValue(PATIENCE, () -> lab.leader(others), () -> old + " still leads");
+    succeeds("mend", old);
+
+    awaitState(region, "current");
+  }
+
   @Test
   void aMistakeGetsOneLineAndChangesNothing() throws Exception {
     assertThat(lab("kill", "east-server-0", "north-server-0"))
         .isEqualTo(new Launcher.Result(1, "latchkey: the lab has no process north-server-0\n"));
     assertThat(lab("cut", "north").output()).contains("not north").hasLineCount(1);
+    assertThat(lab("starve", "east-server-0", "--cpu-share", "5").output())
+        .contains("from 0.001 to 1")
+        .hasLineCount(1);
+    assertThat(lab("isolate", "east-server-0", "--from", "devices").output())
+        .contains("servers, peers or all")
+        .hasLineCount(1);
     assertThat(lab("up").output()).contains("a lab is running").hasLineCount(1);
     assertThat(lab.pid("east-server-0")).isPresent();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 import latchkey.drill.workload.Fault.Action;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,31 @@ class WorkloadFileTest {
     assertThat(faults.get(2))
         .extracting(Fault::action, Fault::reboot, Fault::lengthS)
         .containsExactly(Action.WIPE, true, 0.0);
+  }
+
+  @Test
+  void aHalfFailureTakesItsOwnKeysAndLastsUntilItIsUndone() throws IOException {
+    assertThat(firstFault("\"slow_disk\", \"sync_ms\": -1"))
+        .extracting(Fault::syncMs, Fault::lengthS)
+        .containsExactly(-1L, Double.POSITIVE_INFINITY);
+    assertThat(firstFault("\"isolate\", \"from\": \"peers\", \"one_way\": true"))
+        .extracting(Fault::from, Fault::oneWay)
+        .containsExactly(Optional.of(Fault.Side.PEERS), true);
+    assertThat(firstFault("\"starve\", \"cpu_share\": 0.05").cpuShare()).isEqualTo(0.05);
+
+    assertThatThrownBy(() -> firstFault("\"slow_disk\", \"sync_ms\": -0.5"))
+        .hasMessageContaining("sync_ms must be -1");
+    assertThatThrownBy(() -> firstFault("\"starve\", \"cpu_share\": 0"))
+        .hasMessageContaining("cpu_share must be at least");
+    assertThatThrownBy(() -> firstFault("\"isolate\""))
+        .hasMessageContaining("lacks the key \"from\"");
+  }
+
+  private Fault firstFault(String action) throws IOException {
+    String fault = "{\"at_s\": 1, \"region\": 0, \"role\": \"store\", \"do\": " + action + "},";
+    String text = Files.readString(STORM).replace("\"faults\": [", "\"faults\": [" + fault);
+    Path file = Files.writeString(dir.resolve("w.json"), text);
+    return WorkloadFile.read(file, 1, OptionalLong.empty()).faults().getFirst();
   }
 
   @Test
