@@ -104,6 +104,18 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrades:
+    post:
+      operationId: upgrade
+      summary: Commit this server's feature level. A conflict names the processes that do not support it, or did not answer. It is safe to repeat. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/UpgradeRequest"}}}
+      responses:
+        "200":
+          description: Every process supports the level. Unless this was a dry run, it is committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LevelReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/locks:
     get:
       operationId: locks
@@ -290,6 +302,17 @@ components:
       properties:
         request_id: {type: string, description: "Random, and the same in each retry."}
         dry_run: {type: boolean}
+    UpgradeRequest:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+    LevelReply:
+      type: object
+      description: An upgrade is due while the two differ.
+      required: [committed, supported]
+      properties:
+        committed: {type: integer}
+        supported: {type: integer, description: The newest feature level of the server that answers.}
     ChangesRequest:
       type: object
       required: [request_id]
@@ -477,6 +500,7 @@ components:
       properties:
         seen_from: {type: string}
         regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
+        level: {$ref: "#/components/schemas/LevelReply"}
     Region:
       type: object
       required: [name, state, processes]

@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: "{{ $labels.member }} answers no server of its region."
 
+      - alert: LatchkeyUpgradeDue
+        expr: min(latchkey_level_supported) > max(latchkey_level_committed)
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The new release's features stay off until an admin runs 'latchkey upgrade'."
+
       - alert: LatchkeyTokenReuse
         expr: increase(latchkey_redemptions_total{outcome="already_used"}[10m]) > 0
         labels: {severity: warning}

@@ -3,8 +3,12 @@ package latchkey.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** {@code GET /v1/cluster}: every region and process, as far as one server can see them. */
-public record ClusterReply(String seenFrom, List<Region> regions) {
+/**
+ * {@code GET /v1/cluster}: every region and process, as far as one server can see them.
+ *
+ * @param level absent if that server's release knows no feature levels
+ */
+public record ClusterReply(String seenFrom, List<Region> regions, @Nullable LevelReply level) {
   /**
    * A region, as its witness describes it.
    *

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import latchkey.client.NoAnswerException;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -38,13 +39,17 @@ final class Commands {
       description = "Show this help.")
   boolean help;
 
-  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Show the release and its feature level.")
   boolean version;
 
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"Latchkey " + Commands.class.getPackage().getImplementationVersion()};
+      String release = Commands.class.getPackage().getImplementationVersion();
+      return new String[] {"Latchkey " + release, "Feature level " + Level.NEWEST};
     }
   }
 
@@ -72,6 +77,7 @@ final class Commands {
     all.put("new", () -> new NewCommand());
     all.put("invite", () -> new InviteCommand());
     all.put("reseal", () -> new ResealCommand());
+    all.put("upgrade", () -> new UpgradeCommand());
     all.put("logins", () -> new LoginsCommand());
     all.put("policy", () -> new PolicyCommand());
     all.put("status", () -> new StatusCommand());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import latchkey.api.ClusterReply;
+import latchkey.api.LevelReply;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,16 @@ final class StatusCommand implements Callable<Integer> {
         text.append("  %-22s %-12s %s".formatted(node.id(), node.state(), notes).stripTrailing())
             .append('\n');
       }
+    }
+    LevelReply level = cluster.level();
+    if (level != null) {
+      text.append("Feature level ").append(level.committed()).append('.');
+      if (level.committed() < level.supported()) {
+        text.append(
+            " Level %d is due: once every process runs the new release, run 'latchkey upgrade'."
+                .formatted(level.supported()));
+      }
+      text.append('\n');
     }
     return text + "Seen from " + cluster.seenFrom() + ".";
   }

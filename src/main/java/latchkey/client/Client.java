@@ -24,6 +24,7 @@ import latchkey.api.ExplainRequest;
 import latchkey.api.InvitationReply;
 import latchkey.api.InvitationRequest;
 import latchkey.api.Json;
+import latchkey.api.LevelReply;
 import latchkey.api.LineSpec;
 import latchkey.api.LocksReply;
 import latchkey.api.LoginsQuery;
@@ -38,6 +39,7 @@ import latchkey.api.StatusReply;
 import latchkey.api.SubjectKind;
 import latchkey.api.TokenReply;
 import latchkey.api.TokenRequest;
+import latchkey.api.UpgradeRequest;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +146,13 @@ public final class Client {
 
   public CompletableFuture<ChangeReply> reseal(String credential, ResealRequest request) {
     return change(new Request("/v1/reseals", credential, Json.write(request), BULK_TIMEOUT));
+  }
+
+  /** Commits the feature level of the server that answers. It is safe to repeat. */
+  public CompletableFuture<LevelReply> upgrade(String credential, UpgradeRequest request) {
+    return call(
+        new Request("/v1/upgrades", credential, Json.write(request), BULK_TIMEOUT),
+        LevelReply.class);
   }
 
   private Request get(String path, @Nullable String credential) {

@@ -30,4 +30,11 @@ public record Surroundings(
       RandomGenerator random) {
     this(self, layout, settings, loop, link, random, new CommittedLevel());
   }
+
+  /** For requests that go before a level's commit, to processes that are known to support it. */
+  public Surroundings sendingAt(int coming) {
+    var fixed = new CommittedLevel();
+    fixed.follow(() -> coming);
+    return new Surroundings(self, layout, settings, loop, link, random, fixed);
+  }
 }

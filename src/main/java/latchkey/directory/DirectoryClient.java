@@ -11,6 +11,7 @@ import latchkey.feed.Want;
 import latchkey.link.Lane;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 
 /** How witnesses and servers ask the directory. Call it on the loop. */
@@ -73,6 +74,13 @@ public final class DirectoryClient {
     Lane lane = proposal instanceof Proposal.Stage ? Lane.BULK : Lane.LIVE;
     return Refused.ifUndecided(
         group.call(() -> new DirectoryRequest.Propose(proposal), reply, lane, DECISION_TIMEOUT_MS),
+        Refusal.UNKNOWN_OUTCOME);
+  }
+
+  /** Commits a feature level. This client must send at that level. */
+  public CompletableFuture<Saved> raise(SignIn by, int level) {
+    return Refused.ifUndecided(
+        group.call(new DirectoryRequest.Raise(by, level), Saved.class, DECISION_TIMEOUT_MS),
         Refusal.UNKNOWN_OUTCOME);
   }
 

@@ -15,4 +15,11 @@ sealed interface DirectoryCommand {
 
   /** Drops the marks that have been in force for longer than anything that they could kill. */
   record Prune(long markLifetimeMs) implements DirectoryCommand {}
+
+  /**
+   * Commits a feature level. It is logged at that level, which ends the way back to older releases,
+   * so it cannot be refused: the leader checks first.
+   */
+  @Since(2)
+  record Raise(int level) implements DirectoryCommand {}
 }

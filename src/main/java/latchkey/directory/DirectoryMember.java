@@ -102,6 +102,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.Fetch _ -> caller.kind() == Identity.Kind.STORE;
       case DirectoryRequest.CheckMajority _,
           DirectoryRequest.Propose _,
+          DirectoryRequest.Raise _,
           DirectoryRequest.ReadLocks _ ->
           caller.kind() == Identity.Kind.SERVER;
     };
@@ -119,6 +120,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           replica.barrier().thenApply(_ -> new Majority(replica.nowMs(), markIndex()));
       case DirectoryRequest.ReadLocks(Subject subject) ->
           replica.barrier().thenApply(_ -> state.locksOn(subject));
+      case DirectoryRequest.Raise raise -> replica.barrier().thenCompose(_ -> raise(raise));
       case DirectoryRequest.Propose(Proposal proposal) ->
           replica
               .submit(new DirectoryCommand.Proposed(proposal))
@@ -133,6 +135,13 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   @Override
   public long markIndex() {
     return state.mirror().index();
+  }
+
+  private CompletableFuture<Object> raise(DirectoryRequest.Raise raise) {
+    ChangeRules.checkAdmin(raise.by(), state.mirror().view(), replica.nowMs());
+    return replica
+        .submit(new DirectoryCommand.Raise(raise.level()), raise.level())
+        .thenCompose(saved -> appliedByAPeer((Saved) saved));
   }
 
   /** Once two members have applied a change, any two reveal it, even with no leader (P5, P6). */

@@ -1,8 +1,11 @@
 package latchkey.directory;
 
 import latchkey.feed.Want;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
+import latchkey.wire.Since;
 
 /** What other processes ask of a directory member. */
 sealed interface DirectoryRequest {
@@ -21,6 +24,19 @@ sealed interface DirectoryRequest {
 
   /** Gives {@link Locks}, as of some moment after it was asked. */
   record ReadLocks(Subject subject) implements DirectoryRequest {}
+
+  /**
+   * Commits a feature level that the sender has found every process to support. Gives {@link
+   * Saved}.
+   */
+  @Since(2)
+  record Raise(SignIn by, int level) implements DirectoryRequest {
+    public Raise {
+      if (level <= Level.FIRST || level > Level.NEWEST) {
+        throw new IllegalArgumentException("this release cannot commit level " + level);
+      }
+    }
+  }
 
   record Applied(long index) {}
 }

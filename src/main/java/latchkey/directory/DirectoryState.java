@@ -79,6 +79,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Proposed(Proposal proposal) -> decide(proposal);
       case DirectoryCommand.Found(Account admin, int level) ->
           isFounded() ? Done.DONE : found(admin, level);
+      case DirectoryCommand.Raise(int level) -> raise(level);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
     };
   }
@@ -101,8 +102,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   private Saved found(Account admin, int level) {
-    raise(level);
-    return publish(new Delta.Edited(admin.edits()));
+    publish(new Delta.Edited(admin.edits()));
+    return raise(level);
   }
 
   private Saved raise(int level) {

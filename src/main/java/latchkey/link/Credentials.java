@@ -8,9 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import javax.net.ssl.KeyManager;
@@ -25,8 +23,6 @@ import javax.net.ssl.TrustManagerFactory;
 public final class Credentials {
   /** Long enough for a cold process on a starved machine. */
   static final long HANDSHAKE_MS = 60_000;
-
-  private static final int PROTOCOL_VERSION = 1;
 
   private static final Executor HANDSHAKES =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("link-handshake", true));
@@ -71,17 +67,10 @@ public final class Credentials {
 
   /** Who is at the other end of a finished handshake. */
   static Identity peer(SSLEngine engine) throws IOException, GeneralSecurityException {
-    return IdentityName.in((X509Certificate) engine.getSession().getPeerCertificates()[0]);
-  }
-
-  /** The lane that a finished handshake agreed on. */
-  static Lane lane(SSLEngine engine) throws IOException {
-    for (Lane lane : Lane.values()) {
-      if (protocol(lane).equals(engine.getApplicationProtocol())) {
-        return lane;
-      }
-    }
-    throw new IOException("the peer does not speak link protocol " + PROTOCOL_VERSION);
+    Identity named =
+        IdentityName.in((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+    return new Identity(
+        named.id(), named.kind(), named.region(), Protocol.agreedBy(engine).level());
   }
 
   private SslHandler handler(Channel channel, boolean dialling, Lane... lanes) {
@@ -93,7 +82,7 @@ public final class Credentials {
     parameters.setNamedGroups(new String[] {"x25519"});
     parameters.setNeedClientAuth(true);
     parameters.setApplicationProtocols(
-        Arrays.stream(lanes).map(Credentials::protocol).toArray(String[]::new));
+        Protocol.offers(lanes).map(Protocol::name).toArray(String[]::new));
     engine.setSSLParameters(parameters);
     // Work for a connection that its dialler has given up is skipped, so a queue always drains.
     Executor work =
@@ -108,9 +97,5 @@ public final class Credentials {
     handler.setHandshakeTimeoutMillis(HANDSHAKE_MS);
     handler.setCloseNotifyFlushTimeoutMillis(100);
     return handler;
-  }
-
-  private static String protocol(Lane lane) {
-    return "latchkey/" + PROTOCOL_VERSION + "/" + lane.name().toLowerCase(Locale.ROOT);
   }
 }

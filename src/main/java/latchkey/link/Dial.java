@@ -16,6 +16,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Gets one connection to a process, on the background thread.
@@ -31,6 +32,7 @@ final class Dial {
   private final String processId;
   private final InetSocketAddress address;
   private final Lane lane;
+  private final Consumer<Identity> onReached;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
 
   /** The first is the one that is kept: the last to be heard from, or else the oldest. */
@@ -39,16 +41,26 @@ final class Dial {
   private boolean heardLately;
   private long elapsedMs;
 
-  private Dial(Credentials credentials, String processId, InetSocketAddress address, Lane lane) {
+  private Dial(
+      Credentials credentials,
+      String processId,
+      InetSocketAddress address,
+      Lane lane,
+      Consumer<Identity> onReached) {
     this.credentials = credentials;
     this.processId = processId;
     this.address = address;
     this.lane = lane;
+    this.onReached = onReached;
   }
 
   static Dial start(
-      Credentials credentials, String processId, InetSocketAddress address, Lane lane) {
-    var dial = new Dial(credentials, processId, address, lane);
+      Credentials credentials,
+      String processId,
+      InetSocketAddress address,
+      Lane lane,
+      Consumer<Identity> onReached) {
+    var dial = new Dial(credentials, processId, address, lane, onReached);
     dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
     Transport.BACKGROUND.execute(dial::tick);
     return dial;
@@ -150,13 +162,14 @@ final class Dial {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame)
         throws IOException, GeneralSecurityException {
-      String reached = Credentials.peer(tls.engine()).id();
-      if (!reached.equals(processId)) {
-        throw new IOException(address + " is " + reached);
+      Identity reached = Credentials.peer(tls.engine());
+      if (!reached.id().equals(processId)) {
+        throw new IOException(address + " is " + reached.id());
       }
       if (frame.type() != Frame.Type.WELCOME) {
         throw new IOException(frame.text());
       }
+      onReached.accept(reached);
       Channel channel = context.channel();
       channel.pipeline().remove(this).remove(Progress.class);
       if (!attempts.remove(channel) || !result.complete(channel)) {

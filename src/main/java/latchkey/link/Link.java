@@ -1,6 +1,7 @@
 package latchkey.link;
 
 import java.util.concurrent.CompletableFuture;
+import latchkey.wire.Level;
 
 /** Sends requests to other processes. A request is delivered at most once. */
 public interface Link {
@@ -11,4 +12,12 @@ public interface Link {
    *     the process's loop, and never before this method has returned to a caller on that loop.
    */
   CompletableFuture<byte[]> call(String processId, Lane lane, byte[] request, long timeoutMs);
+
+  /**
+   * The newest feature level that both this process and that one support, as of the last connection
+   * to it. On a link that only joins processes of one release, that is the release's own.
+   */
+  default int levelOf(String processId) {
+    return Level.NEWEST;
+  }
 }

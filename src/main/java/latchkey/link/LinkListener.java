@@ -19,6 +19,7 @@ import java.security.GeneralSecurityException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLHandshakeException;
@@ -32,10 +33,13 @@ public final class LinkListener implements AutoCloseable {
   private record Route(NettyLoop loop, Service service, Predicate<Identity> admits) {}
 
   private final Credentials credentials;
+  private final IntSupplier committedLevel;
   private final Map<Lane, Route> routes = new ConcurrentHashMap<>();
   private final ChannelGroup channels = new DefaultChannelGroup(Transport.BACKGROUND, true);
 
-  public LinkListener(Credentials credentials) {
+  /** A process that does not support the {@code committedLevel} is turned away, and told why. */
+  public LinkListener(Credentials credentials, IntSupplier committedLevel) {
+    this.committedLevel = committedLevel;
     this.credentials = credentials;
   }
 
@@ -96,17 +100,22 @@ public final class LinkListener implements AutoCloseable {
     public void userEventTriggered(ChannelHandlerContext context, Object event)
         throws IOException, GeneralSecurityException {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-        admit(context.channel(), Credentials.peer(engine), Credentials.lane(engine));
+        admit(context.channel(), Credentials.peer(engine), Protocol.agreedBy(engine).lane());
       }
     }
 
     private void admit(Channel channel, Identity caller, Lane lane) {
       Route route = routes.get(lane);
       if (route == null || !route.admits().test(caller)) {
-        var refusal = Frame.failure(0, "the " + lane + " lane is not open to " + caller.id());
-        channel
-            .writeAndFlush(refusal.encode(channel.alloc()))
-            .addListener(ChannelFutureListener.CLOSE);
+        refuse(channel, "the " + lane + " lane is not open to " + caller.id());
+        return;
+      }
+      int level = committedLevel.getAsInt();
+      if (caller.level() < level) {
+        refuse(
+            channel,
+            "the cluster has committed feature level %d, which %s does not support. Upgrade it"
+                .formatted(level, caller.id()));
         return;
       }
       Transport.move(
@@ -118,6 +127,12 @@ public final class LinkListener implements AutoCloseable {
             channel.pipeline().remove(this).addLast(new Frame.Decoder(), requests);
             writer.write(new Frame(Frame.Type.WELCOME, 0, new byte[0]));
           });
+    }
+
+    private static void refuse(Channel channel, String why) {
+      channel
+          .writeAndFlush(Frame.failure(0, why).encode(channel.alloc()))
+          .addListener(ChannelFutureListener.CLOSE);
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import latchkey.wire.Level;
 
 /** The link over mutual TLS, with one connection for each peer and lane, dialled on first use. */
 public final class TlsLink implements Link, AutoCloseable {
@@ -13,6 +14,7 @@ public final class TlsLink implements Link, AutoCloseable {
   private final Credentials credentials;
   private final Map<String, InetSocketAddress> addresses;
   private final Map<Route, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<String, Integer> levels = new ConcurrentHashMap<>();
 
   /**
    * @param addresses where this process dials each other one; an unresolved address is looked up at
@@ -43,8 +45,19 @@ public final class TlsLink implements Link, AutoCloseable {
                     processId + " (" + lane + ")",
                     loop,
                     lane,
-                    () -> Dial.start(credentials, processId, address, lane)))
+                    () ->
+                        Dial.start(
+                            credentials,
+                            processId,
+                            address,
+                            lane,
+                            peer -> levels.put(processId, peer.level()))))
         .call(request, timeoutMs);
+  }
+
+  @Override
+  public int levelOf(String processId) {
+    return levels.getOrDefault(processId, Level.FIRST);
   }
 
   @Override

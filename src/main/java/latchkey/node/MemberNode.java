@@ -76,7 +76,7 @@ public final class MemberNode {
       Function<ReplicatedLog, Service> logic)
       throws IOException, InterruptedException {
     // The listener outlasts the log, which needs it to hand over a leadership.
-    LinkListener listener = node.own(new LinkListener(node.credentials));
+    LinkListener listener = node.own(new LinkListener(node.credentials, node.around.level()::get));
     RaftLog log =
         node.own(
             RaftLog.open(

@@ -128,6 +128,10 @@ public final class Broker {
     return roster;
   }
 
+  public Upgrades upgrades() {
+    return new Upgrades(core);
+  }
+
   public Audit audit() {
     return core.audit;
   }
@@ -215,7 +219,6 @@ public final class Broker {
 
   private void follow() {
     new Follower(core.around, core.witness, core.mirror, new Leaseholder()).start();
-    logins.greetShards();
     openUnlessMoved(core.mirror.want());
   }
 

@@ -9,9 +9,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
-import latchkey.model.Layout;
 import latchkey.model.Line;
-import latchkey.model.LineKind;
 import latchkey.model.Names;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -91,28 +89,6 @@ public final class Logins {
                   () -> result.completeExceptionally(new Refused(Refusal.NO_STORE)));
           return result.whenComplete((_, _) -> timer.cancel());
         });
-  }
-
-  /**
-   * A shard remembers expired shells only from the first stop record that a server of this release
-   * sends it. So each of the region's is sent one at once, for nobody. Call it on the loop.
-   */
-  void greetShards() {
-    int region = core.around.layout().witnessOf(core.around.self().region()).region();
-    core.shards.keySet().stream().filter(shard -> shard.region() == region).forEach(this::greet);
-  }
-
-  private void greet(Layout.Shard shard) {
-    var nowhere = new Line("", "", "", "", LineKind.UNASKED);
-    var end = new StoreCommand.End(new StoreCommand.Stop(nowhere, "", Digest.of(""), 0), false);
-    requireNonNull(core.shards.get(shard))
-        .decide(0, () -> end, Done.class, STOP_TIMEOUT_MS)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                core.loop.schedule(Core.HOLD_MS, () -> greet(shard));
-              }
-            });
   }
 
   private CompletableFuture<Redemption> redeem(

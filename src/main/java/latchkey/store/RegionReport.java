@@ -2,12 +2,31 @@ package latchkey.store;
 
 import java.util.List;
 import latchkey.model.Standing;
+import latchkey.wire.Since;
 
-/** What a witness knows of its region. The servers are in order of id. */
+/**
+ * What a witness knows of its region. The servers are in order of id.
+ *
+ * @param ledForMs how long this member has led the witness, and so has been polled
+ */
 public record RegionReport(
-    Standing standing, long markIndex, long confirmationAgeMs, List<Server> servers) {
-  /** A server, as of its last poll. */
-  public record Server(String id, Standing standing, long markIndex, long silentForMs) {
+    Standing standing,
+    long markIndex,
+    long confirmationAgeMs,
+    List<Server> servers,
+    @Since(2) long ledForMs) {
+  /** How much longer until every live server has polled this leader. 0 or less once they have. */
+  public long incompleteForMs() {
+    return Server.SILENT_MS - ledForMs;
+  }
+
+  /**
+   * A server, as of its last poll.
+   *
+   * @param level the newest feature level that both it and the witness support
+   */
+  public record Server(
+      String id, Standing standing, long markIndex, long silentForMs, @Since(2) int level) {
     /** Several times the longest that a live server goes without polling its witness. */
     private static final long SILENT_MS = 3000;
 

@@ -19,7 +19,7 @@ import latchkey.runtime.Loop;
 
 /** What the first shard of a region does besides: it follows the directory, and renews leases. */
 final class Witness {
-  private record Polled(Standing standing, long markIndex, long atMs) {}
+  private record Polled(Standing standing, long markIndex, long atMs, int level) {}
 
   private static final long MAX_HOLD_MS = 500;
   private static final int NEWS_BYTES = 16 << 10;
@@ -38,6 +38,8 @@ final class Witness {
   private final Gate news;
 
   private long newsSeen;
+  private long ledReign = -1;
+  private long ledSinceMs;
 
   Witness(Surroundings around, Replica<StoreCommand> replica, StoreState state, Gate progress) {
     this.loop = around.loop();
@@ -52,6 +54,10 @@ final class Witness {
 
   void progressed() {
     rounds.progressed();
+    if (replica.isLeader() && ledReign != replica.reign()) {
+      ledReign = replica.reign();
+      ledSinceMs = loop.monotonicMs();
+    }
     if (newsSeen != newsCount()) {
       newsSeen = newsCount();
       news.recheck();
@@ -65,7 +71,8 @@ final class Witness {
   CompletableFuture<Renewal> poll(Identity caller, StoreRequest.Poll poll) {
     long arrivedAtMs = loop.monotonicMs();
     if (caller.kind() == Identity.Kind.SERVER) {
-      servers.put(caller.id(), new Polled(poll.standing(), poll.markIndex(), arrivedAtMs));
+      servers.put(
+          caller.id(), new Polled(poll.standing(), poll.markIndex(), arrivedAtMs, caller.level()));
     }
     boolean behind = poll.markIndex() < state.mirror.index();
     boolean eager =
@@ -106,13 +113,18 @@ final class Witness {
         (id, polled) ->
             listed.add(
                 new RegionReport.Server(
-                    id, polled.standing(), polled.markIndex(), now - polled.atMs())));
+                    id,
+                    polled.standing(),
+                    polled.markIndex(),
+                    now - polled.atMs(),
+                    polled.level())));
     Standing standing =
         Standing.of(
             now < rounds.leaseEndMs(),
             confirmationAgeMs() >= ceilingMs,
             rounds.isCut(confirmationAgeMs()));
-    return new RegionReport(standing, state.mirror.index(), confirmationAgeMs(), listed);
+    return new RegionReport(
+        standing, state.mirror.index(), confirmationAgeMs(), listed, now - ledSinceMs);
   }
 
   private long confirmationAgeMs() {

@@ -20,7 +20,12 @@ final class Source {
   static Source labelled(byte[] bytes) {
     var source = new Source(bytes, Level.FIRST);
     if (bytes.length > 0 && (bytes[0] & 1) == 1) {
-      source.level = -source.between(-Level.NEWEST, -Level.FIRST - 1);
+      source.level = -source.between(-Integer.MAX_VALUE, -Level.FIRST - 1);
+    }
+    if (source.level > Level.NEWEST) {
+      throw new MalformedException(
+          "this was written at feature level %d, and this release supports up to %d"
+              .formatted(source.level, Level.NEWEST));
     }
     return source;
   }

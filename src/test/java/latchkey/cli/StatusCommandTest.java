@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import latchkey.api.ClusterReply;
 import latchkey.api.ClusterReply.Region;
+import latchkey.api.LevelReply;
 import org.junit.jupiter.api.Test;
 
 class StatusCommandTest {
@@ -16,11 +17,14 @@ class StatusCommandTest {
             new Region("central", "stale", 0L, null, 0L, List.of()),
             new Region("east", "unreachable", null, null, null, List.of()));
 
-    assertThat(StatusCommand.describe(new ClusterReply("west-server-0", regions)).lines())
+    assertThat(
+            StatusCommand.describe(new ClusterReply("west-server-0", regions, new LevelReply(1, 2)))
+                .lines())
         .containsExactly(
             "west: cut, mark index 7, confirmed 1m30s ago, 3h58m to the ceiling",
             "central: stale, mark index 0, never confirmed",
             "east: unreachable",
+            "Feature level 1. Level 2 is due: once every process runs the new release, run 'latchkey upgrade'.",
             "Seen from west-server-0.");
   }
 }

@@ -105,7 +105,7 @@ class UserCommandsIT {
         .contains("taken.yaml is already there");
     assertThat(typing("a long p\uFFFDssword\n", 1, "new engineer dan --dir HOME").err())
         .contains("LC_ALL");
-    assertThat(run(0, "--version").out()).matches("Latchkey [0-9.]+\n");
+    assertThat(run(0, "--version").out()).matches("Latchkey [0-9.]+\nFeature level [0-9]+\n");
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,12 +42,13 @@ class TlsLinkTest {
   private final NettyLoop storeLoop = closeLater(new NettyLoop("store"));
   private final NettyLoop serverLoop = closeLater(new NettyLoop("server"));
   private volatile Service service = (_, request) -> completedFuture(request);
+  private volatile int committedLevel = Level.NEWEST;
   private LinkListener listener;
   private InetSocketAddress address;
 
   @BeforeEach
   void listen() throws IOException {
-    listener = closeLater(new LinkListener(credentials(STORE)));
+    listener = closeLater(new LinkListener(credentials(STORE), () -> committedLevel));
     listener.serve(storeLoop, (caller, request) -> service.handle(caller, request));
     listener.serveGroup(storeLoop, Set.of("west-store-0-1"), (_, body) -> completedFuture(body));
     address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -91,6 +93,24 @@ class TlsLinkTest {
     for (int i = 0; i < requests.size(); i++) {
       assertThat(replies.get(i).get()).isEqualTo(requests.get(i));
     }
+  }
+
+  @Test
+  void aDiallerLearnsWhichLevelItsPeerSupports() throws Exception {
+    var link = link(credentials(SERVER), address);
+    assertThat(link.levelOf(STORE.id())).as("before any connection").isEqualTo(Level.FIRST);
+
+    call(link, "hi", PATIENT_MS).get();
+
+    assertThat(link.levelOf(STORE.id())).isEqualTo(Level.NEWEST);
+  }
+
+  @Test
+  void aProcessBelowTheCommittedLevelIsToldWhyItIsTurnedAway() throws IOException {
+    committedLevel = Level.NEWEST + 1;
+
+    assertThat(failureOf(call(link(credentials(SERVER), address), "hi", PATIENT_MS)))
+        .hasMessageContaining("committed feature level " + committedLevel);
   }
 
   @Test

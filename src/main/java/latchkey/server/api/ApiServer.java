@@ -34,6 +34,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new CredentialEndpoints(broker).all());
     endpoints.addAll(new LoginEndpoints(broker).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());
+    endpoints.addAll(new UpgradeEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());
     return new ApiServer(
         changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));

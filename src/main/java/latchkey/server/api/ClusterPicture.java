@@ -3,20 +3,24 @@ package latchkey.server.api;
 import java.util.ArrayList;
 import latchkey.api.ClusterReply;
 import latchkey.api.ClusterReply.Node;
+import latchkey.api.LevelReply;
 import latchkey.consensus.MemberStatus;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.server.ConfirmationAge;
 import latchkey.server.Survey;
 import latchkey.store.RegionReport;
+import latchkey.wire.Level;
 
 /** Lays a survey over the layout, so that what did not answer shows as unreachable. */
 record ClusterPicture(Layout layout, Settings settings, Survey survey) {
   private static final String UNREACHABLE = "unreachable";
 
-  ClusterReply seenFrom(String processId) {
+  ClusterReply seenFrom(String processId, int level) {
     return new ClusterReply(
-        processId, layout.regions().stream().map(region -> region(region.name())).toList());
+        processId,
+        layout.regions().stream().map(region -> region(region.name())).toList(),
+        new LevelReply(level, Level.NEWEST));
   }
 
   private ClusterReply.Region region(String name) {

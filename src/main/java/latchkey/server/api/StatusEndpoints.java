@@ -51,6 +51,6 @@ record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
             survey ->
                 Bodies.reply(
                     new ClusterPicture(broker.layout(), broker.settings(), survey)
-                        .seenFrom(processId)));
+                        .seenFrom(processId, broker.view().level())));
   }
 }

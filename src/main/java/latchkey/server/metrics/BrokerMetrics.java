@@ -8,6 +8,7 @@ import latchkey.model.Standing;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
+import latchkey.wire.Level;
 
 /** The series that are read from a broker. A scrape itself never asks another process. */
 public final class BrokerMetrics {
@@ -25,6 +26,14 @@ public final class BrokerMetrics {
         broker.authorizer()::permits,
         "outcome",
         "ok");
+    metrics.gauge(
+        "latchkey_level_committed",
+        "The feature level that this server knows to be committed.",
+        () -> broker.view().level());
+    metrics.gauge(
+        "latchkey_level_supported",
+        "The newest feature level that this server supports.",
+        () -> Level.NEWEST);
     registerLease(metrics, broker, region);
     registerMembers(metrics, broker, loop, region);
   }

@@ -46,7 +46,7 @@ final class TestMember implements ReplicatedLog.Listener {
       throws IOException {
     id = credentials.identity().id();
     loop = new NettyLoop(id, failure::complete);
-    listener = new LinkListener(credentials);
+    listener = new LinkListener(credentials, () -> Level.FIRST);
     var level = new CommittedLevel();
     level.follow(() -> Level.NEWEST);
     var host =

@@ -16,6 +16,7 @@ import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
 import latchkey.store.RegionReport;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 /** A region that starts for the first time without a directory majority. */
@@ -52,9 +53,10 @@ class NeverConfirmedTest {
                 new Layout.Region("central", 1),
                 new Layout.Region("east", 1)));
     var survey =
-        new Survey(Map.of(), Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of())));
+        new Survey(
+            Map.of(), Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0)));
     return new ClusterPicture(layout, SETTINGS, survey)
-        .seenFrom("east-server-0")
+        .seenFrom("east-server-0", Level.NEWEST)
         .regions()
         .getFirst();
   }

@@ -25,6 +25,7 @@ import latchkey.api.SignInRequest;
 import latchkey.api.StatusReply;
 import latchkey.api.TokenReply;
 import latchkey.api.TokenRequest;
+import latchkey.api.UpgradeRequest;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,7 @@ class OpenApiTest {
         MarksRequest.class,
         ChangesRequest.class,
         ResealRequest.class,
+        UpgradeRequest.class,
         ChangeReply.class,
         LocksReply.class,
         LoginsReply.class,

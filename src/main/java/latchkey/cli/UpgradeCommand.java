@@ -1,0 +1,37 @@
+package latchkey.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import latchkey.api.LevelReply;
+import latchkey.api.UpgradeRequest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code latchkey upgrade}. */
+@Command(
+    description = "Commit the new release's feature level, once every process runs that release.",
+    footer = "%nAfter this the old release cannot be put back. The command is safe to repeat.")
+final class UpgradeCommand implements Callable<Integer> {
+  @Option(names = "--dry-run", description = "Check every process, but commit nothing.")
+  private boolean dryRun;
+
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    try (Connection connection = cluster.connect()) {
+      LevelReply level =
+          Connection.await(
+              connection.client().upgrade(connection.credential(), new UpgradeRequest(dryRun)));
+      output.report(
+          level,
+          level.committed() == level.supported()
+              ? "Feature level %d is committed.".formatted(level.committed())
+              : "Every process supports feature level %d. This was a dry run, so the cluster stays at %d."
+                  .formatted(level.supported(), level.committed()));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,138 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import latchkey.consensus.Surroundings;
+import latchkey.directory.DirectoryClient;
+import latchkey.directory.Saved;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.store.RegionReport;
+import latchkey.store.StoreClient;
+import latchkey.wire.Level;
+
+/**
+ * Commits this release's feature level, once every known process supports it. Those are the members
+ * in the layout, and the servers that have polled a witness. Any thread may call it.
+ */
+public final class Upgrades {
+  /** For two machines whose clocks run at slightly different rates. */
+  private static final long MARGIN_MS = 100;
+
+  private final Core core;
+  private final Surroundings ahead;
+
+  Upgrades(Core core) {
+    this.core = core;
+    ahead = core.around.sendingAt(Level.NEWEST);
+  }
+
+  /** Fails with {@link Refusal#CONFLICT}, naming each process in the way, unless there is none. */
+  public CompletableFuture<Void> check() {
+    return core.loop.call(this::requireSupport);
+  }
+
+  /** May be repeated. It fails as {@link #check} does, or as any change to the directory may. */
+  public CompletableFuture<Saved> commit(SignIn by, String source) {
+    return core.audited(
+        core.loop.call(
+            () ->
+                requireSupport()
+                    .thenCompose(_ -> new DirectoryClient(ahead).raise(by, Level.NEWEST))
+                    .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved))),
+        "upgrade",
+        saved -> List.of("index", Long.toString(saved.index())),
+        "sign_in",
+        by.subject().id(),
+        "level",
+        Integer.toString(Level.NEWEST),
+        "source",
+        source);
+  }
+
+  private CompletableFuture<Void> requireSupport() {
+    return joined(core.around.layout().regions().stream().map(region -> obstaclesIn(region.name())))
+        .thenAccept(
+            obstacles -> {
+              if (!obstacles.isEmpty()) {
+                throw new Refused(
+                    Refusal.CONFLICT,
+                    "Feature level %d cannot be committed until every process supports it: %s."
+                        .formatted(Level.NEWEST, String.join("; ", obstacles)));
+              }
+            });
+  }
+
+  /**
+   * Only a witness of this release can tell the levels of its servers, so the members come first.
+   */
+  private CompletableFuture<List<String>> obstaclesIn(String region) {
+    Layout layout = core.around.layout();
+    return joined(layout.membersIn(region).stream().map(this::obstaclesOf))
+        .thenCompose(
+            members ->
+                members.isEmpty()
+                    ? completeReport(new StoreClient(ahead, layout.witnessOf(region)))
+                        .thenApply(Upgrades::obstaclesAmong)
+                        .exceptionally(_ -> List.of("the witness of " + region + " did not answer"))
+                    : completedFuture(members));
+  }
+
+  private CompletableFuture<List<String>> obstaclesOf(String member) {
+    return core.directory
+        .describe(member)
+        .handle(
+            (_, failure) -> obstacles(member, failure == null, core.around.link().levelOf(member)));
+  }
+
+  /** A witness that has only just changed its leader does not know its servers yet. */
+  private CompletableFuture<RegionReport> completeReport(StoreClient witness) {
+    return witness
+        .report()
+        .thenCompose(
+            first -> {
+              if (first.incompleteForMs() <= 0) {
+                return completedFuture(first);
+              }
+              var waited = new CompletableFuture<Void>();
+              core.loop.schedule(first.incompleteForMs() + MARGIN_MS, () -> waited.complete(null));
+              return waited.thenCompose(_ -> witness.report());
+            })
+        .thenApply(
+            report -> {
+              if (report.incompleteForMs() > 0) {
+                throw new Refused(Refusal.NO_STORE);
+              }
+              return report;
+            });
+  }
+
+  private static List<String> obstaclesAmong(RegionReport report) {
+    var found = new ArrayList<String>();
+    report
+        .servers()
+        .forEach(each -> found.addAll(obstacles(each.id(), !each.isSilent(), each.level())));
+    return found;
+  }
+
+  private static List<String> obstacles(String process, boolean answered, int level) {
+    if (!answered) {
+      return List.of(process + " did not answer");
+    }
+    return level < Level.NEWEST ? List.of(process + " supports only level " + level) : List.of();
+  }
+
+  private static CompletableFuture<List<String>> joined(
+      Stream<CompletableFuture<List<String>>> lists) {
+    return lists.reduce(
+        completedFuture(List.of()),
+        (some, more) ->
+            some.thenCombine(more, (a, b) -> Stream.concat(a.stream(), b.stream()).toList()));
+  }
+}
