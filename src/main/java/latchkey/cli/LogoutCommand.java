@@ -20,7 +20,8 @@ import picocli.CommandLine.Mixin;
 
 /** {@code latchkey logout}. */
 @Command(
-    description = "Revoke your sign-in, with its tokens and logins, and delete it from disk.",
+    description =
+        "Revoke your sign-in, even an expired one, with its tokens and logins, and delete it from disk.",
     footer = {
       "",
       "Unless the revocation is saved (exit 0), the sign-in stays on disk so that you can try again."
@@ -29,7 +30,10 @@ final class LogoutCommand implements Callable<Integer> {
   private static final Set<String> ALREADY_DEAD =
       Set.of(Refusal.REVOKED.code(), Refusal.LOCKED.code());
 
-  /** The directory takes no change from these, though a login that they opened may still live. */
+  /**
+   * Refusals that leave the sign-in's logins alive, and that no retry will change. Only a server of
+   * an older release refuses a logout for its expiry.
+   */
   private static final Set<String> UNUSABLE =
       Set.of(Refusal.SIGN_IN_EXPIRED.code(), Refusal.BAD_SIGN_IN.code());
 
@@ -59,10 +63,11 @@ final class LogoutCommand implements Callable<Integer> {
               .mark(signIn.credential(), new MarksRequest(Client.newRequestId(), List.of(mark))));
     } catch (ProblemException e) {
       if (UNUSABLE.contains(e.problem().code())) {
-        output.warn(
-            "The sign-in is no longer valid, so nothing was revoked. Its open logins go on unless an admin revokes "
-                + signIn.id());
-      } else if (!ALREADY_DEAD.contains(e.problem().code())) {
+        String why =
+            "the cluster does not take this sign-in, so nothing was revoked. Its open logins go on unless an admin revokes ";
+        return new ChangeReply(Outcome.REFUSED, null, null, why + signIn.id());
+      }
+      if (!ALREADY_DEAD.contains(e.problem().code())) {
         throw e;
       }
       return new ChangeReply(Outcome.SAVED, null, null, null);

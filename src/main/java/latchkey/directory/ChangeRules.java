@@ -46,8 +46,11 @@ public final class ChangeRules {
     if (!locks.standing().isEmpty() && !locks.standing().contains(unlock.lock())) {
       throw new Refused(
           Refusal.CONFLICT,
-          "The lock on %s is %s, not %d."
-              .formatted(unlock.subject().id(), locks.standing(), unlock.lock()));
+          unlock.lock() == 0
+              ? "The lock on %s may be newer than this unlock. Look at it, and unlock again."
+                  .formatted(unlock.subject().id())
+              : "The lock on %s is %s, not %d."
+                  .formatted(unlock.subject().id(), locks.standing(), unlock.lock()));
     }
   }
 

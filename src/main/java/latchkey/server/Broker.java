@@ -53,6 +53,7 @@ public final class Broker {
   private final Enrolments enrolments;
   private final Roster roster;
   private final Lag lag;
+  private final Arrivals arrivals;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
@@ -62,6 +63,7 @@ public final class Broker {
     this.cache = cache;
     this.passwordPool = passwordPool;
     lag = new Lag(core.loop);
+    arrivals = new Arrivals(core.loop);
     signIns = new SignIns(core, passwordPool);
     mints = new Mints(core);
     logins = new Logins(core, cache);
@@ -118,6 +120,10 @@ public final class Broker {
 
   public Authorizer authorizer() {
     return authorizer;
+  }
+
+  public Arrivals arrivals() {
+    return arrivals;
   }
 
   public Changes changes() {
@@ -238,12 +244,14 @@ public final class Broker {
     @Override
     public CompletableFuture<?> accept(Page page) {
       core.mirror.accept(page);
+      arrivals.reached(core.mirror.index());
       core.progress.recheck();
       return completedFuture(Done.DONE);
     }
 
     @Override
     public void renewed(Renewal renewal, long sentAtMs) {
+      arrivals.reached(core.mirror.index());
       core.lease.renew(renewal, sentAtMs);
       // Past the ceiling no other server would do better, and a closed port refuses nothing.
       if (core.lease.standing() != Standing.UNSURE) {

@@ -33,7 +33,17 @@ import latchkey.wire.Codec;
  * sent; or with {@link Refusal#UNKNOWN_OUTCOME}; or with the directory's reason for declining it.
  */
 public final class Changes {
-  public static final int MAX_EDITS = 1_000_000;
+
+  /**
+   * What a change is planned on.
+   *
+   * @param index that of the view, or an earlier one for a request that is late
+   */
+  public record Basis(View view, long index) {
+    public boolean isLate() {
+      return index < view.index();
+    }
+  }
 
   private record MarkList(List<Mark> marks) {}
 
@@ -53,8 +63,14 @@ public final class Changes {
 
   /** All or nothing. {@code reasons} go to the audit log, one for each mark. */
   public CompletableFuture<Saved> mark(
-      String credential, String requestId, List<Mark> marks, List<String> reasons, String source) {
-    Optional<SignIn> by = SignIn.verify(credential, core.keyring);
+      String credential,
+      String requestId,
+      List<Mark> marks,
+      List<String> reasons,
+      String source,
+      Arrival arrival) {
+    Optional<SignIn> by =
+        SignIn.verify(credential, core.keyring).map(signIn -> forLogout(signIn, marks));
     Digest content = Digest.of(MARKS.encode(new MarkList(marks)));
     CompletableFuture<Saved> result =
         change(
@@ -63,9 +79,9 @@ public final class Changes {
             content,
             origin -> {
               checkMarks(origin.by(), marks);
-              return core.directory
-                  .checkMajority()
-                  .thenCompose(_ -> withLocksNamed(marks))
+              return arrival
+                  .waitFor(core.directory.checkMajority())
+                  .thenCompose(_ -> withLocksNamed(marks, arrival))
                   .thenApply(named -> new Proposal.WriteMarks(origin, named));
             });
     return audited(result, by, requestId, "marks", marks.size(), source)
@@ -123,8 +139,13 @@ public final class Changes {
   }
 
   /** A view that has every change saved before this call, or {@link Refusal#NO_MAJORITY}. */
-  public CompletableFuture<View> latest() {
-    return core.loop.call(() -> core.directory.checkMajority().thenCompose(this::viewAt));
+  public CompletableFuture<Basis> latest(Arrival arrival) {
+    return core.loop.call(
+        () ->
+            arrival
+                .waitFor(core.directory.checkMajority())
+                .thenCompose(this::viewAt)
+                .thenApply(view -> new Basis(view, arrival.limit(view.index()))));
   }
 
   /** Call it on the loop. */
@@ -170,6 +191,18 @@ public final class Changes {
     return core.directory.propose(proposal, Saved.class);
   }
 
+  /**
+   * A sign-in's logins outlive it, so it may revoke itself however old it is. For that one mark,
+   * and for nothing else, neither its expiry nor the horizon counts against it.
+   */
+  private SignIn forLogout(SignIn by, List<Mark> marks) {
+    if (!marks.equals(List.of(Mark.revoke(by.subject())))) {
+      return by;
+    }
+    long epoch = Math.max(by.epoch(), core.view().marks().horizon());
+    return new SignIn(by.principal(), by.serial(), by.keySerial(), epoch, Long.MAX_VALUE);
+  }
+
   private void checkMarks(SignIn by, List<Mark> marks) {
     if (marks.isEmpty() || marks.size() > Mark.MAX_PER_CHANGE) {
       throw Refused.invalid("A request holds 1 to " + Mark.MAX_PER_CHANGE + " marks.");
@@ -187,21 +220,24 @@ public final class Changes {
   }
 
   /** An unlock is bound to its lock before it is sent, so that however late it lifts no other. */
-  private CompletableFuture<List<Mark>> withLocksNamed(List<Mark> marks) {
-    List<CompletableFuture<List<Mark>>> each = marks.stream().map(this::withLocksNamed).toList();
+  private CompletableFuture<List<Mark>> withLocksNamed(List<Mark> marks, Arrival arrival) {
+    List<CompletableFuture<List<Mark>>> each =
+        marks.stream().map(mark -> withLocksNamed(mark, arrival)).toList();
     return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> each.stream().flatMap(named -> named.resultNow().stream()).toList());
   }
 
-  private CompletableFuture<List<Mark>> withLocksNamed(Mark mark) {
+  /** An unlock that stays unbound lifts nothing: the directory refuses it if any lock stands. */
+  private CompletableFuture<List<Mark>> withLocksNamed(Mark mark, Arrival arrival) {
     if (!namesNoLock(mark)) {
       return completedFuture(List.of(mark));
     }
-    return core.directory
-        .locksOn(mark.subject())
+    return arrival
+        .waitFor(core.directory.locksOn(mark.subject()))
         .thenApply(
             locks ->
                 locks.standing().isEmpty()
+                        || locks.standing().stream().anyMatch(lock -> lock > arrival.limit(lock))
                     ? List.of(mark)
                     : locks.standing().stream()
                         .map(lock -> new Mark(mark.kind(), mark.subject(), lock))

@@ -19,9 +19,7 @@ final class Chunks {
 
   /** At least one chunk. Throws {@link Refused} for an edit that no directory could take. */
   static List<List<Edit>> of(List<Edit> edits, Layout layout) {
-    if (edits.size() > Changes.MAX_EDITS) {
-      throw Refused.invalid("A change holds at most " + Changes.MAX_EDITS + " records.");
-    }
+
     var chunks = new ArrayList<List<Edit>>();
     int from = 0;
     int bytes = 0;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.directory.CodeSteps;
+import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
@@ -48,17 +49,22 @@ public final class Enrolments {
   }
 
   /** Changes nothing: a password that the engineer has works until the invitation is used. */
-  public CompletableFuture<Invitation> invite(String credential, String user, String source) {
+  public CompletableFuture<Invitation> invite(
+      String credential, String user, String source, Arrival arrival) {
     Optional<SignIn> by = SignIn.verify(credential, core.keyring);
     CompletableFuture<Invitation> result =
         core.loop.call(
             () -> {
               core.signInOf(credential);
-              return present()
-                  .thenApply(
+              return arrival
+                  .waitFor(core.directory.checkMajority())
+                  .thenCompose(this::presentAt)
+                  .thenCompose(
                       now ->
-                          invite(
-                              signIns.authenticateAdmin(credential), Names.principal(user), now));
+                          signIns
+                              .judgeAdmin(credential)
+                              .thenApply(
+                                  admin -> invite(admin, Names.principal(user), now, arrival)));
             });
     return core.audited(
         result,
@@ -95,7 +101,12 @@ public final class Enrolments {
         source);
   }
 
-  private Invitation invite(SignIn by, String name, Present now) {
+  private Invitation invite(SignIn by, String name, Present now, Arrival arrival) {
+    if (arrival.limit(now.view().index()) < now.view().index()) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "This request was held up, and the directory has changed meanwhile. Invite again.");
+    }
     Account account = now.view().estate().accounts().get(name);
     if (account == null || account.principal().kind() != Principal.Kind.ENGINEER) {
       throw new Refused(
@@ -173,10 +184,10 @@ public final class Enrolments {
   }
 
   private CompletableFuture<Present> present() {
-    return core.directory
-        .checkMajority()
-        .thenCompose(
-            majority ->
-                changes.viewAt(majority).thenApply(view -> new Present(view, majority.timeMs())));
+    return core.directory.checkMajority().thenCompose(this::presentAt);
+  }
+
+  private CompletableFuture<Present> presentAt(Majority majority) {
+    return changes.viewAt(majority).thenApply(view -> new Present(view, majority.timeMs()));
   }
 }

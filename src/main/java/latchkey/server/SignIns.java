@@ -23,6 +23,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
 import latchkey.model.SignIn;
+import latchkey.model.Standing;
 import latchkey.model.Totp;
 
 /** Turns a password and a code, or a job's key, into a sign-in (P3, P4). Any thread may call it. */
@@ -78,7 +79,7 @@ public final class SignIns {
                       _ ->
                           throttled(
                               Digest.of(source + ' ' + name),
-                              () -> judge(name, password, code, requestId)));
+                              () -> tryCode(name, password, code, requestId)));
             }),
         "user",
         core.loggable(name),
@@ -95,8 +96,51 @@ public final class SignIns {
     };
   }
 
+  /**
+   * The sign-in, if it is live by marks and a time that a lease vouches for. A region past the
+   * ceiling will do, since this is how an operator sees that it is.
+   */
+  public CompletableFuture<SignIn> judge(String credential) {
+    return core.loop.call(
+        () -> {
+          core.signInOf(credential);
+          return core.lease
+              .await(Core.HOLD_MS)
+              .thenApply(
+                  standing -> {
+                    if (standing == Standing.UNSURE) {
+                      throw new Refused(standing.refusal());
+                    }
+                    return authenticate(credential);
+                  });
+        });
+  }
+
+  /**
+   * The sign-in, if under a lease it is live and an admin's. Every admin request that the directory
+   * does not judge passes here, once all of it has been read. Completes on the loop.
+   */
+  public CompletableFuture<SignIn> judgeAdmin(String credential) {
+    return core.loop.call(
+        () -> {
+          core.signInOf(credential);
+          return core.lease.require(Core.HOLD_MS).thenApply(_ -> authenticateAdmin(credential));
+        });
+  }
+
+  /** The same, and the refusal of a true sign-in is audited as this event. */
+  public CompletableFuture<SignIn> judgeAdmin(String credential, String event, String source) {
+    return judgeAdmin(credential)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                auditRefusal(credential, event, source, Refused.reasonOf(failure));
+              }
+            });
+  }
+
   /** The sign-in, unless this server knows it to be dead; then it throws {@link Refused}. */
-  public SignIn authenticate(String credential) {
+  private SignIn authenticate(String credential) {
     SignIn signIn = core.signInOf(credential);
     Refusal refusal = core.view().marks().againstUse(signIn, core.lease.timeMs());
     if (refusal != null) {
@@ -105,7 +149,10 @@ public final class SignIns {
     return signIn;
   }
 
-  /** The same, and it must be an admin's. The directory checks again before any change. */
+  /**
+   * The same, and it must be an admin's. With no lease this proves nothing: it serves to turn a
+   * stranger away before reading a body.
+   */
   public SignIn authenticateAdmin(String credential) {
     SignIn signIn = authenticate(credential);
     if (!core.view().estate().isAdmin(signIn.principal())) {
@@ -116,14 +163,26 @@ public final class SignIns {
 
   /** The same, for a request that is turned away unread. That of a true sign-in is audited. */
   public void admitAdmin(String credential, String event, String source) {
-    String by = core.signInOf(credential).subject().id();
     try {
       authenticateAdmin(credential);
     } catch (Refused refused) {
-      core.audit.record(
-          event, "outcome", refused.refusal().code(), "sign_in", by, "source", source);
+      auditRefusal(credential, event, source, refused.refusal());
       throw refused;
     }
+  }
+
+  private void auditRefusal(String credential, String event, String source, Refusal refusal) {
+    SignIn.verify(credential, core.keyring)
+        .ifPresent(
+            by ->
+                core.audit.record(
+                    event,
+                    "outcome",
+                    refusal.code(),
+                    "sign_in",
+                    by.subject().id(),
+                    "source",
+                    source));
   }
 
   private SignIn trade(Optional<JobKey> parsed) {
@@ -170,7 +229,7 @@ public final class SignIns {
                         }));
   }
 
-  private CompletableFuture<SignIn> judge(
+  private CompletableFuture<SignIn> tryCode(
       String name, String password, String code, String requestId) {
     Account account = core.view().estate().accounts().get(name);
     Optional<Enrolment> enrolment = account == null ? Optional.empty() : account.enrolment();

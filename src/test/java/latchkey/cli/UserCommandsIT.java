@@ -88,8 +88,8 @@ class UserCommandsIT {
     Path saved = home.resolve("sign-in.json");
     Files.writeString(saved, Files.readString(saved).replace("lk1.", "lk1.AAAA"));
 
-    assertThat(run(0, "logout").err()).contains("nothing was revoked", id);
-    assertThat(saved).doesNotExist();
+    assertThat(run(3, "logout").out()).contains("nothing was revoked", id);
+    assertThat(saved).exists();
   }
 
   @Test

@@ -9,6 +9,9 @@ import latchkey.api.Json;
 import latchkey.api.Outcome;
 import latchkey.api.ShapeErrors;
 import latchkey.model.Refused;
+import latchkey.server.Arrival;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
 import tools.jackson.core.JacksonException;
@@ -29,6 +32,10 @@ final class Bodies {
     } catch (JacksonException e) {
       throw Refused.invalid(ShapeErrors.describe(e));
     }
+  }
+
+  static Arrival arrival(Call call, Broker broker) {
+    return broker.arrivals().of(call.waitedMs(), call::wasHeldUp);
   }
 
   static Reply reply(Object value) {

@@ -36,6 +36,8 @@ import latchkey.model.Mark;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Resealing;
+import latchkey.model.Subject;
+import latchkey.server.Arrival;
 import latchkey.server.Broker;
 import latchkey.server.Changes;
 import latchkey.server.api.http.Call;
@@ -110,7 +112,13 @@ final class ChangeEndpoints implements AutoCloseable {
     flaws.rejectIfAny();
     return broker
         .changes()
-        .mark(credential, Specs.requestId(request.requestId()), marks, reasons, call.source())
+        .mark(
+            credential,
+            Specs.requestId(request.requestId()),
+            marks,
+            reasons,
+            call.source(),
+            Bodies.arrival(call, broker))
         .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), null, null));
   }
 
@@ -161,57 +169,78 @@ final class ChangeEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<ChangeReply> edit(Call call, Editing editing) {
-    return broker
-        .changes()
-        .latest()
-        .thenComposeAsync(view -> edit(call, editing, view, MAX_PLANS), changeWorker);
+    Arrival arrival = Bodies.arrival(call, broker);
+    return basis(call, arrival)
+        .thenComposeAsync(basis -> edit(call, arrival, editing, basis, MAX_PLANS), changeWorker);
   }
 
-  /** The directory refuses a plan that another change has overtaken. It is then made again. */
+  /** A plan's diff and its errors show the estate, so its admin is judged before it is made. */
+  private CompletableFuture<Changes.Basis> basis(Call call, Arrival arrival) {
+    return broker
+        .changes()
+        .latest(arrival)
+        .thenCompose(
+            basis ->
+                broker
+                    .signIns()
+                    .judgeAdmin(call.bearer(), "change", call.source())
+                    .thenApply(_ -> basis));
+  }
+
+  /**
+   * The directory refuses a plan that another change has overtaken. It is then made again, unless
+   * the request is late: the other change may be its sender's second thought.
+   */
   private CompletableFuture<ChangeReply> edit(
-      Call call, Editing editing, View view, int plansLeft) {
+      Call call, Arrival arrival, Editing editing, Changes.Basis basis, int plansLeft) {
+    View view = basis.view();
     Planned plan = editing.planner().apply(view);
     Diff diff = plan.diff();
     if (editing.dryRun()) {
       return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
     }
-    Changes changes = broker.changes();
-    return changes
+    return broker
+        .changes()
         .apply(
             call.bearer(),
             editing.requestId(),
             editing.content(),
-            view.index(),
+            basis.index(),
             plan.edits(),
             call.source())
         .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), diff, null))
         .exceptionallyCompose(
             failure -> {
               Refused refused = Refused.in(failure);
-              if (refused == null || refused.refusal() != Refusal.CONFLICT || plansLeft == 1) {
+              if (refused == null
+                  || refused.refusal() != Refusal.CONFLICT
+                  || plansLeft == 1
+                  || basis.isLate()) {
                 return failedFuture(failure);
               }
-              return changes
-                  .latest()
+              return basis(call, arrival)
                   .thenComposeAsync(
                       now ->
-                          now.estate() == view.estate()
+                          now.view().estate() == view.estate()
                               ? failedFuture(failure)
-                              : edit(call, editing, now, plansLeft - 1),
+                              : edit(call, arrival, editing, now, plansLeft - 1),
                       changeWorker);
             });
   }
 
   private CompletableFuture<Reply> locks(Call call) {
-    broker.signIns().authenticateAdmin(call.bearer());
-    Map<String, List<String>> query = call.query();
+    return broker
+        .signIns()
+        .judgeAdmin(call.bearer())
+        .thenCompose(_ -> broker.changes().locksOn(subjectIn(call.query())))
+        .thenApplyAsync(ChangeEndpoints::reply, markWorker);
+  }
+
+  private static Subject subjectIn(Map<String, List<String>> query) {
     for (SubjectKind kind : SubjectKind.values()) {
       List<String> names = query.getOrDefault(kind.field(), List.of());
       if (query.size() == 1 && names.size() == 1) {
-        return broker
-            .changes()
-            .locksOn(Specs.subject(kind, names.getFirst()))
-            .thenApplyAsync(ChangeEndpoints::reply, markWorker);
+        return Specs.subject(kind, names.getFirst());
       }
     }
     throw Refused.invalid("Give exactly one of the parameters principal, device and key.");

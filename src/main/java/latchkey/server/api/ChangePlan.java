@@ -27,6 +27,8 @@ import latchkey.model.Refused;
 
 /** The edits that a request asks for, checked against an estate, and the difference they make. */
 final class ChangePlan {
+  static final int MAX_RECORDS = 1_000_000;
+
   private final Estate before;
   private final List<Edit> edits = new ArrayList<>();
   private final Flaws flaws = new Flaws();
@@ -41,11 +43,25 @@ final class ChangePlan {
   ChangePlan(ChangesRequest request, Estate before, Specs specs, LocalDate today) {
     this.before = before;
     warnings = new SecretWarnings(today);
+    Removals removals = requireNonNullElse(request.remove(), new Removals(null, null, null, null));
+    checkCount(
+        Stream.of(
+                request.principals(),
+                request.devices(),
+                request.roles(),
+                request.grants(),
+                removals.principals(),
+                removals.devices(),
+                removals.roles(),
+                removals.grants())
+            .mapToLong(list -> list == null ? 0 : list.size())
+            .sum());
     put(request, specs);
-    remove(requireNonNullElse(request.remove(), new Removals(null, null, null, null)));
+    remove(removals);
     flaws.rejectIfAny();
     Specs.listed(request.prune(), "prune").stream().distinct().forEach(this::prune);
 
+    checkCount(named.values().stream().mapToLong(Map::size).sum());
     edits.removeIf(edit -> !before.differs(edit));
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
@@ -64,6 +80,13 @@ final class ChangePlan {
 
   Diff diff() {
     return Differences.between(before, after, kind -> names(kind).keySet(), warnings.in(after));
+  }
+
+  /** Each record that is given, removed or pruned counts, whether or not it changes anything. */
+  private static void checkCount(long records) {
+    if (records > MAX_RECORDS) {
+      throw Refused.invalid("A change holds at most " + MAX_RECORDS + " records.");
+    }
   }
 
   private void put(ChangesRequest request, Specs specs) {

@@ -36,7 +36,8 @@ record EnrolmentEndpoints(Broker broker) {
     String user = StreamedJson.strings(call.body(), List.of("user")).get("user");
     return broker
         .enrolments()
-        .invite(credential, Specs.required(user, "user"), call.source())
+        .invite(
+            credential, Specs.required(user, "user"), call.source(), Bodies.arrival(call, broker))
         .thenApplyAsync(this::reply);
   }
 

@@ -1,7 +1,6 @@
 package latchkey.server.api;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import latchkey.api.ExplainRequest;
 import latchkey.feed.View;
 import latchkey.model.Account;
@@ -26,7 +25,7 @@ record PolicyEndpoints(Broker broker) {
               broker.signIns().authenticateAdmin(call.bearer());
               return BODY_BYTES;
             },
-            call -> CompletableFuture.supplyAsync(() -> explain(call))));
+            call -> broker.signIns().judgeAdmin(call.bearer()).thenApplyAsync(_ -> explain(call))));
   }
 
   private Reply explain(Call call) {

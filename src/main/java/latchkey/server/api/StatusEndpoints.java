@@ -44,9 +44,10 @@ record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
   }
 
   private CompletableFuture<Reply> cluster(Call call) {
-    broker.signIns().authenticate(call.bearer());
     return broker
-        .survey()
+        .signIns()
+        .judge(call.bearer())
+        .thenCompose(_ -> broker.survey())
         .thenApplyAsync(
             survey ->
                 Bodies.reply(

@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
@@ -59,6 +60,18 @@ class ChangePlanTest {
     assertThatExceptionOfType(Rejection.class).isThrownBy(() -> apply("'devices': [%s]", R1));
     assertThat(apply("'devices': [%s]", R1.replace("'s'", "'four', 'second_secret': 's'")).added())
         .isOne();
+  }
+
+  @Test
+  void aRecordPastTheLimitIsRefusedThoughItWouldChangeNothing() {
+    String names =
+        IntStream.range(0, ChangePlan.MAX_RECORDS)
+            .mapToObj(n -> "'d" + n + "'")
+            .collect(Collectors.joining(","));
+
+    assertThat(apply("'remove': {'devices': [%s]}", names).removed()).isZero();
+    assertThatThrownBy(() -> apply("'devices': [%s], 'remove': {'devices': [%s]}", R1, names))
+        .hasMessageContaining("at most 1000000 records");
   }
 
   @Test

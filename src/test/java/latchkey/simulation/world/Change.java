@@ -10,6 +10,7 @@ import latchkey.directory.Saved;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.server.Arrival;
 import latchkey.server.Broker;
 
 /** Some marks or some edits, under one request id, and each attempt to save them. */
@@ -27,7 +28,7 @@ public final class Change {
   }
 
   public Attempt<Saved> sendTo(Server server) {
-    attempts.add(server.ask(this::send, _ -> Outcome.SAVED));
+    attempts.add(server.askDated(this::send, _ -> Outcome.SAVED));
     return attempts.getLast();
   }
 
@@ -57,7 +58,7 @@ public final class Change {
     return attempts.stream().mapToLong(Attempt::beganMs).min().orElseThrow();
   }
 
-  private CompletableFuture<Saved> send(Broker broker) {
+  private CompletableFuture<Saved> send(Broker broker, Arrival arrival) {
     if (marks.isEmpty()) {
       Digest content = Digest.of(requestId);
       return broker
@@ -65,7 +66,7 @@ public final class Change {
           .apply(ADMIN_CREDENTIAL, requestId, content, Long.MAX_VALUE, edits, "desk");
     }
     List<String> reasons = Collections.nCopies(marks.size(), "");
-    return broker.changes().mark(ADMIN_CREDENTIAL, requestId, marks, reasons, "desk");
+    return broker.changes().mark(ADMIN_CREDENTIAL, requestId, marks, reasons, "desk", arrival);
   }
 
   @Override

@@ -15,8 +15,9 @@ public record Invitee(World world, Invitation invitation, String password, Strin
   }
 
   public static Attempt<Invitation> invite(Server server, String user) {
-    return server.ask(
-        broker -> broker.enrolments().invite(Population.ADMIN_CREDENTIAL, user, "desk"),
+    return server.askDated(
+        (broker, arrival) ->
+            broker.enrolments().invite(Population.ADMIN_CREDENTIAL, user, "desk", arrival),
         _ -> Outcome.DONE);
   }
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import latchkey.consensus.Surroundings;
@@ -14,6 +15,7 @@ import latchkey.feed.View;
 import latchkey.link.Identity;
 import latchkey.model.Refused;
 import latchkey.runtime.Metrics;
+import latchkey.server.Arrival;
 import latchkey.server.Broker;
 import latchkey.server.snapshot.MemoryStorage;
 import latchkey.server.snapshot.Seal;
@@ -21,6 +23,8 @@ import latchkey.server.snapshot.Snapshots;
 
 /** A real broker, with its snapshots in memory. */
 public final class Server extends Node {
+  private static final long STALL_MS = 300;
+
   private final MemoryStorage snapshots = new MemoryStorage();
   private final Set<Attempt<?>> unanswered = new LinkedHashSet<>();
   private Consumer<Server> afterEachStep = _ -> {};
@@ -82,6 +86,18 @@ public final class Server extends Node {
 
   public View view() {
     return broker.view();
+  }
+
+  /** As {@link #ask}, and the server can tell how long the request waited, as its listener can. */
+  <T> Attempt<T> askDated(
+      BiFunction<Broker, Arrival, CompletableFuture<T>> request, Function<T, Outcome> outcomeOf) {
+    long sentMs = world.scheduler().nowMs();
+    return ask(
+        broker -> {
+          long waitedMs = world.scheduler().nowMs() - sentMs;
+          return request.apply(broker, broker.arrivals().of(waitedMs, () -> waitedMs > STALL_MS));
+        },
+        outcomeOf);
   }
 
   /** The request waits while the server is paused. It is made even before the ports would open. */

@@ -14,21 +14,28 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import latchkey.model.Refused;
 import org.jspecify.annotations.Nullable;
 
 /** One request. Its body is empty until the endpoint has admitted it and it has arrived. */
 public final class Call {
   private static final String BEARER = "Bearer ";
+  private static final long SLOW_MS = 1000;
 
   private final QueryStringDecoder target;
   private final @Nullable String authorization;
   private final InetSocketAddress peer;
   private final List<InputStream> chunks = new ArrayList<>(1);
   private final long declaredBytes;
+  private final long arrivedNanos;
+  private final Stalls stalls;
   private long bodyBytes;
+  private volatile boolean cameSlowly;
 
-  Call(HttpRequest head, InetSocketAddress peer) {
+  Call(HttpRequest head, InetSocketAddress peer, long arrivedNanos, Stalls stalls) {
+    this.arrivedNanos = arrivedNanos;
+    this.stalls = stalls;
     this.target = new QueryStringDecoder(head.uri());
     this.authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     this.peer = peer;
@@ -45,6 +52,20 @@ public final class Call {
   /** The address that the request came from. */
   public String source() {
     return peer.getAddress().getHostAddress();
+  }
+
+  /** The longest that this request can have been at this machine, read or unread. */
+  public long waitedMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
+  }
+
+  /** Whether it took long to come in whole, or this process has stood still since it began to. */
+  public boolean wasHeldUp() {
+    return cameSlowly || stalls.anySince(arrivedNanos);
+  }
+
+  void complete() {
+    cameSlowly = waitedMs() > SLOW_MS;
   }
 
   /** By the headers. A chunked body may be of any size. */

@@ -1,5 +1,7 @@
 package latchkey.server.api.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -13,9 +15,11 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +39,7 @@ public final class HttpsListener implements AutoCloseable {
   private static final int SWEEPS_PER_LIMIT = 10;
 
   private final Set<ServerConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Map<EventExecutor, Stalls> stalls = new ConcurrentHashMap<>();
   private final ServerTls tls;
   private final Router router;
   private final Limits limits;
@@ -56,6 +61,7 @@ public final class HttpsListener implements AutoCloseable {
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("api", true), Transport.ioHandlers());
+    threads.forEach(this::watchForStalls);
     // The limit on connections bounds this pool's queue: each has one task at a time.
     handshakes =
         Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("api-handshake", true));
@@ -88,12 +94,20 @@ public final class HttpsListener implements AutoCloseable {
     return ((InetSocketAddress) listening.localAddress()).getPort();
   }
 
+  private void watchForStalls(EventExecutor thread) {
+    var watch = new Stalls(System::nanoTime);
+    stalls.put(thread, watch);
+    thread.scheduleWithFixedDelay(watch::tick, 0, Stalls.TICK_MS, TimeUnit.MILLISECONDS);
+  }
+
   private void accept(Channel channel) {
     if (connections.size() >= limits.connections()) {
       channel.close();
       return;
     }
-    var connection = new ServerConnection(channel, router, limits);
+    var connection =
+        new ServerConnection(
+            channel, router, limits, requireNonNull(stalls.get(channel.eventLoop())));
     connections.add(connection);
     channel.closeFuture().addListener(closed -> connections.remove(connection));
     var decoding =

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -47,15 +48,23 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel channel;
   private final Router router;
   private final Limits limits;
+  private final Stalls stalls;
+
+  /** The earliest time at which the present request can have reached this machine. */
+  private long arrivedNanos;
+
+  private boolean anyBytes;
   private Phase phase = Phase.HEADERS;
   private @Nullable Admitted admitted;
   private boolean keepAlive;
   private volatile long deadlineNanos;
 
-  ServerConnection(Channel channel, Router router, Limits limits) {
+  ServerConnection(Channel channel, Router router, Limits limits, Stalls stalls) {
     this.channel = channel;
     this.router = router;
     this.limits = limits;
+    this.stalls = stalls;
+    arrivedNanos = stalls.earliestArrivalNanos(this::quietMs);
     enter(Phase.HEADERS);
   }
 
@@ -64,12 +73,26 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
+        // A client whose handshake was held up has had its first request ready for as long.
+        if (phase == Phase.IDLE || (!anyBytes && !stalls.anySince(arrivedNanos))) {
+          arrivedNanos = stalls.earliestArrivalNanos(ServerConnection.this::quietMs);
+        }
+        anyBytes = true;
         if (phase == Phase.IDLE) {
           enter(Phase.HEADERS);
         }
         context.fireChannelRead(bytes);
       }
     };
+  }
+
+  /**
+   * How long ago the kernel last got data for this socket, or as long as can be if it cannot say.
+   */
+  private long quietMs() {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? socket.tcpInfo().lastDataRecv()
+        : Long.MAX_VALUE;
   }
 
   /** May be called from any thread. */
@@ -106,7 +129,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(HttpRequest head) {
-    var call = new Call(head, (InetSocketAddress) channel.remoteAddress());
+    var call = new Call(head, (InetSocketAddress) channel.remoteAddress(), arrivedNanos, stalls);
     keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
     if (!head.decoderResult().isSuccess()) {
       refuseMalformed(call);
@@ -153,6 +176,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void answer(Admitted request) {
     admitted = null;
     enter(Phase.ANSWERING);
+    request.call().complete();
     Router.answer(request.endpoint(), request.call())
         .thenAcceptAsync(
             reply -> {

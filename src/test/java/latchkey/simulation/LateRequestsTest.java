@@ -1,0 +1,118 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
+import static latchkey.simulation.world.Outcome.CODE_LOCKED;
+import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.SIGNED_IN;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.model.Mark;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Invitee;
+import latchkey.simulation.world.World;
+
+/** What gives access, and was held up on its way, undoes nothing that came after it. */
+class LateRequestsTest {
+  private static final Subject JOB = Subject.principal(BACKUP);
+
+  @InWorlds
+  void anUnlockThatWaitedAtAPausedServerLiftsNoNewerLock(long seed) {
+    var world = World.threeRegions(seed);
+    var slow = world.region(WEST).server();
+    var east = world.region(EAST);
+    east.lock(JOB);
+    world.runFor(ofSeconds(1));
+
+    slow.process().pause();
+    var late = unlock(world, JOB).sendTo(slow);
+    world.runFor(ofSeconds(1));
+    assertThat(east.unlock(JOB, 0)).isEqualTo(SAVED);
+    east.lock(JOB);
+    slow.process().resume();
+
+    assertThat(late.await()).isEqualTo(CONFLICT);
+    assertThat(east.trySignIn(BACKUP)).isEqualTo(LOCKED);
+  }
+
+  @InWorlds
+  void aLateUnlockStillLiftsTheLockThatItWasMeantFor(long seed) {
+    var world = World.threeRegions(seed);
+    var slow = world.region(WEST).server();
+    world.region(WEST).lock(JOB);
+
+    slow.process().pause();
+    var late = unlock(world, JOB).sendTo(slow);
+    world.runFor(ofSeconds(3));
+    world.region(EAST).revoke(ALICE);
+    slow.process().resume();
+
+    assertThat(late.await()).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(world.region(EAST).trySignIn(BACKUP)).isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void anUnlockThatWaitedOutAShortCutLiftsNoNewerLock(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    east.lock(JOB);
+    world.runFor(ofSeconds(1));
+
+    world.cutOff(WEST);
+    var late = unlock(world, JOB).sendTo(world.region(WEST).server());
+    world.runFor(ofSeconds(1));
+    var newer = world.history().marks(List.of(new Mark(Mark.Kind.LOCK, JOB, 0)));
+    newer.sendTo(east.server());
+    world.runFor(ofSeconds(1));
+    world.heal();
+
+    late.await();
+    assertThat(east.send(newer)).isEqualTo(SAVED);
+    assertThat(east.trySignIn(BACKUP)).isEqualTo(LOCKED);
+  }
+
+  @InWorlds
+  void aLateUnlockGivesAGuesserNoMoreTries(long seed) {
+    var world = World.threeRegions(seed);
+    var slow = world.region(WEST).server();
+    var east = world.region(EAST);
+
+    slow.process().pause();
+    var late = unlock(world, Subject.principal(ALICE)).sendTo(slow);
+    for (int guess = 0; guess < 5; guess++) {
+      assertThat(east.trySignIn(world.code(ALICE, 1000))).isEqualTo(BAD_CREDENTIALS);
+    }
+    world.runFor(ofSeconds(1));
+    slow.process().resume();
+
+    assertThat(late.await()).isEqualTo(CONFLICT);
+    assertThat(east.trySignIn(ALICE)).isEqualTo(CODE_LOCKED);
+  }
+
+  @InWorlds
+  void aLateInvitationDoesNotOutliveARevocationThatOvertookIt(long seed) {
+    var world = World.threeRegions(seed);
+    var slow = world.region(WEST).server();
+
+    slow.process().pause();
+    var late = Invitee.invite(slow, ALICE);
+    world.runFor(ofSeconds(1));
+    assertThat(world.region(EAST).revoke(ALICE)).isEqualTo(SAVED);
+    slow.process().resume();
+
+    assertThat(late.await()).isEqualTo(CONFLICT);
+  }
+
+  private static Change unlock(World world, Subject subject) {
+    return world.history().marks(List.of(new Mark(Mark.Kind.UNLOCK, subject, 0)));
+  }
+}

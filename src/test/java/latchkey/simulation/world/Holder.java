@@ -1,0 +1,27 @@
+package latchkey.simulation.world;
+
+import java.util.Collections;
+import java.util.List;
+import latchkey.model.Mark;
+import latchkey.server.SignIns.SignedIn;
+
+/** Someone who sends marks with a sign-in of their own, and not with the admin's. */
+public record Holder(Server server, SignedIn signedIn) {
+  public Outcome logOut() {
+    return send(Mark.revoke(signedIn.signIn().subject()));
+  }
+
+  public Outcome send(Mark... marks) {
+    String requestId = "own-" + server.world.history().nextNumber();
+    List<String> reasons = Collections.nCopies(marks.length, "");
+    return server
+        .askDated(
+            (broker, arrival) ->
+                broker
+                    .changes()
+                    .mark(
+                        signedIn.credential(), requestId, List.of(marks), reasons, "home", arrival),
+            _ -> Outcome.SAVED)
+        .await();
+  }
+}
