@@ -260,8 +260,26 @@ public final class Changes {
       var stage = new Proposal.Stage(origin.by(), bulk, number, chunks.get(number));
       staged = staged.thenCompose(_ -> core.directory.propose(stage, Done.class));
     }
-    return staged.thenApply(
-        _ -> new Proposal.SwitchOnPlan(basis, new Proposal.SwitchOn(origin, bulk, chunks.size())));
+    Proposal switchOn =
+        new Proposal.SwitchOnPlan(basis, new Proposal.SwitchOn(origin, bulk, chunks.size()));
+    return staged
+        .exceptionallyCompose(failure -> unlessSavedBefore(switchOn, failure))
+        .thenApply(_ -> switchOn);
+  }
+
+  /**
+   * A chunk carries no request id, so its refusal does not say whether an earlier try was saved.
+   * The switch does, and with a chunk missing it changes nothing.
+   */
+  private CompletableFuture<Done> unlessSavedBefore(Proposal switchOn, Throwable failure) {
+    if (Refused.reasonOf(failure).undecided()) {
+      return failedFuture(failure);
+    }
+    return core.directory
+        .propose(switchOn, Saved.class)
+        .thenApply(_ -> Done.DONE)
+        .exceptionallyCompose(
+            again -> failedFuture(Refused.reasonOf(again).undecided() ? again : failure));
   }
 
   private CompletableFuture<Saved> audited(

@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.NO_MAJORITY;
 import static latchkey.simulation.world.Outcome.NO_ROLE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -114,6 +115,24 @@ class ChangesTest {
     world.runFor(ofMinutes(3));
     assertThat(deviceCount(east)).isEqualTo(before);
     assertThat(east.server().view().staged()).isEmpty();
+  }
+
+  @InWorlds
+  void aRetryOfASavedBulkChangeIsToldSoEvenIfThereIsNoRoomToStageIt(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    List<Edit> edits = newDevices(2000);
+    var saved = world.history().edits(edits);
+    assertThat(east.send(saved)).isEqualTo(SAVED);
+    for (int bulk = 0; bulk < 4; bulk++) {
+      world.history().edits(edits).sendTo(world.region(WEST).server());
+    }
+    world.runUntil(() -> east.server().view().staged().size() == 4);
+    world.region(WEST).server().kill();
+
+    assertThat(east.send(world.history().edits(edits))).isEqualTo(CONFLICT);
+    assertThat(east.send(saved)).isEqualTo(SAVED);
+    assertThat(saved.attempts.getLast().value().index()).isEqualTo(saved.index());
   }
 
   @InWorlds
