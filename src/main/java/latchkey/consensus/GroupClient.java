@@ -117,9 +117,12 @@ public final class GroupClient<Q> {
     }
   }
 
+  /**
+   * A relay goes by what the follower supports, since a server that has no mirror yet needs it too.
+   */
   private CompletableFuture<MemberStatus> describe(Route route) {
     int level = committed.get();
-    return route.relayed() && level < RELAY_LEVEL
+    return route.relayed() && link.levelOf(route.member()) < RELAY_LEVEL
         ? failedFuture(new NotLeaderException())
         : send(
             route, new Call.Describe(), level, MemberStatus.class, Lane.LIVE, DESCRIBE_TIMEOUT_MS);

@@ -137,7 +137,7 @@ public final class GroupService<Q> implements Service {
     requireRelayable(caller, relay.call());
     byte[] notLeader = Reply.CODEC.encode(new Reply.NotLeader(), Codec.levelOf(relay.call()));
     String leader = replica.leader();
-    if (leader == null || !peers.contains(leader)) {
+    if (leader == null || !peers.contains(leader) || around.link().levelOf(leader) < level) {
       return completedFuture(notLeader);
     }
     byte[] passed = Call.CODEC.encode(new Call.Relayed(caller, relay.call()), level);

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class LeaderSearch {
   /** The client that searches. */
   interface Client {
-    /** May fail, and does so for a relayed route if the feature level has none. */
+    /** May fail, and does so for a relayed route if the follower is of an older release. */
     CompletableFuture<MemberStatus> describe(Route route);
 
     /**

@@ -82,7 +82,6 @@ public final class MemberNode {
             RaftLog.open(
                 options,
                 node.loop,
-                node.around.level(),
                 node.credentials,
                 node.addresses,
                 listener,

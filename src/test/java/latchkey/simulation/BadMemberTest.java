@@ -132,6 +132,36 @@ class BadMemberTest {
     }
   }
 
+  @InWorlds
+  void aServerThatStartsFromNothingServesThoughItCannotReachTheLeader(long seed) {
+    var world = World.threeRegions(seed);
+    var server = world.region(WEST).server();
+    isolateFromServers(world, world.leaderOf(world.witness(WEST)), List.of(true, true));
+
+    server.kill();
+    server.snapshots().files.clear();
+    server.start();
+    world.runFor(ofSeconds(3));
+
+    assertServedThroughout(world, () -> {});
+  }
+
+  /** Two pre-votes cross in about one of these elections in seven. */
+  @InWorlds
+  void theTwoMembersThatAreLeftDoNotSplitTheirVotes(long seed) {
+    var world = World.threeRegions(seed);
+    for (int election = 0; election < 10; election++) {
+      Member dead = world.leaderOf(world.directory());
+      long term = dead.status().term();
+
+      dead.kill();
+      assertThat(world.leaderOf(world.directory()).status().term()).isEqualTo(term + 1);
+
+      dead.start();
+      world.runFor(ofSeconds(4));
+    }
+  }
+
   private static void isolateFromServers(World world, Member member, List<Boolean> muteAndDeaf) {
     List<Machine> servers = world.servers().stream().map(Node::machine).toList();
     member.machine().isolate(servers::contains, muteAndDeaf.getFirst(), muteAndDeaf.getLast());

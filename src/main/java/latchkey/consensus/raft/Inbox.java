@@ -18,6 +18,7 @@ import latchkey.consensus.floor.Answer;
 import latchkey.consensus.floor.Floor;
 import latchkey.consensus.health.Condition;
 import latchkey.consensus.health.Health;
+import latchkey.consensus.health.Precedence;
 import latchkey.link.Identity;
 import latchkey.link.LinkException;
 import latchkey.link.Service;
@@ -34,14 +35,22 @@ final class Inbox implements Service {
   private final SnapshotAdapter snapshots;
   private final Applier applier;
   private final Health health;
+  private final Precedence precedence;
   private volatile @Nullable RaftServerService running;
 
-  Inbox(Floor floor, Storage storage, SnapshotAdapter snapshots, Applier applier, Health health) {
+  Inbox(
+      Floor floor,
+      Storage storage,
+      SnapshotAdapter snapshots,
+      Applier applier,
+      Health health,
+      Precedence precedence) {
     this.floor = floor;
     this.storage = storage;
     this.snapshots = snapshots;
     this.applier = applier;
     this.health = health;
+    this.precedence = precedence;
   }
 
   /** Until this is called, the member answers only questions about the floor. */
@@ -58,7 +67,7 @@ final class Inbox implements Service {
           completedFuture(CONDITIONS.encode(health.condition(), Codec.levelOf(request)));
       case Rpc.SnapshotPiece piece -> snapshots.read(piece);
       case Rpc.Raft raft ->
-          deliver(raft.message())
+          deliver(caller.id(), raft.message())
               .thenCompose(
                   // JRaft carries on in memory after some failed writes, so look again.
                   reply ->
@@ -68,7 +77,7 @@ final class Inbox implements Service {
     };
   }
 
-  private CompletableFuture<Message> deliver(Message message) {
+  private CompletableFuture<Message> deliver(String peer, Message message) {
     RaftServerService node = running;
     if (node == null || storage.silent()) {
       return refused("not taking part: waiting for " + floor.waitingFor());
@@ -79,7 +88,7 @@ final class Inbox implements Service {
         health.heardLeader();
         yield reply(done -> node.handleAppendEntriesRequest(append, done));
       }
-      case RequestVoteRequest vote -> completedFuture(vote(node, vote));
+      case RequestVoteRequest vote -> completedFuture(vote(node, peer, vote));
       case TimeoutNowRequest _ when !health.mayStand() -> refused("unwell");
       case TimeoutNowRequest stand when floor.admits(storage.data().position()) ->
           reply(done -> node.handleTimeoutNowRequest(stand, done));
@@ -95,8 +104,10 @@ final class Inbox implements Service {
     };
   }
 
-  private Message vote(RaftServerService node, RequestVoteRequest request) {
-    if (!floor.admits(Rpc.candidateLog(request))) {
+  private Message vote(RaftServerService node, String peer, RequestVoteRequest request) {
+    Position log = Rpc.candidateLog(request);
+    if (!floor.admits(log)
+        || (request.getPreVote() && precedence.refuses(peer, log, storage.data().position()))) {
       long term = storage.data().standing().term();
       return RequestVoteResponse.newBuilder().setTerm(term).setGranted(false).build();
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import latchkey.consensus.floor.Floor;
 import latchkey.consensus.health.Health;
+import latchkey.consensus.health.Precedence;
 import latchkey.link.Lane;
 import latchkey.link.Link;
 import latchkey.link.LinkException;
@@ -20,7 +21,13 @@ import latchkey.runtime.Loop;
  * count for the run that asked for it.
  */
 record Outbox(
-    Loop loop, Link link, Floor floor, Storage storage, Health health, Resignation resignation) {
+    Loop loop,
+    Link link,
+    Floor floor,
+    Storage storage,
+    Health health,
+    Resignation resignation,
+    Precedence precedence) {
   /** The outcome arrives later and on the loop, never within JRaft's call and under its locks. */
   void send(String to, Message request, long timeoutMs, BiConsumer<Message, Throwable> outcome) {
     if (request instanceof AppendEntriesRequest append) {
@@ -29,9 +36,18 @@ record Outbox(
     byte[] bytes = Rpc.Raft.encode(request);
     loop.execute(
         () ->
-            (allowed(request) ? link.call(to, Lane.CONSENSUS, bytes, timeoutMs) : withheld())
+            (allowed(request) ? call(to, request, bytes, timeoutMs) : withheld())
                 .thenApply(reply -> ((Rpc.Raft) Rpc.CODEC.decode(reply)).message())
                 .whenComplete(outcome));
+  }
+
+  private CompletableFuture<byte[]> call(String to, Message request, byte[] bytes, long timeoutMs) {
+    CompletableFuture<byte[]> reply = link.call(to, Lane.CONSENSUS, bytes, timeoutMs);
+    if (request instanceof RequestVoteRequest vote && vote.getPreVote()) {
+      precedence.asked(to, vote.getTerm());
+      reply.thenRun(() -> precedence.answered(to));
+    }
+    return reply;
   }
 
   private boolean allowed(Message request) {

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.disk.DataDirectory;
@@ -27,6 +26,7 @@ import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Peers;
 import latchkey.consensus.health.Condition;
 import latchkey.consensus.health.Health;
+import latchkey.consensus.health.Precedence;
 import latchkey.link.Credentials;
 import latchkey.link.Halt;
 import latchkey.link.Lane;
@@ -74,12 +74,12 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private final Inbox inbox;
   private final Resignation resignation;
   private final Health health;
+  private final Precedence precedence;
   private volatile @Nullable NodeImpl node;
 
   /** What a member shares with the rest of its process. */
   record Host(
       Loop loop,
-      CommittedLevel level,
       Credentials credentials,
       Map<String, InetSocketAddress> addresses,
       LinkListener listener,
@@ -110,13 +110,9 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     applier = new Applier(self, loop, floor, storage, compaction, resignation);
     healthLoop = new NettyLoop("health", host.onFailure());
     health =
-        new Health(
-            self,
-            peers.ids(),
-            options.timing().electionMs(),
-            healthLoop,
-            new Watched(host.level()));
-    inbox = new Inbox(floor, storage, snapshots, applier, health);
+        new Health(self, peers.ids(), options.timing().electionMs(), healthLoop, new Watched());
+    precedence = new Precedence(self, options.timing().electionMs(), raftLoop);
+    inbox = new Inbox(floor, storage, snapshots, applier, health, precedence);
     host.listener().serveGroup(raftLoop, Set.copyOf(peers.ids()), inbox);
   }
 
@@ -135,7 +131,6 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   public static RaftLog open(
       MemberOptions options,
       Loop loop,
-      CommittedLevel level,
       Credentials credentials,
       Map<String, InetSocketAddress> addresses,
       LinkListener listener,
@@ -145,7 +140,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     return new RaftLog(
         options,
         record,
-        new Host(loop, level, credentials, addresses, listener, onOverride, Halt::because));
+        new Host(loop, credentials, addresses, listener, onOverride, Halt::because));
   }
 
   @Override
@@ -231,7 +226,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private synchronized void join() {
     storage.write(
         () -> {
-          var outbox = new Outbox(raftLoop, link, floor, storage, health, resignation);
+          var outbox = new Outbox(raftLoop, link, floor, storage, health, resignation, precedence);
           var started = NodeSetup.startNode(self, options, applier, outbox, storage, snapshots);
           node = started;
           inbox.deliverTo(started);
@@ -265,12 +260,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
    * this takes it.
    */
   private final class Watched implements Health.Member {
-    private final CommittedLevel committed;
     private final Lag lag = new Lag(loop);
-
-    Watched(CommittedLevel committed) {
-      this.committed = committed;
-    }
 
     /** JRaft announces a leader only once it has applied an entry, which a hung disk prevents. */
     @Override
@@ -291,9 +281,9 @@ public final class RaftLog implements ReplicatedLog, Closeable {
 
     @Override
     public CompletableFuture<Condition> ask(String peer, long timeoutMs) {
-      int level = committed.get();
+      int level = link.levelOf(peer);
       if (level < Level.of(Rpc.HealthQuestion.class)) {
-        return CompletableFuture.failedFuture(new LinkException("peers may not know the question"));
+        return CompletableFuture.failedFuture(new LinkException("it does not know the question"));
       }
       byte[] question = Rpc.CODEC.encode(new Rpc.HealthQuestion(), level);
       return link.call(peer, Lane.CONSENSUS, question, timeoutMs)

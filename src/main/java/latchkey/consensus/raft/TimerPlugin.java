@@ -18,7 +18,7 @@ public final class TimerPlugin extends DefaultRaftTimerFactory {
    * A follower only looks at how long its leader has been silent when this timer fires. Looking
    * once a time-out, as JRaft does, can take two and a half time-outs to notice a death.
    */
-  private static final int LOOKS_PER_TIMEOUT = 4;
+  public static final int LOOKS_PER_TIMEOUT = 4;
 
   @Override
   public Timer createTimer(String name) {

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.Position;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
@@ -47,11 +46,8 @@ final class TestMember implements ReplicatedLog.Listener {
     id = credentials.identity().id();
     loop = new NettyLoop(id, failure::complete);
     listener = new LinkListener(credentials, () -> Level.FIRST);
-    var level = new CommittedLevel();
-    level.follow(() -> Level.NEWEST);
     var host =
-        new RaftLog.Host(
-            loop, level, credentials, peers, listener, overrides::add, failure::complete);
+        new RaftLog.Host(loop, credentials, peers, listener, overrides::add, failure::complete);
     log = new RaftLog(options, record, host);
     address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     loop.execute(() -> log.start(this));

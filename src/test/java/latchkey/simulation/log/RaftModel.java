@@ -13,6 +13,8 @@ import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Peers;
 import latchkey.consensus.health.Condition;
 import latchkey.consensus.health.Health;
+import latchkey.consensus.health.Precedence;
+import latchkey.consensus.raft.TimerPlugin;
 import latchkey.simulation.machine.SimulatedLink;
 import latchkey.simulation.machine.SimulatedProcess;
 
@@ -34,6 +36,7 @@ public final class RaftModel implements ReplicatedLog {
   final Syncer syncer;
   Applier applier;
 
+  private final Precedence precedence;
   private boolean joined;
   private Leadership leadership;
   private String leader;
@@ -59,6 +62,7 @@ public final class RaftModel implements ReplicatedLog {
     floor =
         new Floor(id, process, process, disk, new Peers(peers, this::askFloor), record, override);
     health = new Health(id, peers, group.timing.electionMs(), process.sideLoop(), new Watched());
+    precedence = new Precedence(id, group.timing.electionMs(), process);
     syncer = new Syncer(process, disk, floor, health);
     group.join(id, this);
   }
@@ -159,6 +163,7 @@ public final class RaftModel implements ReplicatedLog {
     postponeStanding();
     applier.commit(disk.snapshotIndex());
     process.every(group.timing.heartbeatMs(), this::tick);
+    look();
   }
 
   private void tick() {
@@ -166,10 +171,21 @@ public final class RaftModel implements ReplicatedLog {
       follow();
     } else if (leadership != null) {
       leadership.sendToAll();
-    } else if (process.monotonicMs() >= standAtMs && mayStand()) {
-      follow();
+    }
+  }
+
+  /** As often as the real log looks at its leader's silence, and tries a pre-vote again. */
+  private void look() {
+    process.schedule(
+        (group.timing.electionMs() + randomDelayMs()) / TimerPlugin.LOOKS_PER_TIMEOUT, this::look);
+    if (leadership == null && process.monotonicMs() >= standAtMs && mayStand()) {
+      leader = null;
       canvass(term() + 1, true, this::stand);
     }
+  }
+
+  private long randomDelayMs() {
+    return group.network.scheduler().random().nextInt(group.timing.electionMs() / 2);
   }
 
   private boolean mayStand() {
@@ -185,6 +201,7 @@ public final class RaftModel implements ReplicatedLog {
   }
 
   private void stand() {
+    standAtMs += randomDelayMs();
     disk.update(standing -> standing.withVote(standing.term() + 1, id));
     long standing = candidacy;
     syncer.whenKept(
@@ -208,6 +225,9 @@ public final class RaftModel implements ReplicatedLog {
         };
     for (String peer : peers) {
       RaftModel voter = group.run(peer);
+      if (trial) {
+        precedence.asked(peer, term);
+      }
       send(voter, 0, () -> voter.vote(this, term, log, trial, granted));
     }
   }
@@ -220,9 +240,18 @@ public final class RaftModel implements ReplicatedLog {
     }
     boolean upToDate = log.compareTo(disk.last()) >= 0;
     if (trial) {
-      if (upToDate && !hasLeader()) {
-        send(candidate, 0, granted);
-      }
+      boolean grants =
+          upToDate && !hasLeader() && !precedence.refuses(candidate.id, log, disk.position());
+      send(
+          candidate,
+          0,
+          () -> {
+            candidate.precedence.answered(id);
+            candidate.learn(ownTerm);
+            if (grants) {
+              granted.run();
+            }
+          });
       return;
     }
     learn(term);
@@ -255,10 +284,8 @@ public final class RaftModel implements ReplicatedLog {
   }
 
   private void postponeStanding() {
-    int electionMs = group.timing.electionMs();
     candidacy++;
-    standAtMs =
-        process.monotonicMs() + electionMs + group.network.scheduler().random().nextInt(electionMs);
+    standAtMs = process.monotonicMs() + group.timing.electionMs();
   }
 
   private boolean hasLeader() {
@@ -303,12 +330,16 @@ public final class RaftModel implements ReplicatedLog {
           .call(asked.process, 0, _ -> completedFuture(asked.health.condition()), timeoutMs);
     }
 
-    /** The real transfer may fail too, and the followers then find their leader silent. */
+    /**
+     * The real log refuses a transfer until the term's first entry is applied, and only falls
+     * silent.
+     */
     @Override
     public void resign(long term, String successor) {
+      boolean transfers = applier.isLeading();
       follow();
       RaftModel next = group.run(successor);
-      if (!group.network.scheduler().oneIn(4)) {
+      if (transfers) {
         send(next, 0, () -> next.succeed(term));
       }
     }
