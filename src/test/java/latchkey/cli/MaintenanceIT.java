@@ -1,15 +1,10 @@
 package latchkey.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import latchkey.lab.FleetSize;
@@ -19,8 +14,6 @@ import latchkey.lab.LabOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The runbook's rolling restart, replacement and rotations, under a checked load. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -36,22 +29,13 @@ class MaintenanceIT {
     try (Lab lab = Lab.up(dir, new LabOptions().brief().fleet(FLEET))) {
       var operator = new Operator(lab, dir);
       beginRotations(operator, lab.file());
-      Process load = startLoad();
-      boolean allUnderLoad;
-      try {
+      try (var load = new CheckedLoad(dir, Path.of(WORKLOAD), LabFile.in(dir))) {
         maintain(operator, lab.file());
-        allUnderLoad = load.isAlive();
-        assertThat(load.waitFor()).isZero();
-      } finally {
-        load.destroyForcibly();
-      }
+        boolean allUnderLoad = load.isRunning();
 
-      JsonNode report = check(operator);
-
-      for (String promise : List.of("P1", "P2", "P3", "P6", "P11")) {
-        assertThat(report.at("/checked/" + promise).asLong()).as(promise).isPositive();
+        load.check(operator, "P1", "P2", "P3", "P6", "P11");
+        assumeTrue(allUnderLoad, "this machine is so slow that the load ended before the work did");
       }
-      assumeTrue(allUnderLoad, "this machine is so slow that the load ended before the work did");
     }
   }
 
@@ -107,43 +91,5 @@ class MaintenanceIT {
     }
     Path file = Files.writeString(dir.resolve("devices.csv"), csv);
     assertThat(operator.run("apply", file, "--lab", dir)).contains("300 changed");
-  }
-
-  private Process startLoad() throws IOException, InterruptedException {
-    Process load =
-        Launcher.command(
-                dir,
-                "drill",
-                WORKLOAD,
-                "--cluster",
-                LabFile.in(dir),
-                "--source-addresses",
-                "--history",
-                dir.resolve("load.history"))
-            .redirectErrorStream(false)
-            .redirectError(Redirect.INHERIT)
-            .start();
-    assertThat(load.inputReader(UTF_8).readLine()).isEqualTo("ready");
-    Instant start = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 2);
-    load.outputWriter(UTF_8).append(start.getEpochSecond() + "\n").flush();
-    Thread.sleep(Duration.between(Instant.now(), start));
-    return load;
-  }
-
-  /** The drill exits 0 only if no promise broke. */
-  private JsonNode check(Operator operator) throws IOException, InterruptedException {
-    Path faults = dir.resolve("faults.json");
-    Path report = dir.resolve("report.json");
-    JsonMapper.shared().writeValue(faults, operator.faults());
-    System.out.println(
-        operator.run(
-            "drill",
-            "--check",
-            dir.resolve("load.history"),
-            "--faults",
-            faults,
-            "--report",
-            report));
-    return JsonMapper.shared().readTree(report);
   }
 }

@@ -15,6 +15,11 @@ import latchkey.lab.Patience;
 
 /** Does to a lab what the runbook says, and notes for the checker when each process was down. */
 final class Operator {
+  /** Launches processes, and does not wait for them. */
+  interface Starter {
+    void start(List<String> ids) throws IOException;
+  }
+
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Lab lab;
@@ -57,10 +62,14 @@ final class Operator {
         ids.add(region.stores().get(turn).id());
         region.servers().stream().skip(turn).limit(1).forEach(server -> ids.add(server.id()));
       }
-      double begin = now();
-      stop(ids);
-      bringBack("kill", ids, begin);
+      restart(ids, lab::start);
     }
+  }
+
+  void restart(List<String> ids, Starter starter) throws IOException, InterruptedException {
+    double begin = now();
+    stop(ids);
+    bringBack("kill", ids, begin, starter);
   }
 
   /** Their disks, keys and memory are lost, and new machines take their addresses. */
@@ -69,7 +78,7 @@ final class Operator {
     lab.kill(List.of(ids), true);
     List.of(ids).forEach(id -> Folders.delete(dir.resolve(id)));
     issue(ids);
-    bringBack("wipe", List.of(ids), begin);
+    bringBack("wipe", List.of(ids), begin, lab::start);
   }
 
   void stop(List<String> ids) {
@@ -81,15 +90,19 @@ final class Operator {
   }
 
   void start(List<String> ids) throws IOException, InterruptedException {
-    lab.start(ids);
+    start(ids, lab::start);
+  }
+
+  void start(List<String> ids, Starter starter) throws IOException, InterruptedException {
+    starter.start(ids);
     lab.awaitServing(ids, PATIENCE);
     run("status", "--lab", dir, "--wait", PATIENCE.toSeconds());
   }
 
-  private void bringBack(String fault, List<String> ids, double begin)
+  private void bringBack(String fault, List<String> ids, double begin, Starter starter)
       throws IOException, InterruptedException {
     double down = now();
-    start(ids);
+    start(ids, starter);
     double up = now();
     for (String id : ids) {
       int region = Lab.REGIONS.indexOf(id.substring(0, id.indexOf('-')));

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.api.LevelReply;
 import latchkey.api.UpgradeRequest;
-import latchkey.model.SignIn;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
@@ -25,11 +24,15 @@ record UpgradeEndpoints(Broker broker) {
   }
 
   private CompletableFuture<Reply> upgrade(Call call) {
-    SignIn by = broker.signIns().authenticateAdmin(call.bearer());
-    CompletableFuture<Integer> committed =
-        Bodies.read(call.body(), UpgradeRequest.class).dryRun()
-            ? broker.upgrades().check().thenApply(_ -> broker.view().level())
-            : broker.upgrades().commit(by, call.source()).thenApply(_ -> Level.NEWEST);
-    return committed.thenApplyAsync(level -> Bodies.reply(new LevelReply(level, Level.NEWEST)));
+    boolean dryRun = Bodies.read(call.body(), UpgradeRequest.class).dryRun();
+    return broker
+        .signIns()
+        .judgeAdmin(call.bearer(), "upgrade", call.source())
+        .thenCompose(
+            by ->
+                dryRun
+                    ? broker.upgrades().check().thenApply(_ -> broker.view().level())
+                    : broker.upgrades().commit(by, call.source()).thenApply(_ -> Level.NEWEST))
+        .thenApplyAsync(level -> Bodies.reply(new LevelReply(level, Level.NEWEST)));
   }
 }

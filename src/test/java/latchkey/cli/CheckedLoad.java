@@ -1,0 +1,67 @@
+package latchkey.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A drill's load against a running lab, and the checker's verdict on it. */
+final class CheckedLoad implements AutoCloseable {
+  private final Path dir;
+  private final Process load;
+
+  /** Returns once the load has begun. Its files go in this folder. */
+  CheckedLoad(Path dir, Path workload, Path labFile) throws IOException, InterruptedException {
+    this.dir = dir;
+    load =
+        Launcher.command(
+                dir,
+                "drill",
+                workload,
+                "--cluster",
+                labFile,
+                "--source-addresses",
+                "--history",
+                history())
+            .redirectErrorStream(false)
+            .redirectError(Redirect.INHERIT)
+            .start();
+    assertThat(load.inputReader(UTF_8).readLine()).isEqualTo("ready");
+    Instant start = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 2);
+    load.outputWriter(UTF_8).append(start.getEpochSecond() + "\n").flush();
+    Thread.sleep(Duration.between(Instant.now(), start));
+  }
+
+  boolean isRunning() {
+    return load.isAlive();
+  }
+
+  /** Waits for the load's end. Fails if any promise broke, or if one of these got no case. */
+  void check(Operator operator, String... promises) throws IOException, InterruptedException {
+    assertThat(load.waitFor()).isZero();
+    Path faults = dir.resolve("faults.json");
+    Path report = dir.resolve("report.json");
+    JsonMapper.shared().writeValue(faults, operator.faults());
+    System.out.println(
+        operator.run("drill", "--check", history(), "--faults", faults, "--report", report));
+    JsonNode checked = JsonMapper.shared().readTree(report).get("checked");
+    for (String promise : promises) {
+      assertThat(checked.path(promise).asLong()).as(promise).isPositive();
+    }
+  }
+
+  @Override
+  public void close() {
+    load.destroyForcibly();
+  }
+
+  private Path history() {
+    return dir.resolve("load.history");
+  }
+}

@@ -1,0 +1,253 @@
+package latchkey.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.lab.AuditLog;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.Patience;
+import latchkey.lab.Reinstalled;
+import latchkey.lab.demo.TestFleet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The steps of docs/upgrading.md, under a checked load, on a cluster that real processes of the
+ * earlier release have founded and filled.
+ */
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
+class UpgradeIT {
+  private static final Path WORKLOAD = Path.of("src/test/resources/workloads/maintenance.json");
+  private static final Set<String> NEVER_BARRED = Set.of("ios", "junos");
+  private static final Duration AT_THE_NEW_LEVEL = Duration.ofSeconds(10);
+
+  /** The work takes twelve turns, and each is slower under load than the one that is timed. */
+  private static final int LOAD_IN_TURNS = 22;
+
+  private static final JsonMapper JSON = JsonMapper.shared();
+  private static final long SEED = Long.getLong("seed", 1);
+
+  // The load leaves these jobs alone. Each has a shell on a line that its logins would share.
+  private static final String REVOKED = "job-20";
+  private static final String IN_GOOD_STANDING = "job-21";
+  private static final String DEVICE = "west-nxos-0";
+  private static final String PORT = "0";
+
+  private final Random random = new Random(SEED);
+
+  @TempDir Path dir;
+  private Lab lab;
+  private Operator operator;
+  private TestFleet fleet;
+
+  @Test
+  void aClusterIsUpgradedRolledBackUpgradedAgainAndCommitted() throws Exception {
+    EarlierRelease.run(
+        "lab", "up", "--dir", dir, "--brief", "--devices", 300, "--engineers", 40, "--jobs", 22);
+    lab = Lab.open(dir);
+    try (var _ = lab;
+        var jobs = new TestFleet(lab.file())) {
+      fleet = jobs;
+      operator = new Operator(lab, dir);
+      openShellsAndRevokeOne();
+
+      Duration length =
+          timeOfOneTurn().multipliedBy(LOAD_IN_TURNS).plus(AT_THE_NEW_LEVEL.multipliedBy(2));
+
+      try (var marked = load(true, length);
+          var sharing = load(false, length)) {
+        upgrade();
+        Thread.sleep(AT_THE_NEW_LEVEL);
+        boolean allUnderLoad = marked.isRunning() && sharing.isRunning();
+
+        marked.check(operator, "P1", "P2", "P3", "P6", "P11");
+        sharing.check(operator, "P1", "P2", "P11");
+        assertThat(allUnderLoad).as("the load outlasted the upgrade").isTrue();
+      }
+      checkThatTheEarlierReleaseIsTurnedAway();
+      checkShells();
+    }
+  }
+
+  private void upgrade() throws Exception {
+    Operator.Starter newer = ids -> Reinstalled.start(dir, ids);
+
+    restart(mixedTurns(1), newer);
+    assertThat(refusedUpgrade())
+        .contains("west-server-1 supports only level 1")
+        .doesNotContain("server-0", "store");
+    restart(serverTurns(1), newer);
+    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 1. Level 2 is due");
+    assertThat(operator.run("upgrade", "--dry-run", "--lab", dir)).contains("stays at 1");
+    checkShells();
+
+    restart(mixedTurns(2), lab::start);
+    checkShells();
+
+    restart(serverTurns(0, 1), newer);
+    assertThat(refusedUpgrade()).contains("east-directory supports only level 1");
+    restart(memberTurns(), newer);
+    assertThat(operator.run("upgrade", "--lab", dir)).contains("Feature level 2 is committed.");
+    new AuditLog(lab.file().servers()).await(1, "\"upgrade\",\"outcome\":\"ok\"", ":admin");
+    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 2.\n");
+    checkShells();
+  }
+
+  private void openShellsAndRevokeOne() throws Exception {
+    for (String job : List.of(REVOKED, IN_GOOD_STANDING)) {
+      assertThat(fleet.logIn(job, fleet.device(DEVICE), PORT)).isEqualTo("yes");
+    }
+    EarlierRelease.run("revoke", REVOKED, "--lab", dir);
+    assertThat(fleet.logIn(REVOKED, fleet.device(DEVICE), PORT)).isEqualTo("no (barred)");
+  }
+
+  /** Without its bar, a new login under the same name would revive the revoked shell. */
+  private void checkShells() {
+    LabFile.Device device = fleet.device(DEVICE);
+    assertThat(fleet.logIn(REVOKED, device, PORT)).startsWith("no");
+    assertThat(fleet.run(REVOKED, device, PORT, "show version"))
+        .matches("no \\((revoked|barred)\\)");
+    assertThat(fleet.run(IN_GOOD_STANDING, device, PORT, "show version")).isEqualTo("yes");
+  }
+
+  /** Its server gets no lease and its members stop. Their data still serves this release. */
+  private void checkThatTheEarlierReleaseIsTurnedAway() throws Exception {
+    String server = "west-server-0";
+    List<String> members = List.of("west-store-0-0", "east-directory");
+    List<String> all = Stream.concat(Stream.of(server), members.stream()).toList();
+    operator.stop(all);
+    lab.start(all);
+
+    for (String id : all) {
+      Patience.await(
+          TestFleet.PATIENCE,
+          () ->
+              logOf(id).contains("committed feature level 2")
+                  || logOf(id).contains("this release reads up to"),
+          () -> id + " has not said why it cannot serve:\n" + logOf(id));
+    }
+    assertThat(fleet.client(fleet.device(DEVICE)).status().join().state()).isEqualTo("unsure");
+
+    lab.kill(all, false);
+    operator.start(all, ids -> Reinstalled.start(dir, ids));
+  }
+
+  private String refusedUpgrade() throws IOException, InterruptedException {
+    Launcher.Result result =
+        Launcher.run(
+            dir, "upgrade", "--lab", dir, "--server", lab.file().servers().getFirst().api());
+    assertThat(result.status()).as(result.output()).isOne();
+    return result.output();
+  }
+
+  private void restart(List<List<String>> turns, Operator.Starter starter) throws Exception {
+    for (List<String> turn : turns) {
+      System.out.println("Seed " + SEED + " restarts " + turn);
+      operator.restart(turn, starter);
+    }
+  }
+
+  /** Each turn takes one member of every group, in a random order. */
+  private List<List<String>> memberTurns() {
+    List<LabFile.Region> regions = lab.file().regions();
+    var groups = new ArrayList<List<String>>();
+    groups.add(shuffled(regions.stream().map(region -> region.directory().id())));
+    regions.forEach(
+        region -> groups.add(shuffled(region.stores().stream().map(LabFile.Member::id))));
+    return IntStream.range(0, 3)
+        .mapToObj(turn -> groups.stream().map(group -> group.get(turn)).toList())
+        .toList();
+  }
+
+  /** Each turn takes the server with one of these numbers in every region. */
+  private List<List<String>> serverTurns(int... numbers) {
+    return IntStream.of(numbers)
+        .mapToObj(
+            number ->
+                lab.file().regions().stream()
+                    .map(region -> region.servers().get(number).id())
+                    .toList())
+        .toList();
+  }
+
+  /** The members' turns, with each region's first servers spread over them at random. */
+  private List<List<String>> mixedTurns(int servers) {
+    List<List<String>> turns = memberTurns().stream().<List<String>>map(ArrayList::new).toList();
+    for (LabFile.Region region : lab.file().regions()) {
+      List<List<String>> free = shuffled(turns.stream());
+      region.servers().subList(0, servers).forEach(server -> free.removeFirst().add(server.id()));
+    }
+    return turns;
+  }
+
+  private <T> List<T> shuffled(Stream<T> items) {
+    var list = new ArrayList<>(items.toList());
+    Collections.shuffle(list, random);
+    return list;
+  }
+
+  /** A load cannot be told to stop, so its length is fitted to this machine's speed. */
+  private Duration timeOfOneTurn() throws IOException, InterruptedException {
+    Instant start = Instant.now();
+    new Operator(lab, dir).restart(mixedTurns(2).getFirst(), lab::start);
+    return Duration.between(start, Instant.now());
+  }
+
+  /**
+   * At level 1 a bar locks good users out, which the checker does not allow. So one load has marks
+   * and no lines that can be barred, and the other the reverse. Each has half of the principals.
+   */
+  private CheckedLoad load(boolean marked, Duration length)
+      throws IOException, InterruptedException {
+    var fleetFile = (ObjectNode) JSON.readTree(LabFile.in(dir));
+    Predicate<JsonNode> anothers = each -> (name(each).hashCode() % 2 == 0) != marked;
+    fleetFile.withArray("engineers").removeIf(anothers);
+    fleetFile
+        .withArray("jobs")
+        .removeIf(anothers.or(job -> Set.of(REVOKED, IN_GOOD_STANDING).contains(name(job))));
+    fleetFile
+        .withArray("devices")
+        .removeIf(device -> NEVER_BARRED.contains(device.get("platform").asString()) != marked);
+
+    var workload = (ObjectNode) JSON.readTree(WORKLOAD);
+    workload.put("name", marked ? "marked" : "sharing").put("duration_s", length.toSeconds());
+    workload.put("sessions_per_s", 10).put("code_sign_ins_per_s", 0.25);
+    workload.put("revocations_per_s", marked ? 0.5 : 0);
+
+    Path folder = Files.createDirectory(dir.resolve(name(workload)));
+    JSON.writeValue(folder.resolve("lab.json"), fleetFile);
+    JSON.writeValue(folder.resolve("workload.json"), workload);
+    return new CheckedLoad(folder, folder.resolve("workload.json"), folder.resolve("lab.json"));
+  }
+
+  private static String name(JsonNode node) {
+    return node.get("name").asString();
+  }
+
+  private String logOf(String id) {
+    try {
+      return Files.readString(lab.log(id));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
