@@ -2,33 +2,79 @@ package latchkey.model;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** What some roles allow together: a command is permitted if one role permits every part of it. */
 public final class Rights {
   /** The rule that settled a command. {@code rule} counts from 1, and is 0 if none matched. */
   public record Ruling(boolean permit, String role, int rule, String part) {}
 
-  /** A role with its patterns ready to match, which takes time linear in the command. */
-  record Compiled(Role role, List<Pattern> patterns) {
+  /**
+   * A role with its patterns ready to match, which takes time linear in the command.
+   *
+   * <p>A pattern that cannot be tried fails closed: its deny rule applies, and its permit rule does
+   * not. That is so when a command has used up its budget, and for a pattern that is stored though
+   * {@link #check} would now refuse it, which is empty here.
+   */
+  record Compiled(Role role, List<Optional<CommandPattern>> patterns) {
     static Compiled of(Role role) {
-      return new Compiled(role, role.rules().stream().map(rule -> compile(role, rule)).toList());
+      return of(role, _ -> {});
     }
 
-    Ruling rule(String part) {
+    private static Compiled of(Role role, Consumer<String> onFlaw) {
+      var patterns = new ArrayList<Optional<CommandPattern>>();
+      long steps = 0;
+      for (Role.Rule rule : role.rules()) {
+        try {
+          CommandPattern pattern =
+              steps > MAX_ROLE_STEPS ? null : CommandPattern.of(rule.pattern());
+          steps += pattern == null ? 0 : pattern.steps();
+          if (steps > MAX_ROLE_STEPS) {
+            throw Refused.invalid("With the rules before it, it is too large. Use smaller counts.");
+          }
+          patterns.add(Optional.ofNullable(pattern));
+        } catch (Refused flaw) {
+          patterns.add(Optional.empty());
+          onFlaw.accept(
+              "Role %s has a bad pattern in rule %d. %s"
+                  .formatted(role.name(), patterns.size(), flaw.getMessage()));
+        }
+      }
+      return new Compiled(role, List.copyOf(patterns));
+    }
+
+    private Ruling rule(String part, Budget budget) {
       for (int i = 0; i < patterns.size(); i++) {
-        if (patterns.get(i).matches(part)) {
-          return new Ruling(role.rules().get(i).permit(), role.name(), i + 1, part);
+        CommandPattern pattern = patterns.get(i).orElse(null);
+        boolean permit = role.rules().get(i).permit();
+        if (pattern != null && budget.spend(pattern.work(part)) ? pattern.matches(part) : !permit) {
+          return new Ruling(permit, role.name(), i + 1, part);
         }
       }
       return new Ruling(false, role.name(), 0, part);
     }
   }
 
+  /** The work that is left for one command, over all of its parts and roles. */
+  private static final class Budget {
+    private long left = MAX_COMMAND_WORK;
+
+    boolean spend(long work) {
+      boolean enough = work <= left;
+      left -= enough ? work : 0;
+      return enough;
+    }
+  }
+
+  /** Room for the most rules, each of the greatest length. */
+  private static final int MAX_ROLE_STEPS = 1_000_000;
+
+  private static final long MAX_COMMAND_WORK = 50_000_000;
   private static final int MAX_REMEMBERED = 4096;
   private static final int MAX_REMEMBERED_LENGTH = 256;
 
@@ -41,9 +87,30 @@ public final class Rights {
     this.hasPaths = hasPaths;
   }
 
-  /** Refuses a role that has a pattern which is not valid RE2. */
+  /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
   public static void check(Role role) {
-    Compiled.of(role);
+    Compiled.of(
+        role,
+        flaw -> {
+          throw Refused.invalid(flaw);
+        });
+  }
+
+  /** Why some of a stored role's rules fail closed. Empty for a role that {@link #check} takes. */
+  public static List<String> flaws(Role role) {
+    var flaws = new ArrayList<String>();
+    Compiled.of(role, flaws::add);
+    return flaws;
+  }
+
+  /** How large the role's patterns can be once compiled. This compiles none. */
+  public static long steps(Role role) {
+    long steps =
+        role.rules().stream()
+            .mapToLong(
+                rule -> Math.min(PatternCost.of(rule.pattern()).steps(), CommandPattern.MAX_STEPS))
+            .sum();
+    return Math.min(steps, MAX_ROLE_STEPS);
   }
 
   /** The roles, highest privilege first. Never empty. */
@@ -74,10 +141,11 @@ public final class Rights {
   public Ruling explain(String command) {
     List<String> parts = Commands.parts(command, hasPaths);
     Ruling first = null;
+    var budget = new Budget();
     for (Compiled role : roles) {
       Ruling ruling = new Ruling(false, role.role().name(), 0, "");
       for (String part : parts) {
-        ruling = role.rule(part);
+        ruling = role.rule(part, budget);
         if (!ruling.permit()) {
           break;
         }
@@ -88,13 +156,5 @@ public final class Rights {
       first = first == null ? ruling : first;
     }
     return requireNonNull(first);
-  }
-
-  private static Pattern compile(Role role, Role.Rule rule) {
-    try {
-      return Pattern.compile(rule.pattern(), Pattern.CASE_INSENSITIVE);
-    } catch (PatternSyntaxException e) {
-      throw Refused.invalid("Role " + role.name() + " has a bad pattern: " + e.getMessage());
-    }
   }
 }

@@ -1,8 +1,10 @@
 package latchkey.model;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,53 @@ class RightsTest {
     assertThatThrownBy(
             () -> Rights.check(new Role("broken", 1, List.of(new Role.Rule(true, "show (")))))
         .hasMessageContaining("broken");
+  }
+
+  @Test
+  void anUnsafePatternThatWasStoredFailsClosed() {
+    String unsafe = "((a?){100}){100}";
+    var stored =
+        new Role(
+            "stored",
+            1,
+            List.of(
+                new Role.Rule(true, unsafe),
+                new Role.Rule(true, "exit"),
+                new Role.Rule(false, unsafe),
+                new Role.Rule(true, ".*")));
+
+    assertThat(rights(false, stored).permits("exit")).isTrue();
+    assertThat(rights(false, stored).explain("a"))
+        .isEqualTo(new Rights.Ruling(false, "stored", 3, "a"));
+    assertThat(rights(false, stored, READER).permits("show clock")).isTrue();
+    assertThat(Rights.flaws(stored)).hasSize(2);
+  }
+
+  @Test
+  void aRoleHoldsTheMostRulesOfTheGreatestLengthButNotOfTheGreatestSize() {
+    var longest = new Role.Rule(true, "(a|bc)? d*".repeat(Role.MAX_PATTERN_LENGTH / 10));
+    var largest = new Role.Rule(true, "(a{1000}){9}");
+
+    assertThat(Rights.flaws(new Role("long", 1, nCopies(Role.MAX_RULES, longest)))).isEmpty();
+    assertThatThrownBy(() -> Rights.check(new Role("large", 1, nCopies(Role.MAX_RULES, largest))))
+        .hasMessageContaining("too large");
+  }
+
+  @Test
+  void aCommandThatWouldTakeTooMuchWorkIsDeniedButPlainRulesCostNothing() {
+    String longest = "x".repeat(Commands.MAX_LENGTH);
+    var costly =
+        new Role(
+            "costly",
+            1,
+            List.of(new Role.Rule(false, ".*(x{1000}){9}y"), new Role.Rule(true, ".*")));
+    var rules =
+        new ArrayList<>(nCopies(Role.MAX_RULES - 1, new Role.Rule(false, "no " + "y".repeat(400))));
+    rules.add(new Role.Rule(true, ".*"));
+
+    assertThat(rights(false, costly).permits("x".repeat(100))).isTrue();
+    assertThat(rights(false, costly).permits(longest)).isFalse();
+    assertThat(rights(false, new Role("plain", 1, rules)).permits(longest)).isTrue();
   }
 
   private static Rights rights(boolean hasPaths, Role... roles) {

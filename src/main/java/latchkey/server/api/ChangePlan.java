@@ -24,10 +24,15 @@ import latchkey.model.Grant;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
+import latchkey.model.Rights;
+import latchkey.model.Role;
 
 /** The edits that a request asks for, checked against an estate, and the difference they make. */
 final class ChangePlan {
   static final int MAX_RECORDS = 1_000_000;
+
+  /** Compiled, these take a few hundred megabytes of a server. */
+  private static final long MAX_POLICY_STEPS = 5_000_000;
 
   private final Estate before;
   private final List<Edit> edits = new ArrayList<>();
@@ -39,6 +44,7 @@ final class ChangePlan {
   private final Map<Prefix, String> addresses = new HashMap<>();
   private final SecretWarnings warnings;
   private final Estate after;
+  private long givenSteps;
 
   ChangePlan(ChangesRequest request, Estate before, Specs specs, LocalDate today) {
     this.before = before;
@@ -66,6 +72,7 @@ final class ChangePlan {
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
     after = editor.done();
+    checkPolicySize();
     checkCodeSecrets(request, specs);
   }
 
@@ -111,9 +118,34 @@ final class ChangePlan {
         (spec, at) -> {
           // Named first, so that a flaw in a role is not reported again for each of its grants.
           claim(RecordKind.ROLE, Names.fold(Specs.required(spec.name(), "name")), at);
-          edits.add(new Edit.PutRole(Specs.role(spec)));
+          put(Specs.role(spec));
         });
     flaws.each("/grants", request.grants(), (spec, at) -> put(Specs.grant(spec), at));
+  }
+
+  private void put(Role role) {
+    givenSteps += Rights.steps(role);
+    if (givenSteps > MAX_POLICY_STEPS) {
+      throw policyTooLarge();
+    }
+    Rights.check(role);
+    edits.add(new Edit.PutRole(role));
+  }
+
+  /** A policy that was too large already may still shrink. */
+  private void checkPolicySize() {
+    if (givenSteps > 0 && steps(after) > MAX_POLICY_STEPS && steps(after) > steps(before)) {
+      throw policyTooLarge();
+    }
+  }
+
+  private static long steps(Estate estate) {
+    return estate.policy().roles().values().stream().mapToLong(Rights::steps).sum();
+  }
+
+  private static Refused policyTooLarge() {
+    return Refused.invalid(
+        "The patterns of all roles together would be too large. Share roles between grants, or use smaller counts.");
   }
 
   private void put(Device device, String at) {

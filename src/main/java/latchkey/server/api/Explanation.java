@@ -34,7 +34,14 @@ record Explanation(View view, Principal principal, Device device) {
             .filter(grant -> grant.role().equals(ruling.role()) && grant.covers(principal, device))
             .map(Grant::name)
             .toList();
-    List<Role.Rule> rules = requireNonNull(policy.roles().get(ruling.role())).rules();
+    Role role = requireNonNull(policy.roles().get(ruling.role()));
+    Rights.flaws(role)
+        .forEach(
+            flaw ->
+                notes.add(
+                    flaw
+                        + " Until it is replaced, it matches every command if it denies, and none if it permits."));
+    List<Role.Rule> rules = role.rules();
     boolean matched = ruling.rule() != 0;
     return new ExplainReply(
         ruling.permit(),

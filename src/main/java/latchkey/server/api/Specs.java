@@ -37,7 +37,6 @@ import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
-import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Subject;
 import latchkey.model.Totp;
@@ -219,13 +218,10 @@ final class Specs {
   }
 
   static Role role(RoleSpec spec) {
-    var role =
-        new Role(
-            required(spec.name(), "name"),
-            required(spec.privilege(), "privilege"),
-            listed(spec.rules(), "rules").stream().map(Specs::rule).toList());
-    Rights.check(role);
-    return role;
+    return new Role(
+        required(spec.name(), "name"),
+        required(spec.privilege(), "privilege"),
+        listed(spec.rules(), "rules").stream().map(Specs::rule).toList());
   }
 
   private static Role.Rule rule(RoleSpec.Rule spec) {

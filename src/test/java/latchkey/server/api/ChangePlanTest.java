@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.ByteArrayInputStream;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -72,6 +73,18 @@ class ChangePlanTest {
     assertThat(apply("'remove': {'devices': [%s]}", names).removed()).isZero();
     assertThatThrownBy(() -> apply("'devices': [%s], 'remove': {'devices': [%s]}", R1, names))
         .hasMessageContaining("at most 1000000 records");
+  }
+
+  @Test
+  void rolesCannotAddUpToMoreThanAServerHolds() {
+    String rules = String.join(",", Collections.nCopies(50, "{'permit': '(a{1000}){9}'}"));
+    String role = "{'name': 'r%d', 'privilege': 1, 'rules': [" + rules + "]}";
+    for (int n = 0; n < 5; n++) {
+      apply("'roles': [" + role + "]", n);
+    }
+
+    assertThatThrownBy(() -> apply("'roles': [" + role + "]", 5))
+        .hasMessageContaining("all roles together");
   }
 
   @Test
@@ -206,7 +219,7 @@ class ChangePlanTest {
             "/devices/2 The device at /devices/0 has the same address.",
             "/devices/3 Write 192.0.2.6 for this device alone, or 192.0.2.0/24 for its whole network.",
             "/devices/4 A region is one of west, central, east.",
-            "/roles/0 Role r has a bad pattern: error parsing regexp: missing closing ): `(?i)(`",
+            "/roles/0 Role r has a bad pattern in rule 1. It is not valid RE2: missing closing ).",
             "/roles/1 A rule has either 'permit' or 'deny'.",
             "/grants/1 There is no role none.",
             "/remove/devices/0 The device r1 is also at /devices/0.");
