@@ -3,8 +3,10 @@ package latchkey.api;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
@@ -14,18 +16,23 @@ public final class ShapeErrors {
 
   public static String describe(JacksonException failure) {
     return switch (failure) {
-      case UnrecognizedPropertyException unknown ->
-          "There is no field '%s' here. The fields are %s."
-              .formatted(
-                  unknown.getPropertyName(),
-                  unknown.getKnownPropertyIds().stream()
-                      .map(String::valueOf)
-                      .sorted()
-                      .collect(Collectors.joining(", ")));
+      case UnrecognizedPropertyException unknown -> unknownField(unknown);
+      case StreamConstraintsException _ -> "This is too large, or nested too deeply. Split it up.";
       case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
           "%s must be %s.".formatted(place(mismatch), expected(mismatch.getTargetType()));
       default -> "This is not valid JSON, or it gives a field twice.";
     };
+  }
+
+  private static String unknownField(UnrecognizedPropertyException unknown) {
+    List<String> fields =
+        unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+    String name = Quotes.ifLike(unknown.getPropertyName(), fields, "");
+    String flaw =
+        name.isEmpty()
+            ? "A field here is unknown, or lacks ': ' after its name, or is part of a value that needs quotes."
+            : "There is no field " + name + " here.";
+    return flaw + " The fields are " + String.join(", ", fields) + ".";
   }
 
   private static String place(JacksonException failure) {

@@ -49,7 +49,7 @@ final class ApplyCommand implements Callable<Integer> {
     EstateFiles estate =
         EstateFiles.read(files, deviceSecretFile == null ? null : Secrets.inFile(deviceSecretFile));
     if (!estate.errors().isEmpty()) {
-      estate.errors().stream().limit(ERRORS_SHOWN).forEach(change::warn);
+      estate.errors().stream().limit(ERRORS_SHOWN).map(Terminal::oneLine).forEach(change::warn);
       throw new IllegalArgumentException(
           "Errors in the files: " + estate.errors().size() + ". Nothing was changed.");
     }
@@ -60,6 +60,7 @@ final class ApplyCommand implements Callable<Integer> {
       Stream.ofNullable(e.problem().errors())
           .flatMap(List::stream)
           .map(estate::locate)
+          .map(Terminal::oneLine)
           .forEach(change::warn);
       throw e;
     }

@@ -10,12 +10,16 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import latchkey.client.NoAnswerException;
+import latchkey.client.ProblemException;
+import latchkey.server.audit.Redaction;
 import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterExceptionHandler;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
 /** The list of commands, and what they share: {@code --help}, and errors of one line. */
@@ -105,12 +109,28 @@ final class Commands {
     return parser
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(withoutCredentials(parser.getParameterExceptionHandler()))
         .setExecutionExceptionHandler((failure, _, _) -> report(failure));
+  }
+
+  /**
+   * The parser's complaints repeat an argument, which may be a key or a token put there in error.
+   */
+  private static IParameterExceptionHandler withoutCredentials(IParameterExceptionHandler usual) {
+    return (failure, args) -> {
+      String message = String.valueOf(failure.getMessage());
+      String masked = Redaction.apply(message);
+      return usual.handleParseException(
+          masked.equals(message)
+              ? failure
+              : new ParameterException(failure.getCommandLine(), masked),
+          args);
+    };
   }
 
   /** Prints the failure, and returns the exit status. */
   static int report(Exception failure) {
-    System.err.println("latchkey: " + describe(failure));
+    System.err.println("latchkey: " + Redaction.apply(describe(failure)));
     if (System.getenv("LATCHKEY_DEBUG") != null) {
       failure.printStackTrace(System.err);
     }
@@ -125,7 +145,8 @@ final class Commands {
           describe(cause);
       case NoAnswerException silence ->
           "no server answered. Check the network, --server and --ca. The last one tried was "
-              + silence.getMessage();
+              + Terminal.oneLine(String.valueOf(silence.getMessage()));
+      case ProblemException problem -> Terminal.oneLine(String.valueOf(problem.getMessage()));
       case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
       case FileAlreadyExistsException taken -> taken.getFile() + " is already there";
       case AccessDeniedException denied -> denied.getFile() + ": permission denied";

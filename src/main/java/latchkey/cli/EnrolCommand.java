@@ -1,7 +1,5 @@
 package latchkey.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.Callable;
@@ -62,10 +60,10 @@ final class EnrolCommand implements Callable<Integer> {
     }
   }
 
-  private static void show(String link) {
+  private static void show(String link) throws IOException {
     if (Secrets.areTyped()) {
       // Terminals speak UTF-8 even where the locale does not say so.
-      System.out.writeBytes(QrCode.forTerminal(link).getBytes(UTF_8));
+      Terminal.draw(QrCode.forTerminal(link));
     }
     System.out.println("Add this to your authenticator app, then type the code that it shows.");
     System.out.println(link);

@@ -67,7 +67,9 @@ final class PolicyCommand {
           "  rule     "
               + (reply.rule() == null
                   ? "none matches"
-                  : "%d: %s %s".formatted(reply.rule(), action, reply.pattern())),
+                  : "%d: %s %s"
+                      .formatted(
+                          reply.rule(), action, Terminal.oneLine(String.valueOf(reply.pattern())))),
           "  command  " + reply.part());
     }
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import latchkey.api.Quotes;
 import latchkey.model.Refused;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
@@ -50,7 +51,8 @@ public final class Yaml {
           .map(root -> new Yaml(file, "the file", root))
           .orElseThrow(() -> new ConfigException(file.toString(), "the file is empty"));
     } catch (MarkedYamlEngineException e) {
-      throw new ConfigException(place(file, e.getProblemMark()), e.getProblem());
+      throw new ConfigException(
+          place(file, e.getProblemMark()), Quotes.yamlProblem(e.getProblem()));
     } catch (YamlEngineException e) {
       throw new ConfigException(
           file.toString(),
@@ -73,7 +75,11 @@ public final class Yaml {
             (key, value) -> {
               if (!List.of(keys).contains(key)) {
                 throw keyError(
-                    key, "unknown key '" + key + "'; the keys are " + String.join(", ", keys));
+                    key,
+                    "unknown key "
+                        + Quotes.ifLike(key, List.of(keys), "here")
+                        + "; the keys are "
+                        + String.join(", ", keys));
               }
             });
     return this;

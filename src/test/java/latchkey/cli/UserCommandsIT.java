@@ -93,6 +93,19 @@ class UserCommandsIT {
   }
 
   @Test
+  void noErrorSteersTheTerminalOrRepeatsAKey() throws Exception {
+    String key = lab.file().adminKey();
+
+    assertThat(run(1, "apply --lab LAB HOME/\033[2J.yaml").err())
+        .contains("\\u001b[2J")
+        .doesNotContain("\033");
+    assertThat(run(1, "status --lab LAB --key-file " + key).err())
+        .contains("no such file")
+        .doesNotContain(key);
+    assertThat(run(2, "status " + key).err()).contains("Unmatched").doesNotContain(key);
+  }
+
+  @Test
   void aMistakeIsNamedInPlainWords() throws Exception {
     Files.writeString(home.resolve("wide.key"), "a key", UTF_16);
     Files.createFile(home.resolve("taken.yaml"));

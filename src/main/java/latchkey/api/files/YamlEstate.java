@@ -6,10 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import latchkey.api.Quotes;
 import latchkey.api.RecordKind;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
@@ -31,6 +33,17 @@ final class YamlEstate {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Set<String> NULLS = Set.of("", "~", "null", "Null", "NULL");
   private static final String LISTS = "principals, devices, roles and grants";
+  private static final List<String> KNOWN_NAMES =
+      List.of(
+          "principals",
+          "devices",
+          "roles",
+          "grants",
+          "remove",
+          "name",
+          "address",
+          "permit",
+          "deny");
   private static final int MAX_DEPTH = 4;
 
   /** Ends the reading of a file whose structure is wrong. */
@@ -73,7 +86,8 @@ final class YamlEstate {
       // The exception's own message quotes the line, which may hold a secret.
       e.getProblemMark().ifPresent(mark -> line = mark.getLine() + 1);
       String hint = String.valueOf(e.getContext()).contains("alias") ? " Write * in quotes." : "";
-      estate.error(here(), "This is not valid YAML: " + e.getProblem().strip() + "." + hint);
+      estate.error(
+          here(), "This is not valid YAML: " + Quotes.yamlProblem(e.getProblem()) + "." + hint);
     } catch (YamlEngineException e) {
       estate.error(here(), "From about here, this is not plain text in UTF-8. Save it as that.");
     }
@@ -97,7 +111,10 @@ final class YamlEstate {
     return RecordKind.ofPlural(list)
         .orElseThrow(
             () ->
-                new Misplaced("There is no list '" + list + "'. Use " + LISTS + alternative + "."));
+                new Misplaced(
+                    "There is no list %s. Use %s%s."
+                        .formatted(
+                            Quotes.ifLike(list, KNOWN_NAMES, "of this name"), LISTS, alternative)));
   }
 
   private void keys(Event start, BiConsumer<String, Event> each) {
@@ -158,7 +175,9 @@ final class YamlEstate {
     for (Event key = next(); key.getEventId() != Event.ID.MappingEnd; key = next()) {
       String name = name(key);
       if (fields.has(name)) {
-        throw new Misplaced("'" + name + "' is given twice. Is a '- ' missing before it?");
+        throw new Misplaced(
+            Quotes.ifLike(name, KNOWN_NAMES, "A field")
+                + " is given twice. Is a '- ' missing before it?");
       }
       fields.set(name, node(next(), depth + 1));
     }

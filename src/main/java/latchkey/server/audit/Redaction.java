@@ -7,7 +7,7 @@ import latchkey.model.Token;
  * Keeps credentials out of the log. People type them at user-name prompts and paste them in
  * commands.
  */
-final class Redaction {
+public final class Redaction {
   private static final String MASK = "[token]";
 
   private static final Pattern KEY_OR_SIGN_IN =
@@ -16,7 +16,7 @@ final class Redaction {
   private Redaction() {}
 
   /** The text with every token, job key and sign-in masked. Linear in its length. */
-  static String apply(String text) {
+  public static String apply(String text) {
     if (text.length() < Token.LENGTH) {
       return text;
     }

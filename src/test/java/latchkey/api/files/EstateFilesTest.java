@@ -16,6 +16,8 @@ import latchkey.api.Problem.Flaw;
 import latchkey.api.RoleSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EstateFilesTest {
   private static final String CSV =
@@ -109,6 +111,34 @@ class EstateFilesTest {
         .asString()
         .startsWith("a.yaml:2: This is not valid YAML")
         .doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "devices:\n  - {name: a, secret:Zq7Zq7}",
+        "devices:\n  - {name: a, secret Zq7Zq7}",
+        "devices:\n  - {name: a, secret: x,Zqzqzq}",
+        "devices:\n  - {name: a, secret:Zq}",
+        "devices:\n  - {Zq7: a, Zq7: b}",
+        "Zq7: x",
+        "remove: {Zq7: []}",
+        "devices:\n  - secret: !Zq7!x y",
+        "devices:\n  - secret: *Zq7",
+        "devices:\n  - secret: \"\\xZq7\"",
+        "devices:\n  - secret: \"a\\Zq\"",
+        "devices:\n  - secret: |Zq7",
+        "devices:\n  - secret: !%Zq7",
+        "devices:\n  - secret: @Zq7",
+        "devices:\n  - secret: [Zq7]",
+        "devices:\n  - secret: {Zq7: a}",
+        "devices:\n  - {name: a, disconnect_port: Zq7}",
+        "%YAML Zq7"
+      })
+  void noSlipOfPunctuationGetsASecretQuoted(String text) throws IOException {
+    assertThat(errors("a.yaml", text))
+        .isNotEmpty()
+        .noneMatch(error -> error.contains("Z") || error.contains("@"));
   }
 
   @Test
