@@ -70,6 +70,12 @@ final class Answers {
         : 0;
   }
 
+  /** When this id's answer was decided, or 0. */
+  long decidedAtMs(Digest id) {
+    Answer answer = answers.get(id);
+    return answer == null ? 0 : answer.decidedAtMs();
+  }
+
   void forgetOld(long nowMs) {
     for (int i = 0; i < MAX_FORGOTTEN_AT_ONCE && !answers.isEmpty(); i++) {
       long ageMs = nowMs - answers.firstEntry().getValue().decidedAtMs();

@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -41,7 +42,7 @@ public final class CodeSteps {
   /** The steps that {@link #spend} could care about at about this time, whose code this is. */
   public static long[] matches(byte[] secret, String code, long directoryTimeMs) {
     long step = Totp.stepAt(directoryTimeMs);
-    return LongStream.rangeClosed(step - 1 - SPENT_STEPS, step + 2)
+    return LongStream.rangeClosed(oldestThatMatters(directoryTimeMs), step + 2)
         .filter(
             near ->
                 MessageDigest.isEqual(
@@ -54,8 +55,25 @@ public final class CodeSteps {
     spentByAll = Totp.stepAt(nowMs) + 1;
   }
 
-  Verdict spend(String principal, long[] matches, long nowMs) {
-    long lastStep = Math.max(of(principal).lastStep(), spentByAll);
+  /** No step before this one can have the digits of a code that is valid now. */
+  static long oldestThatMatters(long nowMs) {
+    return Totp.stepAt(nowMs) - 1 - SPENT_STEPS;
+  }
+
+  long lastStep(String principal) {
+    return of(principal).lastStep();
+  }
+
+  /** Each engineer whose last step still matters, with that step. */
+  Map<String, Long> recent(long nowMs) {
+    return ledgers.values().stream()
+        .filter(ledger -> ledger.lastStep() >= oldestThatMatters(nowMs))
+        .collect(toMap(Ledger::principal, Ledger::lastStep));
+  }
+
+  /** {@code spentElsewhere} is the last step that the same secret may have spent under any name. */
+  Verdict spend(String principal, long[] matches, long spentElsewhere, long nowMs) {
+    long lastStep = Math.max(lastStep(principal), Math.max(spentByAll, spentElsewhere));
     long now = Totp.stepAt(nowMs);
     long matched = -1;
     for (long step : matches) {
@@ -86,7 +104,7 @@ public final class CodeSteps {
     lock(principal, 0, 0);
   }
 
-  /** The index of the wrong-code lock that stands, or 0. */
+  /** The number of the wrong-code lock that stands, or 0. */
   long lockOn(String principal, long nowMs) {
     Ledger ledger = of(principal);
     return nowMs < ledger.lockedUntilMs() ? ledger.lockIndex() : 0;

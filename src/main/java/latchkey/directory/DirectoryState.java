@@ -24,6 +24,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.model.Totp;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
 
@@ -45,6 +46,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
 
   private final Mirror mirror = new Mirror();
   private final CodeSteps codes = new CodeSteps();
+  private final SecretSteps secrets = new SecretSteps();
   private final Answers changes = new Answers(Duration.ofDays(1));
   private final Answers signIns = new Answers(Duration.ofMinutes(2));
   private final Deque<Dated> pastIndexes = new ArrayDeque<>();
@@ -107,7 +109,23 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   private Saved raise(int level) {
-    return level > level() ? publish(new Delta.Raised(level)) : new Saved(view().index());
+    if (level <= level()) {
+      return new Saved(view().index());
+    }
+    if (level() < 2) {
+      codes.recent(nowMs).forEach(this::inheritSpend);
+    }
+    return publish(new Delta.Raised(level));
+  }
+
+  /** A secret leaves its engineer by a change of the estate, and that leaves a mark on the name. */
+  private void inheritSpend(String name, long step) {
+    Account account = view().estate().accounts().get(name);
+    boolean mayHaveMoved =
+        view().marks().standings().get(Subject.principal(name).id()) != null
+            && Totp.stepAt(changes.decidedAtMs(LAST_PLAN)) >= step - 1;
+    long version = account == null || mayHaveMoved ? SecretSteps.MOVED : account.enrolmentVersion();
+    secrets.spent(SecretSteps.UNKNOWN, name, version, step);
   }
 
   private Object decide(Proposal proposal) {
@@ -229,15 +247,34 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     if (!locks.standing().isEmpty()) {
       throw new Refused(locks.byOperator() != 0 ? Refusal.LOCKED : Refusal.CODE_LOCKED);
     }
-    CodeSteps.Verdict verdict = codes.spend(name, spend.matches(), nowMs);
+    CodeSteps.Verdict verdict =
+        spend(name, spend.enrolmentVersion(), spend.secret(), spend.matches());
     if (verdict == CodeSteps.Verdict.SPENT) {
       return new SignIn(name, terms.serial(), 0, view().index(), nowMs + terms.signInLifetimeMs());
     }
     if (verdict == CodeSteps.Verdict.WRONG && codes.countWrong(name) >= terms.wrongCodeLimit()) {
-      // The empty delta gives this lock an index of its own, for an unlock to name.
-      codes.lock(name, publish(new Delta.Marked(List.of())).index(), nowMs + terms.codeLockMs());
+      codes.lock(name, newCodeLockNumber(), nowMs + terms.codeLockMs());
     }
     throw new Refused(Refusal.BAD_CREDENTIALS);
+  }
+
+  /**
+   * A number for an unlock to name. Level 1 takes an index for it. But anyone can watch the index,
+   * and only a right password earns this lock, so the number is now the time.
+   */
+  private long newCodeLockNumber() {
+    return level() < 2 ? publish(new Delta.Marked(List.of())).index() : nowMs;
+  }
+
+  private CodeSteps.Verdict spend(
+      String name, long enrolmentVersion, Digest secret, long[] matches) {
+    secrets.forgetBefore(CodeSteps.oldestThatMatters(nowMs));
+    CodeSteps.Verdict verdict =
+        codes.spend(name, matches, secrets.lastStep(secret, view().estate()), nowMs);
+    if (verdict == CodeSteps.Verdict.SPENT && level() >= 2) {
+      secrets.spent(secret, name, enrolmentVersion, codes.lastStep(name));
+    }
+    return verdict;
   }
 
   private Saved enrol(Proposal.Enrol enrol) {
@@ -247,7 +284,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       return new Saved(view().index());
     }
     enrol.invitation().checkOpen(view().estate(), view().marks(), nowMs);
-    if (codes.spend(name, enrol.matches(), nowMs) != CodeSteps.Verdict.SPENT) {
+    if (spend(name, enrol.enrolment().version(), enrol.secret(), enrol.matches())
+        != CodeSteps.Verdict.SPENT) {
       throw new Refused(
           Refusal.BAD_CREDENTIALS,
           "The code is wrong or spent. Try the next one, and check your phone's clock.");
@@ -313,7 +351,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         changes.freeze(),
         signIns.freeze(),
         FrozenPart.of(DATED, pastIndexes),
-        FrozenPart.of(DATED, bulks.values()));
+        FrozenPart.of(DATED, bulks.values()),
+        secrets.freeze());
   }
 
   @Override
@@ -326,5 +365,6 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     pastIndexes.addAll(DATED.readAll(in));
     bulks.clear();
     DATED.readAll(in).forEach(bulk -> bulks.put(bulk.number(), bulk));
+    secrets.restore(in, version);
   }
 }

@@ -7,6 +7,7 @@ import latchkey.model.Enrolment;
 import latchkey.model.Invitation;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
+import latchkey.wire.Since;
 
 /** What a server may ask the directory to decide. Each may safely be decided more than once. */
 public sealed interface Proposal {
@@ -36,16 +37,23 @@ public sealed interface Proposal {
    * @param enrolmentVersion of the record that the password and the code were checked against
    * @param attempt a hash of the request id and the code, by which a retry is known
    * @param matches the steps near the directory's time whose code is the one given
+   * @param secret the {@link latchkey.model.Totp#fingerprint} of the code secret
    */
   record SpendCode(
-      String principal, long enrolmentVersion, Digest attempt, long[] matches, Terms terms)
+      String principal,
+      long enrolmentVersion,
+      Digest attempt,
+      long[] matches,
+      Terms terms,
+      @Since(2) Digest secret)
       implements Proposal {}
 
   /**
    * Sets an engineer's password and code secret, and spends the confirming code. Gives {@link
    * Saved}, as does a retry with the same enrolment.
    */
-  record Enrol(Invitation invitation, Enrolment enrolment, long[] matches) implements Proposal {}
+  record Enrol(Invitation invitation, Enrolment enrolment, long[] matches, @Since(2) Digest secret)
+      implements Proposal {}
 
   /**
    * The change, unless another plan has edited the estate since the index that this one was made

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
@@ -12,6 +13,7 @@ import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
+import latchkey.model.Subject;
 import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +68,18 @@ public record View(
   }
 
   private Step edited(EstateEditor editor, Map<Long, List<List<Edit>>> stillStaged) {
-    return step(editor.done(), editor.ended().stream().map(Mark::revoke).toList(), stillStaged);
+    Estate next = editor.done();
+    if (level < 2) {
+      return step(next, revocations(editor.ended().stream()), stillStaged);
+    }
+    List<Mark> implied =
+        revocations(Stream.concat(editor.ended().stream(), editor.keysOfRemoved().stream()));
+    return new View(index, level, estate, marks.withDemoted(editor.demoted(), index + 1), staged)
+        .step(next, implied, stillStaged);
+  }
+
+  private static List<Mark> revocations(Stream<Subject> subjects) {
+    return subjects.map(Mark::revoke).toList();
   }
 
   private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {

@@ -27,6 +27,8 @@ public final class EstateEditor {
   private final Set<String> unplaced = new LinkedHashSet<>();
 
   private final List<Subject> ended = new ArrayList<>();
+  private final List<Subject> keysOfRemoved = new ArrayList<>();
+  private final List<String> demoted = new ArrayList<>();
 
   public EstateEditor(Estate before) {
     this.before = before;
@@ -60,6 +62,16 @@ public final class EstateEditor {
     return ended;
   }
 
+  /** The keys of the jobs that were removed. They end too, from level 2. */
+  public List<Subject> keysOfRemoved() {
+    return keysOfRemoved;
+  }
+
+  /** The principals who ceased to be admins. Their invitations end, from level 2. */
+  public List<String> demoted() {
+    return demoted;
+  }
+
   /** Checks the result as a whole, so that two devices may swap addresses in one change. */
   public Estate done() {
     for (String name : unplaced) {
@@ -89,6 +101,9 @@ public final class EstateEditor {
     Account old = accounts.get(principal.name());
     if (old != null && old.principal().kind() == principal.kind()) {
       accounts.put(principal.name(), new Account(principal, old.enrolment(), old.keys()));
+      if (old.principal().admin() && !principal.admin()) {
+        demoted.add(principal.name());
+      }
     } else {
       removePrincipal(principal.name());
       accounts.put(principal.name(), new Account(principal, Optional.empty(), List.of()));
@@ -138,8 +153,10 @@ public final class EstateEditor {
   }
 
   private void removePrincipal(String name) {
-    if (accounts.remove(name) != null) {
+    Account old = accounts.remove(name);
+    if (old != null) {
       ended.add(Subject.principal(name));
+      old.keys().forEach(key -> keysOfRemoved.add(Subject.key(name, key.serial())));
     }
   }
 

@@ -40,7 +40,9 @@ public record Invitation(SignIn invitee, long replaces, SignIn by) {
     if (account == null || marks.against(invitee) != null) {
       throw closed("was revoked");
     }
-    if (marks.against(by) != null || !estate.isAdmin(by.principal())) {
+    if (marks.against(by) != null
+        || !estate.isAdmin(by.principal())
+        || marks.wasDemotedSince(by.principal(), invitee.epoch())) {
       throw closed("ended when the admin who made it logged out or lost access");
     }
   }

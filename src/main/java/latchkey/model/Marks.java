@@ -25,6 +25,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   /** A revoked key stays revoked: it never expires, and whoever stole it could sign in again. */
   private static final long FOR_GOOD = Long.MAX_VALUE;
 
+  /** Starts the id of the standing that a principal has as an admin. No subject's id does. */
+  private static final String AS_ADMIN = "admin:";
+
   public static Marks of(long horizon, List<Standing> standings, Fingerprints credentials) {
     var table = NONE.standings.edit();
     standings.forEach(standing -> table.put(standing.subjectId(), standing));
@@ -76,6 +79,27 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
       }
     }
     return new Marks(horizon, table.done(), credentials.with(revoked, index));
+  }
+
+  /** Notes that these principals ceased to be admins. That ends none of their own logins. */
+  public Marks withDemoted(List<String> principals, long index) {
+    if (principals.isEmpty()) {
+      return this;
+    }
+    var table = standings.edit();
+    principals.forEach(name -> table.put(AS_ADMIN + name, new Standing(AS_ADMIN + name, index, 0)));
+    return new Marks(horizon, table.done(), credentials);
+  }
+
+  /** Whether the principal has ceased to be an admin since this index, if only for a while. */
+  boolean wasDemotedSince(String principal, long index) {
+    Standing standing = standings.get(AS_ADMIN + principal);
+    return standing != null && index < standing.revokedAt();
+  }
+
+  public boolean isRevokedForGood(Subject key) {
+    Standing standing = standings.get(key.id());
+    return standing != null && standing.revokedAt() == FOR_GOOD;
   }
 
   /** Moves the horizon up, and drops the marks that it makes needless. */

@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
@@ -27,6 +29,15 @@ public final class Totp {
     byte[] hash = Keyring.mac(new SecretKeySpec(secret, "HmacSHA1"), counter);
     int truncated = ByteBuffer.wrap(hash).getInt(hash[hash.length - 1] & 0xf) & 0x7fffffff;
     return Integer.toString(1_000_000 + truncated % 1_000_000).substring(1);
+  }
+
+  /**
+   * Names a secret without revealing it. It is made as a code is, so secrets that give the same
+   * codes have the same one, even if they differ by the zero bytes with which HMAC pads a key.
+   */
+  public static Digest fingerprint(byte[] secret) {
+    return Digest.of(
+        Keyring.mac(new SecretKeySpec(secret, "HmacSHA1"), "fingerprint".getBytes(US_ASCII)));
   }
 
   /** Whether this is exactly six ASCII digits. */

@@ -144,7 +144,8 @@ public final class Enrolments {
                             new Proposal.Enrol(
                                 invitation,
                                 enrolment,
-                                CodeSteps.matches(secret, choice.code(), majority.timeMs()))))
+                                CodeSteps.matches(secret, choice.code(), majority.timeMs()),
+                                Totp.fingerprint(secret))))
         .thenCompose(proposal -> core.directory.propose(proposal, Saved.class))
         .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved));
   }

@@ -281,7 +281,9 @@ public final class SignIns {
     Digest attempt =
         Digest.of(String.join(" ", name, Long.toString(enrolment.version()), code, requestId));
     long[] matches = CodeSteps.matches(secret, code, majority.timeMs());
-    var spend = new Proposal.SpendCode(name, enrolment.version(), attempt, matches, terms);
+    var spend =
+        new Proposal.SpendCode(
+            name, enrolment.version(), attempt, matches, terms, Totp.fingerprint(secret));
     return Refused.ifUndecided(core.directory.propose(spend, SignIn.class), Refusal.NO_MAJORITY);
   }
 

@@ -44,6 +44,6 @@ class CodeStepsTest {
 
   private CodeSteps.Verdict spend(String code, long nowStep) {
     long nowMs = nowStep * Totp.STEP_MS;
-    return steps.spend("alice", CodeSteps.matches(SECRET, code, nowMs), nowMs);
+    return steps.spend("alice", CodeSteps.matches(SECRET, code, nowMs), 0, nowMs);
   }
 }

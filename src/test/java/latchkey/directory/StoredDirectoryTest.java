@@ -84,7 +84,8 @@ class StoredDirectoryTest {
             Sample.ENROLMENT.version(),
             Digest.of(attempt),
             new long[] {step},
-            new Proposal.Terms(step, 60_000, 5, 60_000)));
+            new Proposal.Terms(step, 60_000, 5, 60_000),
+            Digest.of("secret")));
   }
 
   private static Proposal.Origin origin(String request) {

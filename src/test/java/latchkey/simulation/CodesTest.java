@@ -96,6 +96,19 @@ class CodesTest {
     assertThat(shell.run("show version")).isEqualTo(PERMITTED);
   }
 
+  /** Anyone can read the index, and only a right password earns the lock. */
+  @InWorlds
+  void theWrongCodeLockMovesNoIndex(long seed) {
+    var world = World.threeRegions(seed);
+    long index = world.region(WEST).server().status().markIndex();
+
+    guessFiveTimes(world);
+    world.runFor(ofSeconds(2));
+
+    assertThat(world.region(EAST).trySignIn(ALICE)).isEqualTo(CODE_LOCKED);
+    assertThat(world.servers()).allMatch(server -> server.status().markIndex() == index);
+  }
+
   @InWorlds
   void anUnlockReleasesWrongCodesAndLowersNoStep(long seed) {
     var world = World.threeRegions(seed);

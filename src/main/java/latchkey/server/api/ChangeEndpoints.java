@@ -148,7 +148,7 @@ final class ChangeEndpoints implements AutoCloseable {
                 ChangeRules.checkAnAdminRemains(
                     new View(view.index() + 1, view.level(), plan.after(), view.marks(), Map.of()));
               }
-              return new Planned(plan.edits(), plan.diff());
+              return new Planned(plan.edits(), plan.diff(view.marks()));
             }));
   }
 

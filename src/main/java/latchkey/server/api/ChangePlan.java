@@ -21,11 +21,14 @@ import latchkey.model.Enrolment;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Grant;
+import latchkey.model.JobKey;
+import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
+import latchkey.model.Subject;
 
 /** The edits that a request asks for, checked against an estate, and the difference they make. */
 final class ChangePlan {
@@ -85,8 +88,17 @@ final class ChangePlan {
     return after;
   }
 
-  Diff diff() {
-    return Differences.between(before, after, kind -> names(kind).keySet(), warnings.in(after));
+  /** The marks tell which of the keys that are given will never work again. */
+  Diff diff(Marks marks) {
+    var given = new ArrayList<Subject>();
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.PutKeys(String job, List<JobKey.Stored> keys)) {
+        keys.forEach(key -> given.add(Subject.key(job, key.serial())));
+      }
+    }
+    List<String> dead = given.stream().filter(marks::isRevokedForGood).map(Subject::id).toList();
+    return Differences.between(
+        before, after, kind -> names(kind).keySet(), warnings.in(after, dead));
   }
 
   /** Each record that is given, removed or pruned counts, whether or not it changes anything. */

@@ -36,11 +36,18 @@ final class SecretWarnings {
     }
   }
 
-  List<String> in(Estate after) {
-    return Stream.concat(
-            warning("Devices whose secret is due for a change", due),
-            warning("Devices whose secret another device has too", sharing(after)))
+  /** Also warns of these keys, which are given though they are revoked. */
+  List<String> in(Estate after, List<String> deadKeys) {
+    return Stream.of(
+            warning("Devices whose secret is due for a change", names(due)),
+            warning("Devices whose secret another device has too", names(sharing(after))),
+            warning("Keys that were revoked or removed, and stay dead", deadKeys))
+        .flatMap(each -> each)
         .toList();
+  }
+
+  private static List<String> names(List<Device> devices) {
+    return devices.stream().map(Device::name).toList();
   }
 
   /** One key seals equal secrets equally, so none is opened. */
@@ -65,8 +72,8 @@ final class SecretWarnings {
     return device.sealedSecrets().stream().distinct();
   }
 
-  private static Stream<String> warning(String subject, List<Device> found) {
-    List<String> names = found.stream().limit(MOST_NAMED).map(Device::name).toList();
+  private static Stream<String> warning(String subject, List<String> found) {
+    List<String> names = found.stream().limit(MOST_NAMED).toList();
     String rest =
         found.size() > names.size() ? " and " + (found.size() - names.size()) + " more" : "";
     return found.isEmpty()

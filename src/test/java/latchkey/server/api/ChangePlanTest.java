@@ -22,6 +22,7 @@ import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.Marks;
 import latchkey.model.Passwords;
 import latchkey.server.api.http.Rejection;
 import latchkey.wire.Level;
@@ -245,6 +246,6 @@ class ChangePlanTest {
     var editor = new EstateEditor(estate);
     plan.edits().forEach(editor::apply);
     estate = editor.done();
-    return plan.diff();
+    return plan.diff(Marks.NONE);
   }
 }

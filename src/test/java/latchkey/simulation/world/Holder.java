@@ -5,10 +5,16 @@ import java.util.List;
 import latchkey.model.Mark;
 import latchkey.server.SignIns.SignedIn;
 
-/** Someone who sends marks with a sign-in of their own, and not with the admin's. */
+/** Someone who acts with a sign-in of their own, and not with the admin's. */
 public record Holder(Server server, SignedIn signedIn) {
   public Outcome logOut() {
     return send(Mark.revoke(signedIn.signIn().subject()));
+  }
+
+  /** The invitation must be granted. */
+  public Invitee invite(String user) {
+    return Invitee.choosing(
+        server.world, Invitee.invite(server, signedIn.credential(), user).awaitYes(), 0);
   }
 
   public Outcome send(Mark... marks) {

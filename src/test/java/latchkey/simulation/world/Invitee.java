@@ -15,9 +15,12 @@ public record Invitee(World world, Invitation invitation, String password, Strin
   }
 
   public static Attempt<Invitation> invite(Server server, String user) {
+    return invite(server, Population.ADMIN_CREDENTIAL, user);
+  }
+
+  static Attempt<Invitation> invite(Server server, String credential, String user) {
     return server.askDated(
-        (broker, arrival) ->
-            broker.enrolments().invite(Population.ADMIN_CREDENTIAL, user, "desk", arrival),
+        (broker, arrival) -> broker.enrolments().invite(credential, user, "desk", arrival),
         _ -> Outcome.DONE);
   }
 
@@ -54,7 +57,7 @@ public record Invitee(World world, Invitation invitation, String password, Strin
     return Totp.code(Totp.parseSecret(codeSecret), world.code(invitation.user(), steps).step());
   }
 
-  private static Invitee choosing(World world, Invitation invitation, int number) {
+  static Invitee choosing(World world, Invitation invitation, int number) {
     return new Invitee(
         world, invitation, "long password " + number, Totp.newSecret(new SplittableRandom(number)));
   }
