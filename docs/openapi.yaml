@@ -71,7 +71,7 @@ paths:
   /v1/marks:
     post:
       operationId: mark
-      summary: Revoke, lock or unlock, all or nothing. For admins, but anyone may revoke their own sign-in.
+      summary: Revoke, lock or unlock, all or nothing. For admins, but anyone may revoke their own sign-in, and an expired sign-in may revoke itself.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MarksRequest"}}}
@@ -172,7 +172,7 @@ paths:
   /v1/cluster:
     get:
       operationId: cluster
-      summary: Every region and process, as far as this server can see them.
+      summary: Every region and process, as far as this server can see them. A server with no lease answers 503.
       responses:
         "200":
           description: The cluster.
@@ -294,7 +294,7 @@ components:
         sign_in: {type: string}
         key: {type: string}
         token: {type: string}
-        lock: {type: integer, description: "For an unlock, the index of the lock to release. By default, those that stand."}
+        lock: {type: integer, description: "For an unlock, the index of the lock to release. By default, those that stood when the request arrived."}
         reason: {type: string}
     ResealRequest:
       type: object
@@ -370,7 +370,7 @@ components:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
     Rule:
       type: object
-      description: An RE2 pattern under exactly one of the two.
+      description: An RE2 pattern under exactly one of the two. One that would be too large to run is refused.
       properties:
         permit: {type: string}
         deny: {type: string}
@@ -424,7 +424,7 @@ components:
       type: object
       required: [index, cause]
       properties:
-        index: {type: integer}
+        index: {type: integer, description: "What an unlock names. For a wrong-code lock it is a number above every mark index."}
         cause: {type: string, enum: [operator, wrong-codes]}
     LoginsReply:
       type: object

@@ -43,3 +43,19 @@ and given back if the password was right. It is not replicated; an election gran
 
 **After an override** the log may have lost a spend, so every step up to the next one counts as spent
 for everyone. That costs up to a minute of sign-ins.
+
+## A step belongs to the secret
+
+The ledger was kept by name, so a code signed in again after a rename, or after two engineers swapped secrets.
+
+| Key of the ledger | Why not |
+|---|---|
+| The sealed secret | It changes with the sealing key |
+| The enrolment's version | It changes with the password |
+| A hash of the secret | HMAC pads its key with zeros, so a secret with a zero byte added gives the same codes and another hash |
+| **An HMAC made with the secret** | Chosen. Secrets that give the same codes get the same one |
+
+The server sends it with each spend from level 2, and the directory keeps it for three minutes. The ledger by name stays, for wrong codes.
+
+Spends of level 1 have no such key. Treating every step as spent at the upgrade would refuse everybody's code for up to a minute. Instead such a
+spend counts against all secrets only once its engineer's enrolment may have changed, which costs nothing in an ordinary upgrade.

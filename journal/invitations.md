@@ -44,3 +44,9 @@ The directory's half was written before anything called it. Reading it again, wi
   marks are not kept longer.
 
 `EnrolmentTest` runs the race at every server, the retry after a server's death, and each way to end.
+
+## A demotion must leave a trace
+
+An invitation checked that its maker is an admin now, so promoting them again revived it. Revoking the principal on demotion would have been
+one line, but would end their shells too. From level 2 a demotion is noted among the marks under an id of its own, which only invitations consult,
+and which the horizon drops when it has killed every older invitation anyway.

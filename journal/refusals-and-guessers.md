@@ -34,4 +34,9 @@ One lab with an 80 ms round trip, 19 refusals of each kind in each region, in ra
 ## What is left
 
 The right password is 1 to 9 ms slower at the median. That is inside the spread, but many tries of one password might show it.
-A wrong-code lock also takes a directory index, and a server's index is public, so in a quiet cluster five tries confirm a password.
+
+## The index confirmed a password
+
+A wrong-code lock took a directory index, so that an unlock could name it. A server's index is public, so in a quiet cluster five tries
+confirmed a password. Hiding the index would have broken `/v1/status` and a metric, and moving it for wrong passwords too would let strangers
+write to every mirror. From level 2 the lock is numbered by the directory's time, and nothing is published.

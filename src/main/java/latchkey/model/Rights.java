@@ -31,13 +31,11 @@ public final class Rights {
       long steps = 0;
       for (Role.Rule rule : role.rules()) {
         try {
-          CommandPattern pattern =
-              steps > MAX_ROLE_STEPS ? null : CommandPattern.of(rule.pattern());
-          steps += pattern == null ? 0 : pattern.steps();
+          steps += stepsOf(rule);
           if (steps > MAX_ROLE_STEPS) {
             throw Refused.invalid("With the rules before it, it is too large. Use smaller counts.");
           }
-          patterns.add(Optional.ofNullable(pattern));
+          patterns.add(Optional.of(CommandPattern.of(rule.pattern())));
         } catch (Refused flaw) {
           patterns.add(Optional.empty());
           onFlaw.accept(
@@ -52,7 +50,11 @@ public final class Rights {
       for (int i = 0; i < patterns.size(); i++) {
         CommandPattern pattern = patterns.get(i).orElse(null);
         boolean permit = role.rules().get(i).permit();
-        if (pattern != null && budget.spend(pattern.work(part)) ? pattern.matches(part) : !permit) {
+        boolean applies = !permit;
+        if (pattern != null && budget.spend(pattern.work(part))) {
+          applies = pattern.matches(part);
+        }
+        if (applies) {
           return new Ruling(permit, role.name(), i + 1, part);
         }
       }
@@ -105,12 +107,11 @@ public final class Rights {
 
   /** How large the role's patterns can be once compiled. This compiles none. */
   public static long steps(Role role) {
-    long steps =
-        role.rules().stream()
-            .mapToLong(
-                rule -> Math.min(PatternCost.of(rule.pattern()).steps(), CommandPattern.MAX_STEPS))
-            .sum();
-    return Math.min(steps, MAX_ROLE_STEPS);
+    return Math.min(role.rules().stream().mapToLong(Rights::stepsOf).sum(), MAX_ROLE_STEPS);
+  }
+
+  private static long stepsOf(Role.Rule rule) {
+    return Math.min(PatternCost.of(rule.pattern()).steps(), CommandPattern.MAX_STEPS);
   }
 
   /** The roles, highest privilege first. Never empty. */
