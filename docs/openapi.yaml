@@ -148,7 +148,7 @@ paths:
   /v1/closed-lines:
     post:
       operationId: closeLine
-      summary: End the logins on a line, and lift its bar. For admins. After a 503 it may or may not be closed.
+      summary: End the logins on a line, and lift its bar. For admins. A 409 means that it has gained a shell or a bar since it was listed. After a 503 it may or may not be closed.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CloseRequest"}}}
@@ -433,36 +433,52 @@ components:
         logins: {type: array, items: {$ref: "#/components/schemas/Login"}}
         bars:
           type: array
-          description: On the first page, lines whose bar has outlived all their logins. Up to 100 a shard.
+          description: The lines of those unnamed entries that are barred.
           items: {$ref: "#/components/schemas/LineSpec"}
         unanswered:
           type: array
           description: Regions with a shard that did not answer. Later pages leave that shard out.
           items: {type: string}
         next: {type: string, description: "Present if there may be more, even on an empty page."}
+        unnamed:
+          type: array
+          description: Shells that may be open, whose logins are no longer known.
+          items: {$ref: "#/components/schemas/Unnamed"}
+    Unnamed:
+      type: object
+      required: [line, region, state]
+      properties:
+        line: {$ref: "#/components/schemas/LineSpec"}
+        region: {type: string}
+        state: {type: string, enum: [open, barred, unstoppable]}
+        shells: {type: integer, description: "How many may be open on the line, if it is a single one."}
     Login:
       type: object
       required: [line, region, state, opened_at, expires_at, token, sign_in, disconnect]
       properties:
         line: {$ref: "#/components/schemas/LineSpec"}
         region: {type: string}
-        state: {type: string, enum: [live, barred, revoked, unstoppable]}
+        state: {type: string, enum: [live, expired, barred, revoked, unstoppable]}
         opened_at: {type: string, format: date-time}
         expires_at: {type: string, format: date-time}
         token: {type: string, description: An id.}
         sign_in: {type: string, description: An id.}
         key: {type: string, description: "An id, for a job."}
         disconnect: {type: boolean, description: Whether a revocation sends its device a Disconnect-Request.}
+        shells: {type: integer, description: How many may be open on the whole line.}
     LineSpec:
       type: object
       description: A field that the device does not keep stable is absent.
       required: [device, user, protocol]
       properties:
         device: {type: string}
-        user: {type: string}
-        protocol: {type: string, enum: [tacacs, radius]}
+        user: {type: string, description: "The principal, or * for a record that stands for anybody's shells."}
+        protocol: {type: string, enum: [tacacs, radius, any], description: With any it stands for every line of the user on the device.}
         remote_address: {type: string}
         port: {type: string}
+        login_name: {type: string, description: "Present if it is a numbered name, such as alice+1."}
+        box: {type: string, description: "The device's own address, if its record is a network."}
+        seen: {type: string, description: "Names the state that was listed. Send it back unchanged, and a close ends nothing newer."}
     CloseRequest:
       type: object
       required: [line]

@@ -58,7 +58,7 @@ class ArchitectureTest {
     "latchkey.feed",
     "latchkey.consensus",
     "latchkey.directory",
-    "latchkey.store",
+    "latchkey.store..",
     "latchkey.server"
   };
 

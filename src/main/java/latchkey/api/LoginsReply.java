@@ -1,22 +1,36 @@
 package latchkey.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /v1/logins}: one page.
  *
- * @param bars on the first page, lines whose bar has outlived all their logins
+ * @param bars the barred lines among the unnamed
  * @param unanswered regions whose logins are missing, in whole or in part
  * @param next present if there may be more, even on an empty page
+ * @param unnamed shells that may be open, whose logins are no longer known
  */
 public record LoginsReply(
-    List<Login> logins, List<LineSpec> bars, List<String> unanswered, @Nullable String next) {
+    List<Login> logins,
+    List<LineSpec> bars,
+    List<String> unanswered,
+    @Nullable String next,
+    List<Unnamed> unnamed) {
+
+  /** A server of the first release sends no unnamed. */
+  public LoginsReply {
+    unnamed = requireNonNullElse(unnamed, List.of());
+  }
+
   /**
    * One login.
    *
-   * @param state "live", "barred", "revoked" or "unstoppable"
+   * @param state "live", "expired", "barred", "revoked" or "unstoppable"
    * @param disconnect whether a revocation sends its device a Disconnect-Request
+   * @param shells how many may be open on its line, whosever they are
    */
   public record Login(
       LineSpec line,
@@ -27,5 +41,14 @@ public record LoginsReply(
       String token,
       String signIn,
       @Nullable String key,
-      boolean disconnect) {}
+      boolean disconnect,
+      @Nullable Integer shells) {}
+
+  /**
+   * Shells of any of their user's credentials.
+   *
+   * @param state "open", "barred" or "unstoppable"
+   * @param shells how many may be open on the line, if it is a single one
+   */
+  public record Unnamed(LineSpec line, String region, String state, @Nullable Integer shells) {}
 }

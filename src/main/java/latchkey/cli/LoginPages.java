@@ -25,6 +25,7 @@ record LoginPages(Client client, String credential, LoginsQuery query) {
       BooleanSupplier patient) {
     var logins = new ArrayList<LoginsReply.Login>();
     var bars = new ArrayList<LineSpec>();
+    var unnamed = new ArrayList<LoginsReply.Unnamed>();
     var unanswered = new TreeSet<String>();
     String next = after;
     do {
@@ -32,9 +33,10 @@ record LoginPages(Client client, String credential, LoginsQuery query) {
       LoginsReply page = Connection.await(client.logins(credential, query, next, room));
       page.logins().stream().filter(wanted).forEach(logins::add);
       bars.addAll(page.bars());
+      unnamed.addAll(page.unnamed());
       unanswered.addAll(page.unanswered());
       next = page.next();
     } while (next != null && logins.size() < limit && patient.getAsBoolean());
-    return new LoginsReply(logins, bars, List.copyOf(unanswered), next);
+    return new LoginsReply(logins, bars, List.copyOf(unanswered), next, unnamed);
   }
 }

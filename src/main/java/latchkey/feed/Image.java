@@ -12,8 +12,11 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Fingerprints;
+import latchkey.model.Lineage;
+import latchkey.model.Lineages;
 import latchkey.model.Marks;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
 /**
  * A whole view, in parts. Equal views have the same parts, whichever process cuts them. The parts
@@ -36,6 +39,12 @@ public final class Image {
     }
 
     record Chunk(long bulk, List<Edit> edits) implements Content {}
+
+    @Since(2)
+    record Inheritors(List<Lineage> lineages) implements Content {}
+
+    @Since(2)
+    record Vacated(List<Lineage.Origin> origins) implements Content {}
   }
 
   private static final Codec<Content> CODEC = Codec.labelled(Content.class);
@@ -61,11 +70,9 @@ public final class Image {
     List<Edit> grants =
         estate.policy().grants().values().stream().<Edit>map(Edit.PutGrant::new).toList();
     cut(grants, _ -> 1, RECORDS_PER_PART, Content.Edits::new);
-    cut(
-        view.marks().standings().buckets(),
-        Collection::size,
-        RECORDS_PER_PART,
-        some -> new Content.Standings(some.stream().flatMap(Collection::stream).toList()));
+    addAll(view.marks().standings().buckets(), Content.Standings::new);
+    addAll(estate.lineages().byName().buckets(), Content.Inheritors::new);
+    addAll(estate.lineages().vacated().buckets(), Content.Vacated::new);
     cut(
         view.marks().credentials().buckets(),
         bucket -> bucket.length,
@@ -99,6 +106,8 @@ public final class Image {
     var standings = new ArrayList<Marks.Standing>();
     var credentials = new ArrayList<long[]>();
     var staged = new TreeMap<Long, List<List<Edit>>>();
+    var lineages = new ArrayList<Lineage>();
+    var vacated = new ArrayList<Lineage.Origin>();
     long horizon = 0;
     for (Page.Part part : parts) {
       switch (CODEC.decode(part.bytes())) {
@@ -106,22 +115,32 @@ public final class Image {
         case Content.Edits content -> content.edits().forEach(editor::apply);
         case Content.Standings content -> standings.addAll(content.standings());
         case Content.Credentials content -> credentials.addAll(content.buckets());
+        case Content.Inheritors content -> lineages.addAll(content.lineages());
+        case Content.Vacated content -> vacated.addAll(content.origins());
         case Content.Chunk(long bulk, List<Edit> edits) ->
             staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
       }
     }
     Marks marks = Marks.of(horizon, standings, Fingerprints.ofBuckets(credentials));
     Page.Part first = parts.getFirst();
-    return new View(first.index(), Codec.levelOf(first.bytes()), editor.done(), marks, staged);
+    return new View(
+        first.index(),
+        Codec.levelOf(first.bytes()),
+        editor.done().with(Lineages.of(lineages, vacated)),
+        marks,
+        staged);
   }
 
   private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {
+    addAll(buckets, some -> new Content.Edits(some.stream().flatMap(edits).toList()));
+  }
+
+  private <T> void addAll(List<Collection<T>> buckets, Function<List<T>, Content> content) {
     cut(
         buckets,
         Collection::size,
         RECORDS_PER_PART,
-        some ->
-            new Content.Edits(some.stream().flatMap(Collection::stream).flatMap(edits).toList()));
+        some -> content.apply(some.stream().flatMap(Collection::stream).toList()));
   }
 
   private <T> void cut(

@@ -87,7 +87,8 @@ public final class Mirror {
     for (Mark mark : step.marks()) {
       touches.touch(mark.subject(), next.index());
     }
-    if (next.marks().horizon() != view.marks().horizon()) {
+    if (next.marks().horizon() != view.marks().horizon()
+        || !next.estate().lineages().equals(view.estate().lineages())) {
       touches.touchEverything(next.index());
     }
     view = next;

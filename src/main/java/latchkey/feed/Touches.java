@@ -18,9 +18,13 @@ public final class Touches {
   private volatile long everything;
 
   public long latest(Line line) {
-    long ofUser = slots.get(slot(line.user(), ""));
-    long ofDevice = slots.get(slot("", line.device()));
-    long ofPair = slots.get(slot(line.user(), line.device()));
+    return latest(line.user(), line.device());
+  }
+
+  public long latest(String principal, String device) {
+    long ofUser = slots.get(slot(principal, ""));
+    long ofDevice = slots.get(slot("", device));
+    long ofPair = slots.get(slot(principal, device));
     return Math.max(Math.max(ofUser, ofDevice), Math.max(ofPair, everything));
   }
 

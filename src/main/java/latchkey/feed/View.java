@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
+import latchkey.model.Lineages;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
@@ -72,10 +73,11 @@ public record View(
     if (level < 2) {
       return step(next, revocations(editor.ended().stream()), stillStaged);
     }
+    Lineages lineages = Lineages.after(estate, next, editor.editedDevices(), index + 1);
     List<Mark> implied =
         revocations(Stream.concat(editor.ended().stream(), editor.keysOfRemoved().stream()));
     return new View(index, level, estate, marks.withDemoted(editor.demoted(), index + 1), staged)
-        .step(next, implied, stillStaged);
+        .step(next.with(lineages), implied, stillStaged);
   }
 
   private static List<Mark> revocations(Stream<Subject> subjects) {
@@ -83,8 +85,9 @@ public record View(
   }
 
   private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {
-    return new Step(
-        new View(index + 1, level, next, marks.with(written, index + 1), nextStaged), written);
+    Marks after = marks.with(written, index + 1);
+    after = level >= 2 ? after.withOwnersOf(written, index + 1) : after;
+    return new Step(new View(index + 1, level, next, after, nextStaged), written);
   }
 
   private Map<Long, List<List<Edit>>> with(long bulk, List<Edit> edits) {

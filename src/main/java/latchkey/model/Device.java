@@ -52,6 +52,6 @@ public record Device(
 
   /** A whole network has no one address to send a Disconnect-Request to. */
   public boolean takesDisconnects() {
-    return disconnectPort != 0 && prefix.length() == Prefix.MAX_LENGTH;
+    return disconnectPort != 0 && prefix.isHost();
   }
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** The principals, the inventory and the policy. Immutable, and safe to share between threads. */
 public final class Estate {
   public static final Estate EMPTY =
-      new Estate(Table.empty(), Table.empty(), Table.empty(), new int[0], Policy.EMPTY);
+      new Estate(
+          Table.empty(), Table.empty(), Table.empty(), new int[0], Policy.EMPTY, Lineages.NONE);
 
   final Table<Prefix, Device> byPrefix;
 
@@ -18,13 +19,16 @@ public final class Estate {
   private final Table<String, Account> accounts;
   private final Table<String, Device> devices;
   private final Policy policy;
+  private final Lineages lineages;
 
   Estate(
       Table<String, Account> accounts,
       Table<String, Device> devices,
       Table<Prefix, Device> byPrefix,
       int[] prefixLengths,
-      Policy policy) {
+      Policy policy,
+      Lineages lineages) {
+    this.lineages = lineages;
     this.accounts = accounts;
     this.devices = devices;
     this.byPrefix = byPrefix;
@@ -46,15 +50,36 @@ public final class Estate {
     return policy;
   }
 
-  /** The device with the longest prefix that holds this host address. */
-  public @Nullable Device deviceAt(Prefix host) {
+  public Lineages lineages() {
+    return lineages;
+  }
+
+  public Estate with(Lineages next) {
+    return new Estate(accounts, devices, byPrefix, prefixLengths, policy, next);
+  }
+
+  /** Where the device is, or where it was when it was removed. */
+  public @Nullable Place lastPlaceOf(String name) {
+    Device device = devices.get(name);
+    Lineage lineage = lineages.of(name);
+    return device != null ? Place.of(device) : lineage == null ? null : lineage.place();
+  }
+
+  /** The device with the longest prefix that holds this whole address or network. */
+  public @Nullable Device deviceAt(Prefix address) {
     for (int length : prefixLengths) {
-      Device device = byPrefix.get(host.shortenedTo(length));
+      Device device = length > address.length() ? null : byPrefix.get(address.shortenedTo(length));
       if (device != null) {
         return device;
       }
     }
     return null;
+  }
+
+  /** Whether requests from this address are that device's. */
+  public boolean isAt(String name, Prefix address) {
+    Device device = deviceAt(address);
+    return device != null && device.name().equals(name);
   }
 
   /** Null if either is unknown, or the one has no role on the other. */

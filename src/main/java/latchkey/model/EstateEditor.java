@@ -29,6 +29,7 @@ public final class EstateEditor {
   private final List<Subject> ended = new ArrayList<>();
   private final List<Subject> keysOfRemoved = new ArrayList<>();
   private final List<String> demoted = new ArrayList<>();
+  private final List<String> editedDevices = new ArrayList<>();
 
   public EstateEditor(Estate before) {
     this.before = before;
@@ -72,6 +73,11 @@ public final class EstateEditor {
     return demoted;
   }
 
+  /** The names of the devices that were put or removed. */
+  public List<String> editedDevices() {
+    return editedDevices;
+  }
+
   /** Checks the result as a whole, so that two devices may swap addresses in one change. */
   public Estate done() {
     for (String name : unplaced) {
@@ -94,7 +100,8 @@ public final class EstateEditor {
         lengths.stream().mapToInt(Integer::intValue).toArray(),
         roles.equals(policy.roles()) && grants.equals(policy.grants())
             ? policy
-            : new Policy(roles, grants));
+            : new Policy(roles, grants),
+        before.lineages());
   }
 
   private void put(Principal principal) {
@@ -161,6 +168,7 @@ public final class EstateEditor {
   }
 
   private void put(Device device) {
+    editedDevices.add(device.name());
     Device old = devices.put(device.name(), device);
     if (old != null) {
       unplace(old);
@@ -179,6 +187,7 @@ public final class EstateEditor {
   }
 
   private void removeDevice(String name) {
+    editedDevices.add(name);
     Device old = devices.remove(name);
     if (old != null) {
       ended.add(Subject.device(name));

@@ -44,17 +44,23 @@ public final class Fingerprints {
   }
 
   boolean contains(Subject subject) {
-    long hash = hashOf(subject);
-    return holds(recent[bucketOf(hash)], hash) || holds(settled[bucketOf(hash)], hash);
+    return indexOf(subject.id()) != 0;
   }
 
-  Fingerprints with(List<Subject> subjects, long index) {
-    if (subjects.isEmpty()) {
+  /** The index of the newest mark under this id, or 0. */
+  long indexOf(String id) {
+    long hash = hashOf(id);
+    long newest = indexIn(recent[bucketOf(hash)], hash);
+    return newest != 0 ? newest : indexIn(settled[bucketOf(hash)], hash);
+  }
+
+  Fingerprints with(List<String> ids, long index) {
+    if (ids.isEmpty()) {
       return this;
     }
     var next = new Fingerprints(settled.clone(), recent.clone());
-    for (Subject subject : subjects) {
-      long hash = hashOf(subject);
+    for (String id : ids) {
+      long hash = hashOf(id);
       int b = bucketOf(hash);
       next.recent[b] = merged(next.recent[b], new long[] {hash, index});
       if (next.recent[b].length > 2 * MAX_RECENT_PAIRS) {
@@ -112,9 +118,9 @@ public final class Fingerprints {
     return length == all.length ? all : Arrays.copyOf(all, length);
   }
 
-  private static boolean holds(long[] pairs, long hash) {
+  private static long indexIn(long[] pairs, long hash) {
     int at = placeOf(pairs, hash);
-    return at < pairs.length && pairs[at] == hash;
+    return at < pairs.length && pairs[at] == hash ? pairs[at + 1] : 0;
   }
 
   /** Where the hash is, or belongs. */
@@ -132,8 +138,8 @@ public final class Fingerprints {
     return 2 * low;
   }
 
-  private static long hashOf(Subject subject) {
-    return Digest.of(subject.id()).high();
+  private static long hashOf(String id) {
+    return Digest.of(id).high();
   }
 
   private static int bucketOf(long hash) {

@@ -52,8 +52,16 @@ public record Layout(List<Region> regions) {
 
   /** The shard that holds the device's tokens and logins. */
   public Shard homeOf(Device device) {
-    int region = indexOf(device.region());
-    long spread = Integer.toUnsignedLong(device.name().hashCode() * 0x85ebca6b);
+    return homeOf(device.name(), device.region());
+  }
+
+  public Shard homeOf(Place place) {
+    return homeOf(place.name(), place.region());
+  }
+
+  private Shard homeOf(String device, String regionName) {
+    int region = indexOf(regionName);
+    long spread = Integer.toUnsignedLong(device.hashCode() * 0x85ebca6b);
     return new Shard(region, (int) ((spread * regions.get(region).shards()) >>> Integer.SIZE));
   }
 

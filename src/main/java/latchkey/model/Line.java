@@ -1,23 +1,46 @@
 package latchkey.model;
 
-/** What ties a command to a login. A field that the device does not keep stable is empty. */
-public record Line(String device, String user, String remoteAddress, String port, LineKind kind) {
+import java.util.Optional;
+import latchkey.wire.Since;
+
+/**
+ * What ties a command to a login. A field that the device does not keep stable is empty.
+ *
+ * @param user the principal
+ * @param number that of the {@link LoginName}
+ * @param box the sender's address, if the device's record is a network and so stands for many
+ */
+public record Line(
+    String device,
+    String user,
+    String remoteAddress,
+    String port,
+    LineKind kind,
+    @Since(2) long number,
+    @Since(2) String box) {
   private static final String RADIUS = "radius/";
 
   /** The line of a TACACS+ request. */
-  public static Line of(Device device, String user, String remoteAddress, String port) {
-    LineKind kind = device.platform().lineKind();
+  public static Line of(
+      String device, LineKind kind, String box, LoginName name, String remoteAddress, String port) {
     return new Line(
-        device.name(),
-        Names.fold(user),
+        device,
+        name.principal(),
         kind == LineKind.UNASKED ? "" : remoteAddress, // Junos may omit it from stop records
         kind == LineKind.OWN_PORT ? port : "",
-        kind);
+        kind,
+        name.number(),
+        box);
   }
 
   /** The line of a RADIUS request. Accounting need not repeat the caller's address. */
-  public static Line overRadius(Device device, String user, String port) {
-    return new Line(device.name(), Names.fold(user), "", RADIUS + port, LineKind.UNASKED);
+  public static Line overRadius(String device, String box, LoginName name, String port) {
+    return new Line(
+        device, name.principal(), "", RADIUS + port, LineKind.UNASKED, name.number(), box);
+  }
+
+  public LoginName loginName() {
+    return new LoginName(user, number);
   }
 
   public boolean isOverRadius() {
@@ -32,5 +55,40 @@ public record Line(String device, String user, String remoteAddress, String port
   /** The port as the device names it. */
   public String devicePort() {
     return isOverRadius() ? port.substring(RADIUS.length()) : port;
+  }
+
+  /** Whether a server that had this record would name a line in this way. */
+  public boolean fits(Place place) {
+    return isOfTheKindAt(place) && box.isEmpty() == place.prefix().isHost();
+  }
+
+  /** The same line under another record, if enough is known to name it there. */
+  public Optional<Line> movedTo(Place to, Place from) {
+    Prefix address = box.isEmpty() ? from.prefix() : Prefix.parse(box);
+    boolean located = to.prefix().isHost() || (address.isHost() && to.prefix().contains(address));
+    String newBox = to.prefix().isHost() ? "" : address.toString();
+    return located && isOfTheKindAt(to)
+        ? Optional.of(new Line(to.name(), user, remoteAddress, port, kind, number, newBox))
+        : Optional.empty();
+  }
+
+  public Line onBox(String other) {
+    return new Line(device, user, remoteAddress, port, kind, number, other);
+  }
+
+  /** An equal line that shares its names with others, for one that is to be kept. */
+  public Line interned() {
+    return new Line(
+        device.intern(),
+        user.intern(),
+        remoteAddress.intern(),
+        port.intern(),
+        kind,
+        number,
+        box.intern());
+  }
+
+  private boolean isOfTheKindAt(Place place) {
+    return isOverRadius() || kind == place.platform().lineKind();
   }
 }

@@ -66,12 +66,54 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return refusal == null && credentials.contains(token.subject()) ? Refusal.REVOKED : refusal;
   }
 
+  /** Whether a mark in force hits this sign-in. Unlike {@link #against}, it ignores the horizon. */
+  public boolean names(SignIn signIn) {
+    return revokedAt(Subject.principal(signIn.principal())) > signIn.epoch()
+        || (signIn.keySerial() != 0
+            && revokedAt(Subject.key(signIn.principal(), signIn.keySerial())) > signIn.epoch())
+        || credentials.contains(signIn.subject());
+  }
+
+  /** The same for a token. */
+  public boolean names(Minted token) {
+    return names(token.signIn())
+        || revokedAt(Subject.device(token.device())) > token.mintIndex()
+        || credentials.contains(token.subject());
+  }
+
+  /** The index of the newest mark on the principal, or on any of its keys or sign-ins; or 0. */
+  public long newestOnSignIns(String principal) {
+    return Math.max(
+        revokedAt(Subject.principal(principal)), credentials.indexOf(ownerId(principal, "")));
+  }
+
+  /**
+   * The index of the newest mark on the device, or on any of the principal's tokens for it; or 0.
+   */
+  public long newestOnTokens(String principal, String device) {
+    return Math.max(
+        revokedAt(Subject.device(device)), credentials.indexOf(ownerId(principal, device)));
+  }
+
+  /** Notes whose credentials the marks name, for shards that no longer know them one by one. */
+  public Marks withOwnersOf(List<Mark> marks, long index) {
+    List<String> owners =
+        marks.stream()
+            .filter(mark -> mark.kind() != Mark.Kind.UNLOCK)
+            .map(Mark::subject)
+            .filter(it -> it.kind().isCredential() || it.kind() == Subject.Kind.KEY)
+            .map(it -> ownerId(it.principal(), it.device()))
+            .distinct()
+            .toList();
+    return new Marks(horizon, standings, credentials.with(owners, index));
+  }
+
   public Marks with(List<Mark> marks, long index) {
     var table = standings.edit();
-    var revoked = new ArrayList<Subject>();
+    var revoked = new ArrayList<String>();
     for (Mark mark : marks) {
       if (mark.subject().kind().isCredential()) {
-        revoked.add(mark.subject());
+        revoked.add(mark.subject().id());
       } else {
         String id = mark.subject().id();
         Standing old = Objects.requireNonNullElse(table.get(id), new Standing(id, 0, 0));
@@ -133,5 +175,15 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     }
     long deadBefore = standing == null ? horizon : Math.max(horizon, standing.revokedAt());
     return issuedAt < deadBefore ? Refusal.REVOKED : null;
+  }
+
+  private long revokedAt(Subject subject) {
+    Standing standing = standings.get(subject.id());
+    return standing == null ? 0 : standing.revokedAt();
+  }
+
+  /** No subject has such an id. */
+  private static String ownerId(String principal, String device) {
+    return "owner:" + principal + ':' + device;
   }
 }

@@ -7,6 +7,8 @@ import java.util.StringJoiner;
 /** An address or a network. IPv4 is held as IPv4-mapped IPv6, so {@code length} is up to 128. */
 public record Prefix(long high, long low, int length) {
   public static final int MAX_LENGTH = 128;
+  public static final Prefix EVERYWHERE = new Prefix(0, 0, 0);
+
   private static final long MAPPED = 0xffffL << 32;
   private static final int MAPPED_LENGTH = 96;
 
@@ -52,6 +54,10 @@ public record Prefix(long high, long low, int length) {
   /** For one host, its address. */
   public InetAddress firstAddress() {
     return InetAddress.ofLiteral(new Prefix(high, low, MAX_LENGTH).toString());
+  }
+
+  public boolean isHost() {
+    return length == MAX_LENGTH;
   }
 
   public Prefix shortenedTo(int shorter) {

@@ -10,7 +10,7 @@ public final class RadiusSession {
 
   /** Just the session's id, unless the record has the Class of a token. */
   public static String task(String echoedClass, String sessionId) {
-    boolean ours = echoedClass.startsWith("token:") && echoedClass.indexOf(' ') < 0;
+    boolean ours = namesAToken(echoedClass) && echoedClass.indexOf(' ') < 0;
     return ours && !sessionId.isEmpty() ? echoedClass + ' ' + sessionId : sessionId;
   }
 
@@ -18,9 +18,26 @@ public final class RadiusSession {
    * The Acct-Session-Id in a task. Empty unless it is this token's, and can be repeated exactly.
    */
   public static String idIn(String task, Minted token) {
-    String start = token.subject().id() + ' ';
-    return task.startsWith(start) && task.indexOf('\uFFFD') < 0
-        ? task.substring(start.length())
-        : "";
+    return isOf(task, token) && task.indexOf('\uFFFD') < 0 ? sessionIn(task) : "";
+  }
+
+  public static boolean namesAToken(String task) {
+    return task.startsWith("token:");
+  }
+
+  /** Whether the task is proven to be that of a shell of this token's. */
+  public static boolean isOf(String task, Minted token) {
+    return namesAToken(task) && task.startsWith(token.subject().id() + ' ');
+  }
+
+  /** Whether two tasks name one shell, though only one of the records may have had the Class. */
+  public static boolean isSame(String task, String other) {
+    return namesAToken(task) == namesAToken(other)
+        ? task.equals(other)
+        : sessionIn(task).equals(sessionIn(other));
+  }
+
+  private static String sessionIn(String task) {
+    return namesAToken(task) ? task.substring(task.indexOf(' ') + 1) : task;
   }
 }

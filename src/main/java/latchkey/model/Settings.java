@@ -16,18 +16,30 @@ public record Settings(
     Duration codeLockTime,
     int wrongCodeLimit,
     int shortestDeviceSecret,
+    int rememberedShells,
     boolean auditCommands) {
   private static final Map<String, String> DEFAULTS =
       Map.of(
-          "staleness_ceiling", "4h",
-          "token_lifetime", "60s",
-          "login_lifetime", "8h",
-          "sign_in_lifetime", "12h",
-          "snapshot_interval", "30s",
-          "code_lock_time", "15m",
-          "wrong_code_limit", "5",
-          "shortest_device_secret", "1",
-          "audit_commands", "false");
+          "staleness_ceiling",
+          "4h",
+          "token_lifetime",
+          "60s",
+          "login_lifetime",
+          "8h",
+          "sign_in_lifetime",
+          "12h",
+          "snapshot_interval",
+          "30s",
+          "code_lock_time",
+          "15m",
+          "wrong_code_limit",
+          "5",
+          "shortest_device_secret",
+          "1",
+          "remembered_shells",
+          "250000",
+          "audit_commands",
+          "false");
 
   /** The defaults, with these changes. An unknown key or a bad value throws {@link Refused}. */
   public static Settings parse(Map<String, String> changes) {
@@ -48,6 +60,8 @@ public record Settings(
         duration(all, "code_lock_time", 1),
         Integer.parseInt(matching(all, "wrong_code_limit", "[1-9][0-9]?", "from 1 to 99")),
         Integer.parseInt(matching(all, "shortest_device_secret", "[1-9][0-9]?", "from 1 to 99")),
+        Integer.parseInt(
+            matching(all, "remembered_shells", "[1-9][0-9]{0,7}", "from 1 to 99999999")),
         Boolean.parseBoolean(matching(all, "audit_commands", "true|false", "true or false")));
   }
 

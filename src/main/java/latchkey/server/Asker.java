@@ -3,33 +3,60 @@ package latchkey.server;
 import java.util.Arrays;
 import latchkey.model.Device;
 import latchkey.model.Line;
+import latchkey.model.LoginName;
+import latchkey.model.Names;
+import latchkey.model.Prefix;
+import latchkey.wire.Level;
 
-/** Who a device says is asking: its request's user, port and remote address, as they came. */
+/**
+ * Who a device says is asking: its request's user, port and remote address, as they came.
+ *
+ * @param address where the request came from
+ * @param line what the request names
+ */
 public record Asker(
-    Device device, String user, String port, String remoteAddress, boolean overRadius) {
-  public Line line() {
-    return overRadius
-        ? Line.overRadius(device, user, port)
-        : Line.of(device, user, remoteAddress, port);
+    Device device, Prefix address, String user, String port, String remoteAddress, Line line) {
+
+  /** {@code level} is the committed one. The first has no numbered names. */
+  public static Asker of(
+      int level,
+      Device device,
+      Prefix address,
+      String user,
+      String port,
+      String remoteAddress,
+      boolean overRadius) {
+    LoginName name =
+        level > Level.FIRST ? LoginName.parse(user) : new LoginName(Names.fold(user), 0);
+    String box = device.prefix().isHost() ? "" : address.toString();
+    Line line =
+        overRadius
+            ? Line.overRadius(device.name(), box, name, port)
+            : Line.of(device.name(), device.platform().lineKind(), box, name, remoteAddress, port);
+    return new Asker(device, address, user, port, remoteAddress, line);
   }
 
   public String protocol() {
-    return overRadius ? "radius" : "tacacs";
+    return line.isOverRadius() ? "radius" : "tacacs";
   }
 
   /**
-   * An audit record's fields: one that leads, then this line's, then the rest.
+   * An audit record's fields: one that leads, then this line's, then the rest. The user is the
+   * principal, and a numbered name has a field of its own.
    *
    * @param shownUser {@link #user}, or nothing where that may be a mistyped secret
    */
   public String[] auditFields(String name, String value, String shownUser, String... rest) {
+    boolean numbered = line.number() != 0 && !shownUser.isEmpty();
     String[] head = {
       name,
       value,
       "device",
       device.name(),
       "user",
-      shownUser,
+      numbered ? line.user() : shownUser,
+      "login_name",
+      numbered ? shownUser : "",
       "port",
       port,
       "remote_address",

@@ -12,11 +12,14 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Subject;
 import latchkey.store.LineSummary;
+import latchkey.store.StoreCommand;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,14 @@ public final class Authorizer {
       var leased = core.loop.call(() -> core.lease.require(Core.HOLD_MS));
       return later(asker, null, leased, _ -> lookUp(asker.line()));
     }
-    return authorize(asker, null);
+    Line line = asker.line();
+    boolean counted =
+        line.kind() == LineKind.SHARED
+            && core.mirror.level() > Level.FIRST
+            && core.view().estate().rights(line.user(), line.device()) != null;
+    return counted
+        ? later(asker, null, core.loop.call(() -> count(asker)), it -> byLine(it, line, null))
+        : authorize(asker, null);
   }
 
   /** The command is its words, joined by spaces. */
@@ -70,6 +80,26 @@ public final class Authorizer {
     }
     return completedFuture(
         audited(asker, command, byRules(live.rights(core.view().estate(), line), command)));
+  }
+
+  /** One login can carry several shells, so a shared line counts each before it may open. */
+  private CompletableFuture<LineSummary> count(Asker asker) {
+    long startMs = core.loop.monotonicMs();
+    long permit = core.around.random().nextLong() | 1;
+    var exec = new StoreCommand.Exec(asker.line(), asker.address(), permit);
+    return core.lease
+        .require(Core.HOLD_MS)
+        .thenCompose(
+            _ -> {
+              long leftMs = startMs + Core.HOLD_MS - core.loop.monotonicMs();
+              return core.homeOf(asker.device())
+                  .decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs);
+            })
+        .thenApply(
+            summary -> {
+              cache.put(asker.line(), summary, startMs);
+              return summary;
+            });
   }
 
   private LineReads readsOf(Device device) {

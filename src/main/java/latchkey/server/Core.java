@@ -16,7 +16,7 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
-import latchkey.model.Names;
+import latchkey.model.LoginName;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
@@ -86,7 +86,7 @@ final class Core {
 
   /** A known principal's name, or nothing: the rest may be a secret, typed at the wrong prompt. */
   String loggable(String user) {
-    return view().estate().accounts().get(Names.fold(user)) == null ? "" : user;
+    return view().estate().accounts().get(LoginName.parse(user).principal()) == null ? "" : user;
   }
 
   StoreClient homeOf(Device device) {

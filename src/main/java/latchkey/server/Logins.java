@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Names;
+import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Token;
@@ -18,15 +18,17 @@ import latchkey.runtime.Loop;
 import latchkey.store.Redemption;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
+import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and closes logins for devices. The home shard decides; any thread may call this. */
 public final class Logins {
   /**
-   * A stop that is lost can leave a line barred for hours, so it outlasts the device's patience.
+   * A record that is lost leaves a shell counted for good, so it outlasts the device's patience.
    */
-  private static final long STOP_TIMEOUT_MS = 30_000;
+  private static final long RECORD_TIMEOUT_MS = 30_000;
 
   private final Core core;
   private final LineCache cache;
@@ -41,8 +43,10 @@ public final class Logins {
    * failure means that nothing is known: answer ERROR or stay silent, since it may have been spent.
    *
    * @param protocolId the TACACS+ session id, or the RADIUS identifier and authenticator
+   * @param attributes what the acceptance of a RADIUS request is to carry, so that each copy's does
    */
-  public CompletableFuture<Redemption> redeem(Asker asker, String password, byte[] protocolId) {
+  public CompletableFuture<Redemption> redeem(
+      Asker asker, String password, byte[] protocolId, byte[] attributes) {
     Token token = Token.parse(password).orElse(null);
     StoreClient shard = token == null ? null : core.shards.get(token.shard());
     CompletableFuture<Redemption> result;
@@ -50,49 +54,53 @@ public final class Logins {
       result = completedFuture(Redemption.refused(Refusal.NOT_A_TOKEN, ""));
     } else {
       Digest hash = token.hash();
-      Digest request = sameness(asker, protocolId);
-      result = core.loop.call(() -> redeem(shard, hash, request, asker.line()));
+      Digest request = sameness(asker.device().name(), asker, protocolId);
+      var sender =
+          new StoreCommand.Sender(
+              asker.address(),
+              sameness(textOf(asker.address()), asker, protocolId),
+              new Bytes(attributes),
+              core.settings.rememberedShells());
+      result = core.loop.call(() -> redeem(shard, hash, request, asker.line(), sender));
     }
     return result.whenComplete((redemption, failure) -> audit(asker, redemption, failure));
   }
 
-  /** Ties a shell to its login, so that its stop record ends no other. */
-  public void shellStarted(Asker asker, String task) {
-    Line line = asker.line();
-    if (line.hasTaskIds() && !task.isEmpty()) {
-      core.loop.execute(
-          () -> tell(asker, new StoreCommand.Start(line, task), Core.DEVICE_PATIENCE_MS));
-    }
+  /** Counts a shell's start record. Fails unless the shard has it within 2 s. */
+  public CompletableFuture<Done> shellStarted(Asker asker, ShellRecord record) {
+    String task = taskOf(asker, record);
+    return task.isEmpty() && core.mirror.level() == Level.FIRST
+        ? completedFuture(Done.DONE)
+        : tell(asker, new StoreCommand.Start(asker.line(), task, stamp("start", asker, record)));
   }
 
-  /**
-   * Counts a shell's stop record toward closing its line. Fails unless the shard has it within 2 s.
-   *
-   * @param record the record's own fields: alike in each copy of it, and unlike any other shell's
-   * @param elapsedMs how long the shell ran, if the device says
-   */
-  public CompletableFuture<Done> shellStopped(
-      Asker asker, String task, List<String> record, OptionalLong elapsedMs) {
-    Line line = asker.line();
-    Digest identity = sameness(asker, String.join("\0", record).getBytes(UTF_8));
+  /** The same for a stop record. */
+  public CompletableFuture<Done> shellStopped(Asker asker, ShellRecord record) {
     var stop =
-        new StoreCommand.End(
-            new StoreCommand.Stop(line, task, identity, elapsedMs.orElse(0)),
-            elapsedMs.isPresent());
-    return core.loop.call(
-        () -> {
-          var result =
-              tell(asker, stop, STOP_TIMEOUT_MS).whenComplete((_, _) -> cache.forget(line)).copy();
-          Loop.Timer timer =
-              core.loop.schedule(
-                  Core.DEVICE_PATIENCE_MS,
-                  () -> result.completeExceptionally(new Refused(Refusal.NO_STORE)));
-          return result.whenComplete((_, _) -> timer.cancel());
-        });
+        new StoreCommand.Stop(
+            asker.line(),
+            taskOf(asker, record),
+            sameness(asker.device().name(), asker, bytesOf(record)),
+            record.elapsedMs().orElse(0));
+    return tell(
+            asker,
+            new StoreCommand.End(
+                stop, record.elapsedMs().isPresent(), stamp("stop", asker, record)))
+        .whenComplete((_, _) -> cache.forget(asker.line()));
+  }
+
+  /** The same for a record that the device has restarted, which says nothing without a time. */
+  public CompletableFuture<Done> deviceRestarted(Asker asker, ShellRecord record) {
+    Line line = asker.line();
+    return record.times().madeS() == 0 || core.mirror.level() == Level.FIRST
+        ? completedFuture(Done.DONE)
+        : tell(
+            asker,
+            new StoreCommand.Restart(line.device(), line.box(), stamp("restart", asker, record)));
   }
 
   private CompletableFuture<Redemption> redeem(
-      StoreClient shard, Digest hash, Digest request, Line line) {
+      StoreClient shard, Digest hash, Digest request, Line line, StoreCommand.Sender sender) {
     long startMs = core.loop.monotonicMs();
     long lifetimeMs = core.settings.loginLifetime().toMillis();
     // Even with no lease the shard is asked, since a receipt may hold the answer.
@@ -100,7 +108,9 @@ public final class Logins {
         .await(Core.HOLD_MS)
         .thenCompose(
             standing -> {
-              var redeem = new StoreCommand.Redeem(hash, request, line, standing, lifetimeMs);
+              var redeem =
+                  new StoreCommand.Redeem(
+                      hash, request, line, standing, lifetimeMs, Optional.of(sender));
               long leftMs = startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
               return shard.decide(core.mirror.index(), () -> redeem, Redemption.class, leftMs);
             })
@@ -111,10 +121,39 @@ public final class Logins {
             });
   }
 
-  /** These depend on no mark, so they carry no index to wait for. */
-  private CompletableFuture<Done> tell(
-      Asker asker, StoreCommand.FromServer command, long timeoutMs) {
-    return core.homeOf(asker.device()).decide(0, () -> command, Done.class, timeoutMs);
+  /**
+   * The shard must know the device as this server does, since it may have just been moved there.
+   */
+  private CompletableFuture<Done> tell(Asker asker, StoreCommand.FromServer command) {
+    return core.loop.call(
+        () -> {
+          var result =
+              core.homeOf(asker.device())
+                  .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS)
+                  .copy();
+          Loop.Timer timer =
+              core.loop.schedule(
+                  Core.DEVICE_PATIENCE_MS,
+                  () -> result.completeExceptionally(new Refused(Refusal.NO_STORE)));
+          return result.whenComplete((_, _) -> timer.cancel());
+        });
+  }
+
+  private static String taskOf(Asker asker, ShellRecord record) {
+    return asker.line().hasTaskIds() ? record.task() : "";
+  }
+
+  private static StoreCommand.Stamp stamp(String kind, Asker asker, ShellRecord record) {
+    long id = sameness(kind + ' ' + asker.line().box(), asker, bytesOf(record)).high();
+    return new StoreCommand.Stamp(id, record.times(), asker.address());
+  }
+
+  private static byte[] bytesOf(ShellRecord record) {
+    return String.join("\0", record.fields()).getBytes(UTF_8);
+  }
+
+  private static String textOf(Prefix address) {
+    return address.high() + " " + address.low();
   }
 
   private void audit(Asker asker, @Nullable Redemption redemption, @Nullable Throwable failure) {
@@ -136,15 +175,15 @@ public final class Logins {
             redemption != null && redemption.resend() ? "true" : ""));
   }
 
-  private static Digest sameness(Asker asker, byte[] rest) {
+  private static Digest sameness(String device, Asker asker, byte[] rest) {
     return Digest.of(
         SAMENESS.encode(
             new Sameness(
-                asker.device().name(),
+                device,
                 Names.fold(asker.user()),
                 asker.port(),
                 asker.remoteAddress(),
-                asker.overRadius(),
+                asker.line().isOverRadius(),
                 rest)));
   }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.LoginName;
 import latchkey.model.Names;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Mints tokens, in the device's home shard. Any thread may call it. */
 public final class Mints {
-  /** A token that its shard has committed. */
+  /** A token that its shard has committed, and the name to log in with. */
   public record MintedToken(Token token, String id, String user, long expiresAtMs) {}
 
   private static final long TIMEOUT_MS = 2500;
@@ -86,7 +87,10 @@ public final class Mints {
     MintedToken last(Issued issued) {
       var subject = new Subject(Subject.Kind.TOKEN, signIn.principal(), device.name(), serial);
       return new MintedToken(
-          requireNonNull(token), subject.id(), signIn.principal(), issued.expiresAtMs());
+          requireNonNull(token),
+          subject.id(),
+          new LoginName(signIn.principal(), issued.number()).text(),
+          issued.expiresAtMs());
     }
   }
 }

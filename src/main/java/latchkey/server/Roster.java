@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -13,10 +14,15 @@ import latchkey.consensus.Done;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.Place;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
 
 /** Lists the cluster's logins and closes lines. Any thread may call it. */
 public final class Roster {
@@ -68,26 +74,43 @@ public final class Roster {
   }
 
   /**
-   * An admin vouches that no shell is left on the line: its logins end, and its bar lifts.
+   * What an admin vouches for.
    *
-   * @param asker the line, as the device's requests name it
+   * @param line only as much of it as the scope has
+   * @param seen empty if the admin names no listing, and so vouches for what there is now
    */
+  public record Closing(Place place, Line line, Scope scope, Optional<Seen> seen, String reason) {}
+
+  /** An admin vouches that none of these shells is left: their logins end, and their bar lifts. */
   public CompletableFuture<Done> close(
-      String credential, Asker asker, String reason, String source) {
+      String credential, Closing closing, Arrival arrival, String source) {
+    Line line = closing.line();
     return asAdmin(
         credential,
         "close_line",
-        () -> close(core.around.layout().homeOf(asker.device()), asker.line()),
-        asker.auditFields(
-            "sign_in",
-            signInId(credential),
-            asker.user(),
-            "protocol",
-            asker.protocol(),
-            "reason",
-            reason,
-            "source",
-            source));
+        () ->
+            close(
+                core.around.layout().homeOf(closing.place()),
+                new StoreCommand.Close(
+                    line, closing.scope(), closing.seen().orElseGet(() -> seenOn(arrival)))),
+        "sign_in",
+        signInId(credential),
+        "device",
+        line.device(),
+        "user",
+        line.user(),
+        "login_name",
+        line.number() == 0 ? "" : line.loginName().text(),
+        "port",
+        line.devicePort(),
+        "remote_address",
+        line.remoteAddress(),
+        "protocol",
+        closing.scope() != Scope.LINE ? "any" : line.isOverRadius() ? "radius" : "tacacs",
+        "reason",
+        closing.reason(),
+        "source",
+        source);
   }
 
   /** One shard's page, for this server's own use. */
@@ -98,12 +121,12 @@ public final class Roster {
   }
 
   /** Closes a line whose shells this server knows to be gone. */
-  public CompletableFuture<Done> close(Layout.Shard shard, Line line) {
+  public CompletableFuture<Done> close(Layout.Shard shard, StoreCommand.Close close) {
     return core.loop.call(
         () ->
             client(shard)
-                .decide(0, () -> new StoreCommand.Close(line), Done.class, CLOSE_TIMEOUT_MS)
-                .whenComplete((_, _) -> cache.forget(line)));
+                .decide(core.mirror.index(), () -> close, Done.class, CLOSE_TIMEOUT_MS)
+                .whenComplete((_, _) -> cache.forget(close.line())));
   }
 
   /** The sign-in is judged under a lease, so that a revoked admin cannot lift its own bars. */
@@ -115,6 +138,17 @@ public final class Roster {
             .thenApply(_ -> signIns.authenticateAdmin(credential))
             .thenComposeAsync(_ -> work.get(), core.loop);
     return core.audited(result, event, _ -> List.of(), fields);
+  }
+
+  /** A close that names no listing means the present state, but only while it is prompt. */
+  private Seen seenOn(Arrival arrival) {
+    Seen present = Seen.everythingBefore(core.lease.timeMs());
+    if (arrival.isLate()) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "This request was held up, and the line may have changed since. List it, and close it as listed.");
+    }
+    return present;
   }
 
   private String signInId(String credential) {

@@ -1,4 +1,10 @@
 package latchkey.store;
 
-/** A token is in its shard's log. */
-public record Issued(long expiresAtMs) {}
+import latchkey.wire.Since;
+
+/**
+ * A token is in its shard's log.
+ *
+ * @param number that of the name to log in with
+ */
+public record Issued(long expiresAtMs, @Since(2) long number) {}

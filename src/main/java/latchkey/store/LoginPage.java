@@ -4,13 +4,30 @@ import java.util.List;
 import java.util.Optional;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
+import latchkey.store.shells.Seen;
+import latchkey.store.shells.ShellListing;
+import latchkey.wire.Since;
 
 /**
  * Some of a shard's logins. Ask again after {@code next} unless it is 0, even if there are none.
  *
- * @param bars on the first page, some lines whose bar has outlived all their logins
+ * @param bars at the first feature level, some lines whose bar has outlived all their logins
+ * @param unnamed shells whose logins are no longer known
  */
-public record LoginPage(List<Listed> logins, List<Line> bars, long next) {
-  /** A login, and why commands are denied on its line if they are. */
-  public record Listed(Login login, boolean revoked, Optional<Refusal> lineRefusal) {}
+public record LoginPage(
+    List<Listed> logins,
+    List<Line> bars,
+    long next,
+    @Since(2) List<ShellListing.UnnamedRow> unnamed) {
+  /**
+   * A login, and why commands are denied on its line if they are.
+   *
+   * @param shells how many may be open on the line
+   */
+  public record Listed(
+      Login login,
+      boolean revoked,
+      Optional<Refusal> lineRefusal,
+      @Since(2) int shells,
+      @Since(2) Seen seen) {}
 }

@@ -77,6 +77,7 @@ final class Overdue {
   }
 
   private static Digest nameOf(Line line, String task) {
-    return Digest.of(StoreCommand.CODEC.encode(new StoreCommand.Start(line, task), Level.FIRST));
+    var start = new StoreCommand.Start(line, task, StoreCommand.Stamp.NONE);
+    return Digest.of(StoreCommand.CODEC.encode(start, Level.FIRST));
   }
 }

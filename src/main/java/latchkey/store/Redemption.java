@@ -2,6 +2,8 @@ package latchkey.store;
 
 import java.util.Optional;
 import latchkey.model.Refusal;
+import latchkey.wire.Bytes;
+import latchkey.wire.Since;
 
 /**
  * A shard's final answer to one request to redeem.
@@ -10,14 +12,21 @@ import latchkey.model.Refusal;
  * @param tokenId empty if the shard has no such token
  * @param resend whether the answer comes from a receipt that an earlier copy left
  * @param line present if this very request opened the login
+ * @param freeNumber if the line is barred, the number of a name that is not
+ * @param attributes those that came with the request that opened the login
  */
 public record Redemption(
     Optional<Refusal> refusal,
     String tokenId,
     int privilege,
     boolean resend,
-    Optional<LineSummary> line) {
+    Optional<LineSummary> line,
+    @Since(2) long freeNumber,
+    @Since(2) Bytes attributes) {
+  static final Bytes NO_ATTRIBUTES = new Bytes(new byte[0]);
+
   public static Redemption refused(Refusal refusal, String tokenId) {
-    return new Redemption(Optional.of(refusal), tokenId, 0, false, Optional.empty());
+    return new Redemption(
+        Optional.of(refusal), tokenId, 0, false, Optional.empty(), 0, NO_ATTRIBUTES);
   }
 }

@@ -14,8 +14,10 @@ import latchkey.link.Lane;
 import latchkey.model.Digest;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.Lineage;
 import latchkey.model.Refusal;
 import latchkey.model.Standing;
+import latchkey.store.shells.Bequest;
 
 /**
  * How other processes ask one shard. Call it on the loop. No answer is {@link Refusal#NO_STORE}.
@@ -65,6 +67,11 @@ public final class StoreClient {
   /** Of a witness. Fails with {@link Refusal#THROTTLED} if the guesser has no attempt left. */
   public CompletableFuture<Done> countGuess(Digest guesser, boolean right) {
     return group.call(new StoreRequest.CountGuess(guesser, right), Done.class, READ_TIMEOUT_MS);
+  }
+
+  CompletableFuture<Bequest> bequest(Lineage.Origin origin, long after) {
+    var request = new StoreRequest.Bequeath(origin, after);
+    return group.call(() -> request, Bequest.class, Lane.BULK, POLL_TIMEOUT_MS);
   }
 
   CompletableFuture<Renewal> poll(long markIndex, boolean patient, Standing standing) {

@@ -1,19 +1,44 @@
 package latchkey.store;
 
+import java.util.List;
+import java.util.Optional;
 import latchkey.consensus.Promise;
 import latchkey.feed.Page;
+import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
 import latchkey.model.Line;
+import latchkey.model.Place;
+import latchkey.model.Prefix;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
+import latchkey.store.shells.Bequest;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
+import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
 /** What a shard's log holds. */
 public sealed interface StoreCommand {
   Codec<StoreCommand> CODEC = Codec.of(StoreCommand.class);
 
   /** The commands that a server may send. */
-  sealed interface FromServer extends StoreCommand {}
+  sealed interface FromServer extends StoreCommand {
+    /** The name of the device that it is about. */
+    default String device() {
+      return switch (this) {
+        case Mint mint -> mint.device();
+        case Restart restart -> restart.device();
+        case Redeem redeem -> redeem.line().device();
+        case Inspect inspect -> inspect.line().device();
+        case Start start -> start.line().device();
+        case Stop stop -> stop.line().device();
+        case Close close -> close.line().device();
+        case End end -> end.stop().line().device();
+        case Exec exec -> exec.line().device();
+      };
+    }
+  }
 
   /** The commands by which the region's directory member keeps its promise record. */
   sealed interface FromDirectory extends StoreCommand {}
@@ -31,36 +56,74 @@ public sealed interface StoreCommand {
    * @param request a hash of all that makes two requests the same
    * @param standing the sender's, and no better than the shard can back with its marks
    */
-  record Redeem(Digest hash, Digest request, Line line, Standing standing, long loginLifetimeMs)
+  record Redeem(
+      Digest hash,
+      Digest request,
+      Line line,
+      Standing standing,
+      long loginLifetimeMs,
+      @Since(2) Optional<Sender> sender)
       implements FromServer {
     Redeem unsure() {
-      return new Redeem(hash, request, line, Standing.UNSURE, loginLifetimeMs);
+      return new Redeem(hash, request, line, Standing.UNSURE, loginLifetimeMs, sender);
     }
   }
 
-  /** Notes a command on a line, which prolongs a bar there. Gives a {@link LineSummary}. */
+  /**
+   * The part of a {@link Redeem} that holds whatever becomes of the inventory.
+   *
+   * @param request a hash of all that makes two requests the same, with the address for the device
+   * @param attributes for a RADIUS login, what every acceptance of this request is to carry
+   * @param rememberedShells the sender's setting
+   */
+  record Sender(Prefix address, Digest request, Bytes attributes, int rememberedShells) {}
+
+  /** Gives a {@link LineSummary} that no deposed leader could have given. */
   record Inspect(Line line) implements FromServer {}
 
-  /** The device's name for the shell that has just started. Gives {@link Done}. */
-  record Start(Line line, String task) implements FromServer {}
+  /**
+   * What tells one accounting record from another.
+   *
+   * @param id the same for each copy of the record, whichever record the device has by then
+   * @param address where it came from
+   */
+  record Stamp(long id, DeviceTimes times, Prefix address) {
+    /** What a command of the first feature level has. */
+    static final Stamp NONE = new Stamp(0, DeviceTimes.NONE, Prefix.EVERYWHERE);
+  }
+
+  /** A shell has started, and this is the device's name for it. Gives {@link Done}. */
+  record Start(Line line, String task, @Since(2) Stamp stamp) implements FromServer {}
 
   /**
-   * The record in an {@link End}. Release 0.1.0 logged it by itself.
+   * The record in an {@link End}. The oldest logs hold it by itself.
    *
    * @param record the same for each copy of one stop record, and for no other
    * @param elapsedMs how long the shell ran, or 0 if the device does not say
    */
   record Stop(Line line, String task, Digest record, long elapsedMs) implements FromServer {}
 
-  /** An operator vouches that no shell is left on the line. Gives {@link Done}. */
-  record Close(Line line) implements FromServer {}
+  /** An admin vouches that none of the shells that they saw is left. Gives {@link Done}. */
+  record Close(Line line, @Since(2) Scope scope, @Since(2) Seen seen) implements FromServer {}
 
   /**
    * A shell has ended. Gives {@link Done}.
    *
    * @param timed whether the device has said how long it ran, even if that is 0
    */
-  record End(Stop stop, boolean timed) implements FromServer {}
+  record End(Stop stop, boolean timed, @Since(2) Stamp stamp) implements FromServer {}
+
+  /**
+   * Counts a shell on a shared line, if one may open. Gives a {@link LineSummary}.
+   *
+   * @param permit random and not 0, so that a request which is decided twice counts once
+   */
+  @Since(2)
+  record Exec(Line line, Prefix address, long permit) implements FromServer {}
+
+  /** The device says that it has restarted. Gives {@link Done}. */
+  @Since(2)
+  record Restart(String device, String box, Stamp stamp) implements FromServer {}
 
   /** Gives a {@link PromiseKeeper.Run}. */
   record BeginRun() implements FromDirectory {}
@@ -75,4 +138,17 @@ public sealed interface StoreCommand {
 
   /** A round that was sent at this time found a majority, and all that it revealed is here. */
   record Confirm(long sentAtMs) implements StoreCommand {}
+
+  /** One page of what a former record of a device remembered. */
+  record Inherited(Place from, Bequest page) {}
+
+  /**
+   * Adds to what a device's record has inherited. Gives {@link Done}, or is refused as a conflict
+   * if the record is no longer of this generation.
+   *
+   * @param last nothing more is to come
+   */
+  @Since(2)
+  record Inherit(String device, int generation, List<Inherited> pages, boolean last)
+      implements StoreCommand {}
 }

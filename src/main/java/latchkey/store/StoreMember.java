@@ -19,6 +19,7 @@ import latchkey.link.Identity;
 import latchkey.link.Service;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.Lineage;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
@@ -34,7 +35,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   private final Surroundings around;
   private final Layout.Shard shard;
-  private final StoreState state = new StoreState();
+  private final StoreState state;
+  private final HandOvers handOvers;
   private final Replica<StoreCommand> replica;
   private final GroupService<StoreRequest> service;
   private final Gate progress;
@@ -44,12 +46,14 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
     this.around = around;
     this.shard = shard;
+    state = new StoreState(place -> around.layout().homeOf(place).equals(shard));
     around.level().follow(state::level);
     replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
     service =
         new GroupService<>(
             around, around.layout().members(shard), replica, StoreRequest.CODEC, this);
     progress = new Gate(around.loop());
+    handOvers = new HandOvers(around, shard, replica, state);
   }
 
   /** Starts a member, and returns what answers its links. Call it from any thread. */
@@ -70,6 +74,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
               around, new StoreClient(around, shard.witness()), state.mirror, new WhileLeading())
           .start();
     }
+    handOvers.start();
     replica.start(this::progressed);
   }
 
@@ -78,6 +83,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       indexSeen = markIndex();
       progress.recheck();
     }
+    handOvers.progressed();
     if (witness != null) {
       witness.progressed();
     }
@@ -94,6 +100,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Report _ -> shard.isWitness() && server;
       case StoreRequest.CountGuess _ -> ownWitness && server;
+      case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;
     };
   }
 
@@ -112,9 +119,14 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());
       case StoreRequest.ListLogins list ->
+          atIndex(list.markIndex(), () -> replica.barrier().thenApply(_ -> state.page(list)));
+      case StoreRequest.Bequeath(Lineage.Origin origin, long after) ->
           atIndex(
-              list.markIndex(),
-              () -> replica.barrier().thenApply(_ -> Listing.page(state, list, replica.nowMs())));
+              origin.leftAt(),
+              () ->
+                  replica
+                      .barrier()
+                      .thenApply(_ -> requireNonNull(state.inheritance()).bequest(origin, after)));
       case StoreRequest.CountGuess guess -> completedFuture(guess).thenApply(witness()::countGuess);
     };
   }
@@ -125,16 +137,13 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   private CompletableFuture<Object> decide(long markIndex, StoreCommand.FromServer command) {
-    return switch (command) {
-      case StoreCommand.Redeem redeem -> redeem(markIndex, redeem);
-      case StoreCommand.Mint _,
-          StoreCommand.Inspect _,
-          StoreCommand.Start _,
-          StoreCommand.Stop _,
-          StoreCommand.End _,
-          StoreCommand.Close _ ->
-          atIndex(markIndex, () -> replica.submit(command));
-    };
+    return command instanceof StoreCommand.Redeem redeem
+        ? redeem(markIndex, redeem)
+        : atIndex(markIndex, () -> submitOnceInherited(command));
+  }
+
+  private CompletableFuture<Object> submitOnceInherited(StoreCommand.FromServer command) {
+    return handOvers.await(command.device()).thenCompose(_ -> replica.submit(command));
   }
 
   /** A receipt answers whatever the sender's index or standing (P2). */
@@ -144,7 +153,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       return completedFuture(decided);
     }
     return reach(markIndex)
-        .thenCompose(caughtUp -> replica.submit(caughtUp ? redeem : redeem.unsure()));
+        .thenCompose(
+            caughtUp -> caughtUp ? submitOnceInherited(redeem) : replica.submit(redeem.unsure()));
   }
 
   /**
@@ -157,7 +167,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         lines.stream()
             .map(
                 line ->
-                    Optional.of(state.lines.summary(line, nowMs))
+                    Optional.of(state.lines().summary(line, nowMs))
                         .filter(summary -> summary.refusal().isEmpty()))
             .toList());
   }

@@ -4,8 +4,10 @@ import java.util.List;
 import latchkey.feed.Want;
 import latchkey.model.Digest;
 import latchkey.model.Line;
+import latchkey.model.Lineage;
 import latchkey.model.Standing;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
 /** What other processes ask of a store member. */
 sealed interface StoreRequest {
@@ -44,4 +46,8 @@ sealed interface StoreRequest {
       }
     }
   }
+
+  /** Gives a {@link latchkey.store.shells.Bequest}, from the line after this number. */
+  @Since(2)
+  record Bequeath(Lineage.Origin origin, long after) implements StoreRequest {}
 }

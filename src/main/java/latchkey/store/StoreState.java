@@ -2,12 +2,16 @@ package latchkey.store;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.function.Predicate;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
-import latchkey.model.Line;
+import latchkey.model.Place;
+import latchkey.store.shells.Inheritance;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Level;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. */
 final class StoreState implements StateMachine<StoreCommand> {
@@ -15,12 +19,31 @@ final class StoreState implements StateMachine<StoreCommand> {
   private static final int EXPIRY_BUDGET = 2000;
 
   final Mirror mirror = new Mirror();
-  final Lines lines = new Lines(mirror);
-  final Tokens tokens = new Tokens(mirror, lines);
-
+  final Tokens tokens = new Tokens(mirror, this::lines);
   private final PromiseKeeper promises = new PromiseKeeper();
+  private final Predicate<Place> isHome;
+  private Lines lines = new FirstLevelLines(mirror);
   private long nowMs;
   private long confirmedAtMs;
+
+  /** {@code isHome} says which devices this shard keeps. */
+  StoreState(Predicate<Place> isHome) {
+    this.isHome = isHome;
+  }
+
+  Lines lines() {
+    return lines;
+  }
+
+  /** Null at the first feature level, where nothing is handed over. */
+  @Nullable Inheritance inheritance() {
+    return lines instanceof CountedLines counted ? counted.shells.inheritance() : null;
+  }
+
+  /** As of the last entry, whose time no later one is before. */
+  LoginPage page(StoreRequest.ListLogins request) {
+    return lines.page(request, nowMs);
+  }
 
   /** When the newest confirmed round was sent, in the group's time; 0 if there is none. */
   long confirmedAtMs() {
@@ -31,8 +54,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   public void advance(long nowMs) {
     this.nowMs = nowMs;
     tokens.expire(nowMs, EXPIRY_BUDGET);
-    lines.expire(nowMs, EXPIRY_BUDGET);
-    lines.sweep(nowMs);
+    lines.advance(nowMs, tokens.oldestUnspent());
   }
 
   @Override
@@ -40,17 +62,12 @@ final class StoreState implements StateMachine<StoreCommand> {
     return switch (command) {
       case StoreCommand.Mint mint -> tokens.mint(mint, nowMs);
       case StoreCommand.Redeem redeem -> tokens.redeem(redeem, nowMs);
-      case StoreCommand.Inspect(Line line) -> {
-        lines.noteCommand(line, nowMs);
-        yield lines.summary(line, nowMs);
-      }
-      case StoreCommand.Start(Line line, String task) -> done(() -> lines.start(line, task, nowMs));
-      case StoreCommand.Stop stop -> done(() -> lines.stop(stop, false, nowMs));
-      case StoreCommand.End end -> done(() -> lines.end(end, nowMs));
-      case StoreCommand.Close(Line line) -> done(() -> lines.clear(line));
+      case StoreCommand.FromServer other -> lines.apply(other, nowMs);
+      case StoreCommand.Inherit inherit ->
+          ((CountedLines) lines).inherit(inherit, tokens.newestMint(), nowMs);
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
       case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep));
-      case StoreCommand.Accept(Page page) -> done(() -> mirror.accept(page));
+      case StoreCommand.Accept(Page page) -> done(() -> accept(page));
       case StoreCommand.Confirm(long sentAtMs) ->
           done(() -> confirmedAtMs = Math.max(confirmedAtMs, sentAtMs));
     };
@@ -60,6 +77,9 @@ final class StoreState implements StateMachine<StoreCommand> {
   @Override
   public void enterEra(long era) {
     tokens.dropUnspent();
+    if (lines instanceof CountedLines counted) {
+      counted.shells.stateLost(nowMs);
+    }
     promises.forget();
     confirmedAtMs = 0;
   }
@@ -89,8 +109,30 @@ final class StoreState implements StateMachine<StoreCommand> {
     confirmedAtMs = in.readLong();
     mirror.restore(in);
     tokens.restore(in);
-    lines.restore(in, version);
+    if (version < snapshotVersion(2)) {
+      var first = new FirstLevelLines(mirror);
+      first.restore(in, version);
+      lines = first;
+    } else {
+      var counted = new CountedLines(mirror, isHome);
+      counted.restore(in);
+      lines = counted;
+    }
     promises.restore(in);
+    migrateIfDue();
+  }
+
+  private void accept(Page page) {
+    mirror.accept(page);
+    migrateIfDue();
+  }
+
+  private void migrateIfDue() {
+    if (mirror.level() > Level.FIRST && lines instanceof FirstLevelLines first) {
+      var counted = new CountedLines(mirror, isHome);
+      LinesMigration.copy(first, counted.shells, mirror, tokens.newestMint(), nowMs);
+      lines = counted;
+    }
   }
 
   private static Done done(Runnable step) {

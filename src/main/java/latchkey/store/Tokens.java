@@ -2,9 +2,12 @@ package latchkey.store;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Digest;
@@ -13,26 +16,64 @@ import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
+import latchkey.store.StoreCommand.Sender;
+import latchkey.store.shells.LineState;
+import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's tokens, each unspent or decided. The one place where a token is spent (P1, P2). */
 final class Tokens {
-  private record Unspent(Digest hash, Minted minted, long number, long expiresAtMs) {}
+  /**
+   * @param nameNumber that of the login name which came with it
+   * @param misused the requests that showed it with the wrong user or device. An edit of the
+   *     inventory could otherwise make a copy of one the right one.
+   */
+  private record Unspent(
+      Digest hash,
+      Minted minted,
+      long number,
+      long expiresAtMs,
+      @Since(2) long nameNumber,
+      @Since(2) List<Digest> misused) {
+    Unspent misusedBy(Digest request) {
+      var all = new ArrayList<>(misused);
+      all.add(request);
+      return new Unspent(hash, minted, number, expiresAtMs, nameNumber, List.copyOf(all));
+    }
+  }
 
-  /** Any receipt spends its token, a refusal's too, so no later copy can get another answer. */
+  /**
+   * Any receipt spends its token, a refusal's too, so no later copy can get another answer.
+   *
+   * @param sent the request again, as its {@link Sender} has it
+   */
   private record Receipt(
       Digest hash,
       Digest request,
       String tokenId,
       Optional<Refusal> refusal,
       int privilege,
-      long decidedAtMs) {
-    Redemption answer(Digest asked) {
-      return asked.equals(request)
-          ? new Redemption(refusal, tokenId, privilege, true, Optional.empty())
-          : Redemption.refused(Refusal.ALREADY_USED, tokenId);
+      long decidedAtMs,
+      @Since(2) Optional<Digest> sent,
+      @Since(2) List<Digest> misused,
+      @Since(2) long freeNumber,
+      @Since(2) Bytes attributes) {
+    Redemption answer(StoreCommand.Redeem asked) {
+      Optional<Digest> copy = asked.sender().map(Sender::request);
+      boolean bothHaveSenders = sent.isPresent() && copy.isPresent();
+      if (bothHaveSenders ? sent.equals(copy) : request.equals(asked.request())) {
+        return redemption(true, Optional.empty());
+      }
+      boolean refusedBefore = copy.filter(misused::contains).isPresent();
+      return Redemption.refused(
+          refusedBefore ? Refusal.UNKNOWN_TOKEN : Refusal.ALREADY_USED, tokenId);
+    }
+
+    Redemption redemption(boolean resend, Optional<LineSummary> line) {
+      return new Redemption(refusal, tokenId, privilege, resend, line, freeNumber, attributes);
     }
   }
 
@@ -40,16 +81,20 @@ final class Tokens {
   private static final long RECEIPT_LIFETIME_MS = 65_000;
 
   private static final int MAX_UNSPENT = 1_000_000;
+
+  /** The next wrong use spends the token, so that its refusals can all be remembered. */
+  private static final int MAX_MISUSES = 32;
+
   private static final Codec<Unspent> UNSPENT = Codec.of(Unspent.class);
   private static final Codec<Receipt> RECEIPTS = Codec.of(Receipt.class);
 
   private final Mirror mirror;
-  private final Lines lines;
+  private final Supplier<Lines> lines;
   private final SequencedMap<Digest, Unspent> unspent = new LinkedHashMap<>();
   private final SequencedMap<Digest, Receipt> receipts = new LinkedHashMap<>();
   private long lastNumber;
 
-  Tokens(Mirror mirror, Lines lines) {
+  Tokens(Mirror mirror, Supplier<Lines> lines) {
     this.mirror = mirror;
     this.lines = lines;
   }
@@ -62,9 +107,20 @@ final class Tokens {
     if (refusal != null || unspent.size() >= MAX_UNSPENT) {
       throw new Refused(refusal != null ? refusal : Refusal.OVERLOADED);
     }
-    var token = new Unspent(mint.hash(), minted, ++lastNumber, nowMs + mint.lifetimeMs());
+    long name = lines.get().freeNumber(mint.signIn().principal(), mint.device());
+    var token =
+        new Unspent(mint.hash(), minted, ++lastNumber, nowMs + mint.lifetimeMs(), name, List.of());
     unspent.put(mint.hash(), token);
-    return new Issued(token.expiresAtMs());
+    return new Issued(token.expiresAtMs(), name);
+  }
+
+  long newestMint() {
+    return lastNumber;
+  }
+
+  /** No token with a lower number can still be redeemed. */
+  long oldestUnspent() {
+    return unspent.isEmpty() ? lastNumber + 1 : unspent.firstEntry().getValue().number();
   }
 
   /**
@@ -72,7 +128,7 @@ final class Tokens {
    */
   @Nullable Redemption decided(StoreCommand.Redeem redeem) {
     Receipt receipt = receipts.get(redeem.hash());
-    return receipt == null ? null : receipt.answer(redeem.request());
+    return receipt == null ? null : receipt.answer(redeem);
   }
 
   Redemption redeem(StoreCommand.Redeem redeem, long nowMs) {
@@ -82,9 +138,12 @@ final class Tokens {
     }
     Unspent token = unspent.get(redeem.hash());
     // These refusals can never turn out otherwise, so they need no receipt.
-    if (token == null || nowMs >= token.expiresAtMs() || !isFor(token.minted(), redeem.line())) {
+    if (token == null || nowMs >= token.expiresAtMs() || wasMisusedBy(token, redeem)) {
       return Redemption.refused(
           Refusal.UNKNOWN_TOKEN, token == null ? "" : token.minted().subject().id());
+    }
+    if (!isFor(token.minted(), redeem)) {
+      return refuseMisuse(token, redeem, nowMs);
     }
     if (redeem.standing() == Standing.UNSURE) {
       throw new Refused(Refusal.NO_LEASE);
@@ -105,30 +164,85 @@ final class Tokens {
 
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
-    Optional<Refusal> refusal = Optional.ofNullable(objection(token.minted(), redeem));
-    int privilege =
-        refusal.isEmpty() ? mirror.view().estate().privilege(line.user(), line.device()) : 0;
-    String tokenId = token.minted().subject().id();
-    unspent.remove(token.hash());
-    receipts.put(
-        token.hash(),
-        new Receipt(token.hash(), redeem.request(), tokenId, refusal, privilege, nowMs));
-    if (refusal.isPresent()) {
-      return Redemption.refused(refusal.get(), tokenId);
+    Refusal refusal = objection(token, redeem);
+    if (refusal != null) {
+      return spend(token, redeem, refusal, nowMs).redemption(false, Optional.empty());
     }
-    lines.open(line, token.minted(), token.number(), nowMs, redeem.loginLifetimeMs());
-    return new Redemption(
-        refusal, tokenId, privilege, false, Optional.of(lines.summary(line, nowMs)));
+    if (line.isOverRadius()
+        && redeem.sender().isPresent()
+        && attributesOf(redeem).array().length == 0) {
+      throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the user's role.");
+    }
+    Receipt receipt = spend(token, redeem, null, nowMs);
+    lines
+        .get()
+        .open(
+            line,
+            new LineState.Opening(
+                token.minted(), token.number(), lastNumber, nowMs, redeem.loginLifetimeMs()),
+            redeem.sender().map(Sender::rememberedShells).orElse(0));
+    return receipt.redemption(false, Optional.of(lines.get().summary(line, nowMs)));
   }
 
-  private @Nullable Refusal objection(Minted token, StoreCommand.Redeem redeem) {
+  private Redemption refuseMisuse(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
+    if (token.misused().size() >= MAX_MISUSES) {
+      spend(token, redeem, Refusal.UNKNOWN_TOKEN, nowMs);
+    } else if (redeem.sender().isPresent()) {
+      unspent.put(token.hash(), token.misusedBy(redeem.sender().get().request()));
+    }
+    return Redemption.refused(Refusal.UNKNOWN_TOKEN, token.minted().subject().id());
+  }
+
+  private Receipt spend(
+      Unspent token, StoreCommand.Redeem redeem, @Nullable Refusal refusal, long nowMs) {
+    Line line = redeem.line();
+    var receipt =
+        new Receipt(
+            token.hash(),
+            redeem.request(),
+            token.minted().subject().id(),
+            Optional.ofNullable(refusal),
+            refusal == null ? mirror.view().estate().privilege(line.user(), line.device()) : 0,
+            nowMs,
+            redeem.sender().map(Sender::request),
+            token.misused(),
+            refusal == Refusal.BARRED ? lines.get().freeNumber(line.user(), line.device()) : 0,
+            refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES);
+    unspent.remove(token.hash());
+    receipts.put(token.hash(), receipt);
+    return receipt;
+  }
+
+  private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem) {
     Refusal refusal =
-        redeem.standing() == Standing.STALE ? Refusal.STALE : mirror.view().against(token);
-    return refusal == null && lines.isBarred(redeem.line()) ? Refusal.BARRED : refusal;
+        redeem.standing() == Standing.STALE ? Refusal.STALE : mirror.view().against(token.minted());
+    if (refusal != null) {
+      return refusal;
+    }
+    return lines.get().admits(redeem.line(), token.minted(), token.number(), token.nameNumber())
+        ? null
+        : Refusal.BARRED;
   }
 
-  private static boolean isFor(Minted token, Line line) {
-    return token.device().equals(line.device()) && token.signIn().principal().equals(line.user());
+  /** The sender's inventory may be older than this shard's, in which the address is another's. */
+  private boolean isFor(Minted token, StoreCommand.Redeem redeem) {
+    Line line = redeem.line();
+    return token.device().equals(line.device())
+        && token.signIn().principal().equals(line.user())
+        && redeem.sender().stream()
+            .allMatch(sender -> mirror.view().estate().isAt(line.device(), sender.address()));
+  }
+
+  private static boolean wasMisusedBy(Unspent token, StoreCommand.Redeem redeem) {
+    return redeem.sender().filter(it -> token.misused().contains(it.request())).isPresent();
+  }
+
+  private static Bytes attributesOf(StoreCommand.Redeem redeem) {
+    return redeem
+        .sender()
+        .map(Sender::attributes)
+        .filter(attributes -> attributes.array().length > 0)
+        .orElse(Redemption.NO_ATTRIBUTES);
   }
 
   FrozenPart freeze() {

@@ -19,7 +19,7 @@ class FingerprintsTest {
     for (long index = 1; index <= 300; index++) {
       List<Subject> batch =
           random.ints(1000, 0, SERIALS).mapToObj(FingerprintsTest::signIn).toList();
-      set = set.with(batch, index);
+      set = set.with(ids(batch), index);
       for (Subject subject : batch) {
         indexes.put(subject, index);
       }
@@ -34,6 +34,7 @@ class FingerprintsTest {
       Subject subject = signIn(serial);
       assertThat(List.of(set.contains(subject), reloaded.contains(subject)))
           .containsOnly(indexes.containsKey(subject));
+      assertThat(reloaded.indexOf(subject.id())).isEqualTo(indexes.getOrDefault(subject, 0L));
     }
     assertThat(set.buckets().stream().mapToInt(pairs -> pairs.length / 2).sum())
         .isEqualTo(indexes.size());
@@ -45,8 +46,8 @@ class FingerprintsTest {
         LongStream.range(0, 40_000)
             .mapToObj(n -> new Subject(Subject.Kind.TOKEN, "alice", "core-1", n))
             .toList();
-    Fingerprints half = Fingerprints.EMPTY.with(subjects.subList(0, 20_000), 1);
-    Fingerprints all = half.with(subjects.subList(10_000, 40_000), 2);
+    Fingerprints half = Fingerprints.EMPTY.with(ids(subjects.subList(0, 20_000)), 1);
+    Fingerprints all = half.with(ids(subjects.subList(10_000, 40_000)), 2);
 
     assertThat(subjects.stream().filter(half::contains)).isEqualTo(subjects.subList(0, 20_000));
     assertThat(subjects).allMatch(Fingerprints.ofBuckets(all.buckets())::contains);
@@ -56,5 +57,9 @@ class FingerprintsTest {
 
   private static Subject signIn(int serial) {
     return new Subject(Subject.Kind.SIGN_IN, "alice", "", serial);
+  }
+
+  private static List<String> ids(List<Subject> subjects) {
+    return subjects.stream().map(Subject::id).toList();
   }
 }

@@ -86,23 +86,6 @@ class LinesTest {
   }
 
   @InWorlds
-  void aBarLastsOneLoginLifetimePastTheLinesLastCommand(long seed) {
-    var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
-    var west = world.region(WEST);
-    var alice = west.signIn(ALICE);
-    var revoked = west.logIn(alice, SWITCH);
-    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
-
-    world.runFor(ofSeconds(50));
-    assertThat(revoked.run("show version")).isEqualTo(REVOKED);
-    world.runFor(ofSeconds(58));
-    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(BARRED);
-
-    world.runFor(ofSeconds(3));
-    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(ACCEPTED);
-  }
-
-  @InWorlds
   void catchingUpThroughALockThatIsOverBarsNoLine(long seed) {
     var world = World.threeRegions(seed);
     var east = world.region(EAST);
@@ -160,7 +143,7 @@ class LinesTest {
     assertThat(west.revoke(revoked)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
 
-    assertThat(delayed.redeem()).isEqualTo(ACCEPTED);
+    assertThat(delayed.redeem()).isEqualTo(BARRED);
 
     assertThat(revoked.run("show version")).isEqualTo(REVOKED);
   }

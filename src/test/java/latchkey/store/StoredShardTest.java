@@ -15,6 +15,8 @@ import latchkey.feed.Sample;
 import latchkey.formats.Samples;
 import latchkey.model.Digest;
 import latchkey.model.Line;
+import latchkey.model.LoginName;
+import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
@@ -42,7 +44,7 @@ class StoredShardTest {
   @MethodSource("samples")
   void everyReleasesDataOpensWhole(Path sample, @TempDir Path scratch) throws IOException {
     for (boolean fromSnapshot : List.of(true, false)) {
-      var state = new StoreState();
+      var state = new StoreState(_ -> true);
       new StoredMember<>(state, StoreCommand.CODEC).open(sample, scratch, fromSnapshot);
 
       Sample.checkHeldBy(state.mirror.view());
@@ -50,12 +52,12 @@ class StoredShardTest {
       for (int token : List.of(SPENT, SPENT_AFTER_THE_SNAPSHOT)) {
         assertThat(refusalOf(state, redeem(token, "first"))).as("a resend").isEmpty();
         assertThat(refusalOf(state, redeem(token, "second"))).contains(Refusal.ALREADY_USED);
-        assertThat(state.lines.summary(line(token), NOW_MS).liveForMs()).isEqualTo(LIFETIME_MS);
+        assertThat(state.lines().summary(line(token), NOW_MS).liveForMs()).isEqualTo(LIFETIME_MS);
       }
       assertThat(refusalOf(state, redeem(UNSPENT, "first"))).isEmpty();
-      assertThat(state.lines.summary(line(REVOKED), NOW_MS).refusal()).contains(Refusal.REVOKED);
-      assertThat(state.lines.isBarred(line(REVOKED))).isTrue();
-      assertThat(state.lines.summary(line(LOGGED_OUT), NOW_MS).refusal())
+      assertThat(state.lines().summary(line(REVOKED), NOW_MS).refusal()).contains(Refusal.REVOKED);
+      assertThat(state.lines().admits(line(REVOKED), fresh(state), Long.MAX_VALUE, 0)).isFalse();
+      assertThat(state.lines().summary(line(LOGGED_OUT), NOW_MS).refusal())
           .contains(Refusal.NO_LOGIN);
       assertThat(((PromiseKeeper.Run) state.apply(new StoreCommand.BeginRun())).promise())
           .contains(PROMISE);
@@ -63,7 +65,7 @@ class StoredShardTest {
   }
 
   private static void write(Path folder) throws IOException {
-    new StoredMember<>(new StoreState(), StoreCommand.CODEC)
+    new StoredMember<>(new StoreState(_ -> true), StoreCommand.CODEC)
         .write(
             folder,
             List.of(
@@ -71,7 +73,7 @@ class StoredShardTest {
                 new StoreCommand.Confirm(NOW_MS - 7),
                 mint(SPENT, LIVE_SIGN_IN),
                 redeem(SPENT, "first"),
-                new StoreCommand.Start(line(SPENT), "task"),
+                new StoreCommand.Start(line(SPENT), "task", StoreCommand.Stamp.NONE),
                 mint(UNSPENT, LIVE_SIGN_IN),
                 mint(REVOKED, Sample.REVOKED_SIGN_IN.serial()),
                 redeem(REVOKED, "first"),
@@ -107,10 +109,22 @@ class StoredShardTest {
         Digest.of(request),
         line(token),
         Standing.CURRENT,
-        LIFETIME_MS);
+        LIFETIME_MS,
+        Optional.empty());
   }
 
   private static Line line(int token) {
-    return Line.of(Sample.DEVICE, "alice", "198.51.100." + token, "0");
+    return Line.of(
+        Sample.DEVICE.name(),
+        Sample.DEVICE.platform().lineKind(),
+        "",
+        new LoginName("alice", 0),
+        "198.51.100." + token,
+        "0");
+  }
+
+  private static Minted fresh(StoreState state) {
+    long index = state.mirror.index();
+    return new Minted(new SignIn("alice", 99, 0, index, Long.MAX_VALUE), "core-1", 99, index);
   }
 }

@@ -11,12 +11,13 @@ import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
 import latchkey.model.Names;
 import latchkey.model.Refused;
-import latchkey.server.Asker;
 import latchkey.server.Broker;
+import latchkey.server.Roster;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 import latchkey.store.LoginQuery;
+import latchkey.store.shells.Seen;
 
 /** Lists logins and closes lines, for admins. */
 record LoginEndpoints(Broker broker) {
@@ -30,12 +31,17 @@ record LoginEndpoints(Broker broker) {
         Endpoint.get("/v1/logins", this::list),
         Endpoint.post(
             "/v1/closed-lines",
-            // Checked before the body, so that only an admin learns whether a device exists.
+            // Judged before the body is looked at, so that only an admin learns whether a device
+            // exists.
             call -> {
               broker.signIns().admitAdmin(call.bearer(), "close_line", call.source());
               return Bodies.SMALL_BYTES;
             },
-            call -> CompletableFuture.completedFuture(call).thenComposeAsync(this::close)));
+            call ->
+                broker
+                    .signIns()
+                    .judgeAdmin(call.bearer(), "close_line", call.source())
+                    .thenComposeAsync(_ -> close(call))));
   }
 
   private CompletableFuture<Reply> list(Call call) {
@@ -63,17 +69,13 @@ record LoginEndpoints(Broker broker) {
   private CompletableFuture<Reply> close(Call call) {
     CloseRequest request = Bodies.read(call.body(), CloseRequest.class);
     LineSpec line = Specs.required(request.line(), "line");
-    var asker =
-        new Asker(
-            Specs.knownDevice(broker.view(), line.device()),
-            Names.principal(Specs.required(line.user(), "user")),
-            requireNonNullElse(line.port(), ""),
-            requireNonNullElse(line.remoteAddress(), ""),
-            either(Specs.required(line.protocol(), "protocol"), "protocol", "radius", "tacacs"));
+    Roster.Closing closing =
+        LineSpecs.closing(line, requireNonNullElse(request.reason(), ""), broker.view().estate());
+    Seen seen = closing.seen().orElse(Seen.everythingBefore(0));
     return broker
         .roster()
-        .close(call.bearer(), asker, requireNonNullElse(request.reason(), ""), call.source())
-        .thenApplyAsync(_ -> Bodies.reply(LoginPicture.of(asker.line())));
+        .close(call.bearer(), closing, Bodies.arrival(call, broker), call.source())
+        .thenApplyAsync(_ -> Bodies.reply(LineSpecs.of(closing.line(), closing.scope(), seen)));
   }
 
   private static String text(Map<String, List<String>> given, String name, String otherwise) {

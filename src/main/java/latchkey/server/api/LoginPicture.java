@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import latchkey.api.LineSpec;
 import latchkey.api.LoginsReply;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -16,27 +15,37 @@ import latchkey.model.Subject;
 import latchkey.server.Roster;
 import latchkey.store.Login;
 import latchkey.store.LoginPage;
-import org.jspecify.annotations.Nullable;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
+import latchkey.store.shells.ShellListing.UnnamedRow;
 
 /** Puts the shards' logins into the API's words. */
 record LoginPicture(Estate estate) {
   LoginsReply of(Roster.Page page) {
     var logins = new ArrayList<LoginsReply.Login>();
-    var bars = new ArrayList<LineSpec>();
+    var unnamed = new ArrayList<LoginsReply.Unnamed>();
     for (Roster.Part part : page.parts()) {
       part.page().logins().forEach(listed -> logins.add(of(listed, part.region())));
-      part.page().bars().forEach(line -> bars.add(of(line)));
+      part.page().unnamed().forEach(row -> unnamed.add(of(row, part.region())));
+      for (Line bar : part.page().bars()) {
+        var row = new UnnamedRow(bar, Scope.LINE, 0, true, false, Seen.everythingBefore(0));
+        unnamed.add(of(row, part.region()));
+      }
     }
-    return new LoginsReply(logins, bars, List.copyOf(page.unanswered()), orAbsent(page.next()));
+    return new LoginsReply(
+        logins,
+        unnamed.stream().filter(it -> it.state().equals("barred")).map(it -> it.line()).toList(),
+        List.copyOf(page.unanswered()),
+        LineSpecs.orAbsent(page.next()),
+        unnamed);
   }
 
-  static LineSpec of(Line line) {
-    return new LineSpec(
-        line.device(),
-        line.user(),
-        line.isOverRadius() ? "radius" : "tacacs",
-        orAbsent(line.remoteAddress()),
-        orAbsent(line.devicePort()));
+  private static LoginsReply.Unnamed of(UnnamedRow row, String region) {
+    return new LoginsReply.Unnamed(
+        LineSpecs.of(row.line(), row.scope(), row.seen()),
+        region,
+        !row.revoked() ? "open" : row.unasked() ? "unstoppable" : "barred",
+        row.shells() == 0 ? null : row.shells());
   }
 
   private LoginsReply.Login of(LoginPage.Listed listed, String region) {
@@ -44,7 +53,7 @@ record LoginPicture(Estate estate) {
     SignIn signIn = login.token().signIn();
     Device device = estate.devices().get(login.line().device());
     return new LoginsReply.Login(
-        of(login.line()),
+        LineSpecs.of(login.line(), Scope.LINE, listed.seen()),
         region,
         state(listed),
         Instant.ofEpochMilli(login.openedAtMs()).toString(),
@@ -52,17 +61,17 @@ record LoginPicture(Estate estate) {
         login.token().subject().id(),
         signIn.subject().id(),
         signIn.keySerial() == 0 ? null : Subject.key(signIn.principal(), signIn.keySerial()).id(),
-        login.line().isOverRadius() && device != null && device.takesDisconnects());
+        login.line().isOverRadius() && device != null && device.takesDisconnects(),
+        listed.shells() == 0 ? null : listed.shells());
   }
 
   private static String state(LoginPage.Listed listed) {
     if (listed.revoked()) {
       return listed.login().line().kind() == LineKind.UNASKED ? "unstoppable" : "revoked";
     }
-    return listed.lineRefusal().equals(Optional.of(Refusal.BARRED)) ? "barred" : "live";
-  }
-
-  private static @Nullable String orAbsent(String text) {
-    return text.isEmpty() ? null : text;
+    if (listed.lineRefusal().equals(Optional.of(Refusal.BARRED))) {
+      return "barred";
+    }
+    return listed.login().expiresAtMs() <= listed.seen().atMs() ? "expired" : "live";
   }
 }

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import latchkey.model.DeviceTimes;
 import latchkey.model.Names;
 import latchkey.model.RadiusSession;
 import latchkey.radius.Attribute;
 import latchkey.radius.Packet;
 import latchkey.radius.Transcript;
+import latchkey.server.ShellRecord;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
 
@@ -26,10 +28,13 @@ record Activity(
     String task,
     List<String> details,
     OptionalLong elapsedMs,
+    DeviceTimes times,
     String attributes) {
   enum Kind {
     START,
     STOP,
+    /** The whole device has restarted. */
+    RESTART,
     COMMAND,
     OTHER;
 
@@ -43,7 +48,8 @@ record Activity(
     Arguments arguments = record.arguments();
     if (record.flags() == AccountingRequest.WATCHDOG) {
       // It only says that a task still runs, so nothing is read from it (RFC 8907 §7.2).
-      return new Activity(Kind.OTHER, "", "", arguments.all(), OptionalLong.empty(), "");
+      return new Activity(
+          Kind.OTHER, "", "", arguments.all(), OptionalLong.empty(), DeviceTimes.NONE, "");
     }
     String command = arguments.command();
     boolean shell = profile.mayBeShellRecord(arguments.first("service"));
@@ -56,6 +62,8 @@ record Activity(
         && record.flags() == AccountingRequest.STOP
         && isNoneOr(profile.stopCommand(), command)) {
       kind = Kind.STOP;
+    } else if (record.flags() == AccountingRequest.START && isRestart(arguments)) {
+      kind = Kind.RESTART;
     } else {
       kind = command.isEmpty() ? Kind.OTHER : Kind.COMMAND;
     }
@@ -64,8 +72,18 @@ record Activity(
         kind == Kind.STOP && SECONDS.matcher(elapsed).matches()
             ? OptionalLong.of(1000 * Long.parseLong(elapsed))
             : OptionalLong.empty();
+    DeviceTimes times =
+        kind == Kind.COMMAND
+            ? DeviceTimes.NONE
+            : timesOf(seconds(arguments, "start_time"), seconds(arguments, "stop_time"), elapsedMs);
     return new Activity(
-        kind, command, arguments.first("task_id"), arguments.withoutCommand(), elapsedMs, "");
+        kind,
+        command,
+        arguments.first("task_id"),
+        arguments.withoutCommand(),
+        elapsedMs,
+        times,
+        "");
   }
 
   static Activity of(Packet record) {
@@ -73,7 +91,9 @@ record Activity(
     Kind kind =
         status == Attribute.STATUS_START
             ? Kind.START
-            : status == Attribute.STATUS_STOP ? Kind.STOP : Kind.OTHER;
+            : status == Attribute.STATUS_STOP
+                ? Kind.STOP
+                : status == Attribute.STATUS_ON ? Kind.RESTART : Kind.OTHER;
     String session = record.text(Attribute.ACCT_SESSION_ID);
     String task = RadiusSession.task(record.text(Attribute.CLASS), session);
     var details = new ArrayList<>(List.of("status_type=" + status, "session_id=" + session));
@@ -83,7 +103,39 @@ record Activity(
         .integer(Attribute.ACCT_TERMINATE_CAUSE)
         .ifPresent(cause -> details.add("terminate_cause=" + cause));
     OptionalLong elapsedMs = elapsed.stream().map(seconds -> 1000 * seconds).findAny();
-    return new Activity(kind, "", task, details, elapsedMs, Transcript.of(record));
+    DeviceTimes times = timesOf(0, record.integer(Attribute.EVENT_TIMESTAMP).orElse(0), elapsedMs);
+    return new Activity(kind, "", task, details, elapsedMs, times, Transcript.of(record));
+  }
+
+  /** A RADIUS device may number its sessions afresh after a restart, so the time counts too. */
+  ShellRecord shellRecord() {
+    var fields = new ArrayList<>(details);
+    if (!attributes.isEmpty() && times.madeS() != 0) {
+      fields.add("event_timestamp=" + times.madeS());
+    }
+    return new ShellRecord(task, fields, times, elapsedMs);
+  }
+
+  /** RFC 8907 §8.3. The same event also reports that accounting was merely switched on. */
+  private static boolean isRestart(Arguments arguments) {
+    return arguments.first("service").equals("system")
+        && arguments.first("event").equals("sys_acct")
+        && arguments.first("reason").equals("reload");
+  }
+
+  /** Without a stop time, some devices give the record's own time as its start time. */
+  private static DeviceTimes timesOf(long startS, long stopS, OptionalLong elapsedMs) {
+    if (stopS == 0) {
+      return new DeviceTimes(startS, 0);
+    }
+    long beganS =
+        startS != 0 || elapsedMs.isEmpty() ? startS : stopS - elapsedMs.getAsLong() / 1000;
+    return new DeviceTimes(stopS, beganS);
+  }
+
+  private static long seconds(Arguments arguments, String name) {
+    String text = arguments.first(name);
+    return SECONDS.matcher(text).matches() ? Long.parseLong(text) : 0;
   }
 
   private static boolean isNoneOr(String expected, String command) {

@@ -21,19 +21,23 @@ abstract sealed class Inventory<D extends KnownDevice> {
           "TACACS+",
           broker,
           balancers,
-          (device, keys, estate) -> new TacacsDevice(broker, device, keys, estate));
+          (device, address, keys, estate) ->
+              new TacacsDevice(broker, device, address, keys, estate));
     }
   }
 
   static final class OverRadius extends Inventory<RadiusDevice> implements latchkey.radius.Clients {
     OverRadius(Broker broker, Predicate<InetAddress> balancers) {
       super(
-          "RADIUS", broker, balancers, (device, keys, _) -> new RadiusDevice(broker, device, keys));
+          "RADIUS",
+          broker,
+          balancers,
+          (device, address, keys, _) -> new RadiusDevice(broker, device, address, keys));
     }
   }
 
   private interface Maker<D> {
-    D make(Device device, List<byte[]> keys, Reference<Estate> estate);
+    D make(Device device, Prefix address, List<byte[]> keys, Reference<Estate> estate);
   }
 
   /**
@@ -80,7 +84,8 @@ abstract sealed class Inventory<D extends KnownDevice> {
   }
 
   private @Nullable D find(Estate estate, Reference<Estate> weakly, InetAddress address) {
-    Device device = estate.deviceAt(Prefix.of(address));
+    Prefix host = Prefix.of(address);
+    Device device = estate.deviceAt(host);
     if (device == null) {
       return null;
     }
@@ -89,7 +94,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
       complain(address, "this server's keyring does not open the secret of " + device.name());
       return null;
     }
-    return maker.make(device, keys, weakly);
+    return maker.make(device, host, keys, weakly);
   }
 
   public boolean isSwamped() {

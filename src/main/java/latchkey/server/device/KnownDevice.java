@@ -1,19 +1,28 @@
 package latchkey.server.device;
 
+import static java.util.concurrent.CompletableFuture.allOf;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Device;
+import latchkey.model.LoginName;
+import latchkey.model.Prefix;
+import latchkey.model.Refusal;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
+import latchkey.server.Logins;
+import latchkey.store.Redemption;
 
 /** A device as one version of the inventory has it, and what both protocols do alike for it. */
 abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   final Broker broker;
   final Device device;
   final Profile profile;
+  private final Prefix address;
   private final List<byte[]> keys;
 
-  KnownDevice(Broker broker, Device device, List<byte[]> keys) {
+  KnownDevice(Broker broker, Device device, Prefix address, List<byte[]> keys) {
+    this.address = address;
     this.broker = broker;
     this.device = device;
     this.profile = Profile.of(device.platform());
@@ -24,7 +33,20 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     return keys;
   }
 
-  /** Completes once the record is on disk and, if it ends a shell, the device's shard has it. */
+  Asker asker(String user, String port, String remoteAddress, boolean overRadius) {
+    return Asker.of(broker.view().level(), device, address, user, port, remoteAddress, overRadius);
+  }
+
+  /** What the user is told, which for a bar includes the way past it. */
+  static String explain(Refusal refusal, Asker asker, Redemption redemption) {
+    if (refusal != Refusal.BARRED || redemption.freeNumber() == asker.line().number()) {
+      return refusal.message();
+    }
+    return "A revoked shell may share this line. Get a new token, and log in as %s"
+        .formatted(new LoginName(asker.line().user(), redemption.freeNumber()).text());
+  }
+
+  /** Completes once the record is on disk and, if it counts shells, the device's shard has it. */
   CompletableFuture<?> keep(Asker asker, Activity activity) {
     CompletableFuture<?> onDisk =
         broker
@@ -43,17 +65,13 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
                     String.join(" ", activity.details()),
                     "attributes",
                     activity.attributes()));
-    if (activity.kind() == Activity.Kind.START) {
-      broker.logins().shellStarted(asker, activity.task());
-    }
-    if (activity.kind() != Activity.Kind.STOP) {
-      return onDisk;
-    }
-    return CompletableFuture.allOf(
-        onDisk,
-        broker
-            .logins()
-            .shellStopped(asker, activity.task(), activity.details(), activity.elapsedMs()));
+    Logins logins = broker.logins();
+    return switch (activity.kind()) {
+      case START -> allOf(onDisk, logins.shellStarted(asker, activity.shellRecord()));
+      case STOP -> allOf(onDisk, logins.shellStopped(asker, activity.shellRecord()));
+      case RESTART -> allOf(onDisk, logins.deviceRestarted(asker, activity.shellRecord()));
+      case COMMAND, OTHER -> onDisk;
+    };
   }
 
   /** Records a request of a kind that is always refused, so that the broker never saw it. */

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Device;
-import latchkey.model.Names;
+import latchkey.model.Prefix;
 import latchkey.model.Rights;
 import latchkey.radius.Attribute;
 import latchkey.radius.Client;
@@ -15,6 +15,9 @@ import latchkey.radius.Reply;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
 import latchkey.store.Redemption;
+import latchkey.wire.Codec;
+import latchkey.wire.Level;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one device's RADIUS requests from the broker. What is not decided gets silence. */
 final class RadiusDevice extends KnownDevice implements Client {
@@ -23,8 +26,16 @@ final class RadiusDevice extends KnownDevice implements Client {
 
   private static final int NAS_PROMPT = 7;
 
-  RadiusDevice(Broker broker, Device device, List<byte[]> keys) {
-    super(broker, device, keys);
+  /**
+   * What an Access-Accept carries. The token's receipt keeps it, so that no change of the policy or
+   * the inventory changes the answer to a resend (P2).
+   */
+  private record Acceptance(List<Attribute> attributes, boolean withClass) {}
+
+  private static final Codec<Acceptance> ACCEPTANCES = Codec.of(Acceptance.class);
+
+  RadiusDevice(Broker broker, Device device, Prefix address, List<byte[]> keys) {
+    super(broker, device, address, keys);
   }
 
   @Override
@@ -40,13 +51,18 @@ final class RadiusDevice extends KnownDevice implements Client {
             .put((byte) request.identifier())
             .put(request.authenticator())
             .array();
+    Rights rights = rightsOf(asker);
+    byte[] offered =
+        rights == null
+            ? new byte[0]
+            : ACCEPTANCES.encode(acceptance(rights.privilege(), rights), Level.FIRST);
     return broker
         .logins()
-        .redeem(asker, password, protocolId)
+        .redeem(asker, password, protocolId, offered)
         .thenApply(
             it ->
                 it.refusal()
-                    .map(why -> Reply.reject(why.message()))
+                    .map(why -> Reply.reject(explain(why, asker, it)))
                     .orElseGet(() -> accept(asker, it)));
   }
 
@@ -60,9 +76,26 @@ final class RadiusDevice extends KnownDevice implements Client {
     return keep(asker(request), Activity.of(request));
   }
 
+  /** A receipt of the first feature level holds only the privilege. */
   private Reply accept(Asker asker, Redemption login) {
-    Rights rights = broker.view().estate().rights(Names.fold(asker.user()), device.name());
-    var shell = Shell.of(login.privilege(), rights, broker.settings().loginLifetime());
+    byte[] kept = login.attributes().array();
+    Acceptance acceptance =
+        kept.length > 0
+            ? ACCEPTANCES.decode(kept, Level.FIRST)
+            : acceptance(login.privilege(), rightsOf(asker));
+    var attributes = new ArrayList<>(acceptance.attributes());
+    if (acceptance.withClass()) {
+      attributes.add(Attribute.text(Attribute.CLASS, login.tokenId()));
+    }
+    return Reply.accept(attributes);
+  }
+
+  private @Nullable Rights rightsOf(Asker asker) {
+    return broker.view().estate().rights(asker.line().user(), device.name());
+  }
+
+  private Acceptance acceptance(int privilege, @Nullable Rights rights) {
+    var shell = Shell.of(privilege, rights, broker.settings().loginLifetime());
     int seconds = Math.clamp(shell.lifetime().toSeconds(), 1, Integer.MAX_VALUE);
     var attributes = new ArrayList<Attribute>();
     attributes.add(
@@ -70,10 +103,7 @@ final class RadiusDevice extends KnownDevice implements Client {
             Attribute.SERVICE_TYPE, shell.hasFullPrivilege() ? ADMINISTRATIVE : NAS_PROMPT));
     attributes.add(Attribute.integer(Attribute.SESSION_TIMEOUT, seconds));
     attributes.addAll(profile.dialect().radius(shell));
-    if (device.takesDisconnects()) {
-      attributes.add(Attribute.text(Attribute.CLASS, login.tokenId()));
-    }
-    return Reply.accept(attributes);
+    return new Acceptance(attributes, device.takesDisconnects());
   }
 
   private Asker asker(Packet request) {
@@ -82,11 +112,7 @@ final class RadiusDevice extends KnownDevice implements Client {
         number.isPresent()
             ? Long.toString(number.getAsLong())
             : request.text(Attribute.NAS_PORT_ID);
-    return new Asker(
-        device,
-        request.text(Attribute.USER_NAME),
-        port,
-        request.text(Attribute.CALLING_STATION_ID),
-        true);
+    return asker(
+        request.text(Attribute.USER_NAME), port, request.text(Attribute.CALLING_STATION_ID), true);
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.model.Device;
 import latchkey.model.Estate;
+import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
@@ -42,8 +43,9 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   private final Reference<Estate> foundIn;
 
-  TacacsDevice(Broker broker, Device device, List<byte[]> keys, Reference<Estate> foundIn) {
-    super(broker, device, keys);
+  TacacsDevice(
+      Broker broker, Device device, Prefix address, List<byte[]> keys, Reference<Estate> foundIn) {
+    super(broker, device, address, keys);
     this.foundIn = foundIn;
   }
 
@@ -61,13 +63,14 @@ final class TacacsDevice extends KnownDevice implements Client {
   public CompletableFuture<AuthenticationReply> logIn(
       Caller caller, String password, int sessionId) {
     byte[] protocolId = ByteBuffer.allocate(Integer.BYTES).putInt(sessionId).array();
+    Asker asker = asker(caller);
     return broker
         .logins()
-        .redeem(asker(caller), password, protocolId)
+        .redeem(asker, password, protocolId, new byte[0])
         .thenApply(
             it ->
                 it.refusal()
-                    .map(why -> new AuthenticationReply(Status.FAIL, why.message()))
+                    .map(why -> new AuthenticationReply(Status.FAIL, explain(why, asker, it)))
                     .orElse(PASS))
         .exceptionally(
             failure -> new AuthenticationReply(Status.ERROR, Refused.reasonOf(failure).message()));
@@ -134,6 +137,6 @@ final class TacacsDevice extends KnownDevice implements Client {
   }
 
   private Asker asker(Caller caller) {
-    return new Asker(device, caller.user(), caller.port(), caller.remoteAddress(), false);
+    return asker(caller.user(), caller.port(), caller.remoteAddress(), false);
   }
 }

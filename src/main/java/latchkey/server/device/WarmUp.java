@@ -95,7 +95,7 @@ public final class WarmUp implements Clients {
   @Override
   public Client at(InetAddress address) {
     return new TacacsDevice(
-        broker, device, List.of(key), new WeakReference<>(broker.view().estate()));
+        broker, device, device.prefix(), List.of(key), new WeakReference<>(broker.view().estate()));
   }
 
   @Override

@@ -20,6 +20,8 @@ import latchkey.store.Login;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.store.RegionReport;
+import latchkey.store.StoreCommand;
+import latchkey.store.shells.Scope;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +154,7 @@ public final class Disconnector implements AutoCloseable {
           // A stop is surely this login's only if it named the session.
           if (known.add(login.number())
               && (session.isEmpty() ? lines.add(login.line()) : !login.stopped())) {
-            Thread.startVirtualThread(() -> disconnect(shard, device, login, session));
+            Thread.startVirtualThread(() -> disconnect(shard, device, each, session));
             Thread.sleep(GAP);
           }
         }
@@ -163,7 +165,9 @@ public final class Disconnector implements AutoCloseable {
     return true;
   }
 
-  private void disconnect(Layout.Shard shard, Device device, Login login, String session) {
+  private void disconnect(
+      Layout.Shard shard, Device device, LoginPage.Listed listed, String session) {
+    Login login = listed.login();
     Line line = login.line();
     var to = new InetSocketAddress(device.prefix().firstAddress(), device.disconnectPort());
     Exchange.Result result =
@@ -187,7 +191,7 @@ public final class Disconnector implements AutoCloseable {
     if (result.endedLine()) {
       broker
           .roster()
-          .close(shard, line)
+          .close(shard, new StoreCommand.Close(line, Scope.LINE, listed.seen()))
           .whenComplete(
               (_, failure) -> {
                 if (failure != null) {

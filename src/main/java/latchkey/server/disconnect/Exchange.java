@@ -101,7 +101,8 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
 
   /** Only what the login itself said: one attribute that does not match fails all (§3). */
   private static List<Attribute> identify(Line line, String sessionId) {
-    var attributes = new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, line.user())));
+    var attributes =
+        new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, line.loginName().text())));
     String port = line.devicePort();
     if (port.matches("0|[1-9][0-9]{0,9}") && Long.parseLong(port) >>> Integer.SIZE == 0) {
       attributes.add(Attribute.integer(Attribute.NAS_PORT, Integer.parseUnsignedInt(port)));

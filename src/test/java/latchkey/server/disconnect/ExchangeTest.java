@@ -139,7 +139,7 @@ class ExchangeTest {
       String port, String session, List<Duration> waits, String... secrets) {
     List<byte[]> keys = Stream.of(secrets).map(secret -> secret.getBytes(UTF_8)).toList();
     var exchange = new Exchange(InetAddress.getLoopbackAddress(), device.address(), keys, waits);
-    var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED);
+    var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED, 0, "");
     return CompletableFuture.supplyAsync(
         () -> exchange.disconnect(line, session), Thread::startVirtualThread);
   }

@@ -9,6 +9,8 @@ import latchkey.model.Subject;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
 
 /** What a scenario does through one server. Each call lets the world run until its answer. */
 public record Client(World world, Server server) {
@@ -71,7 +73,9 @@ public record Client(World world, Server server) {
   /** An operator vouches to the home shard that no shell is left on this one's line. */
   public Outcome closeLineOf(Shell shell) {
     var home = new StoreClient(server.around(), world.layout().homeOf(shell.mint().device()));
-    var close = new StoreCommand.Close(shell.asker().line());
+    var close =
+        new StoreCommand.Close(
+            shell.asker().line(), Scope.LINE, Seen.everythingBefore(Long.MAX_VALUE));
     return server
         .ask(_ -> home.decide(0, () -> close, Done.class, 2000), _ -> Outcome.DONE)
         .await();

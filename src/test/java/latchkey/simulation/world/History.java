@@ -12,6 +12,7 @@ import latchkey.model.SignIn;
 import latchkey.server.Asker;
 import latchkey.server.Mints.MintedToken;
 import latchkey.server.SignIns.SignedIn;
+import latchkey.wire.Level;
 
 /** Makes clients' requests without waiting for them, and remembers each for the checks. */
 public final class History {
@@ -73,7 +74,15 @@ public final class History {
 
   /** A new request to redeem the token, which goes to this server unless told otherwise. */
   public Shell shell(Server server, Mint mint, String port, String remoteAddress) {
-    var asker = new Asker(mint.device(), mint.signIn().principal(), port, remoteAddress, false);
+    var asker =
+        Asker.of(
+            Level.NEWEST,
+            mint.device(),
+            mint.device().prefix(),
+            mint.signIn().principal(),
+            port,
+            remoteAddress,
+            false);
     shells.add(new Shell(server, mint, asker, nextNumber()));
     return shells.getLast();
   }

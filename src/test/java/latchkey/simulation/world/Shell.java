@@ -8,8 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import latchkey.consensus.Done;
+import latchkey.model.DeviceTimes;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
+import latchkey.server.ShellRecord;
 import latchkey.store.Redemption;
 
 /** One request of a device to redeem a token, its copies, and the shell that it may open. */
@@ -79,7 +81,7 @@ public final class Shell {
     String token = mint.attempt().value().token().text();
     copies.add(
         server.ask(
-            broker -> broker.logins().redeem(asker, token, task.getBytes(UTF_8)),
+            broker -> broker.logins().redeem(asker, token, task.getBytes(UTF_8), new byte[0]),
             redemption -> redemption.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED)));
     return copies.getLast();
   }
@@ -92,7 +94,11 @@ public final class Shell {
     }
     server.ask(
         broker -> {
-          broker.logins().shellStarted(asker, task);
+          broker
+              .logins()
+              .shellStarted(
+                  asker,
+                  new ShellRecord(task, List.of(task), DeviceTimes.NONE, OptionalLong.empty()));
           return completedFuture(Done.DONE);
         },
         _ -> Outcome.DONE);
@@ -116,7 +122,11 @@ public final class Shell {
         accounting.givesElapsed() ? OptionalLong.of(stoppedMs - startedMs) : OptionalLong.empty();
     stops.add(
         server.ask(
-            broker -> broker.logins().shellStopped(asker, task, List.of(task), elapsedMs),
+            broker ->
+                broker
+                    .logins()
+                    .shellStopped(
+                        asker, new ShellRecord(task, List.of(task), DeviceTimes.NONE, elapsedMs)),
             _ -> Outcome.DONE));
     return stops.getLast();
   }

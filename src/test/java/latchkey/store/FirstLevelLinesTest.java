@@ -17,15 +17,21 @@ import latchkey.model.LineKind;
 import latchkey.model.Mark;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
+import latchkey.store.shells.LineState;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One shared line, and the accounting records of the shells on it. */
-class MatchingTest {
+/**
+ * One shared line and its accounting records, as every member must judge them at the first level.
+ */
+class FirstLevelLinesTest {
   private static final long LIFETIME_MS = 60_000;
-  private static final Line LINE = new Line("leaf-1", "alice", "jump-host", "", LineKind.SHARED);
+  private static final Line LINE =
+      new Line("leaf-1", "alice", "jump-host", "", LineKind.SHARED, 0, "");
 
   /** What a device's records give away about whose they are. */
   enum Clue {
@@ -40,7 +46,7 @@ class MatchingTest {
     }
   }
 
-  private StoreState state = new StoreState();
+  private StoreState state = new StoreState(_ -> true);
   private long nowMs;
   private long serial;
 
@@ -130,10 +136,10 @@ class MatchingTest {
     revoke(revoked);
 
     stop(good, true);
-    assertThat(state.lines.isBarred(LINE)).isTrue();
+    assertThat(isBarred()).isTrue();
 
     stop(revoked, true);
-    assertThat(state.lines.isBarred(LINE)).isFalse();
+    assertThat(isBarred()).isFalse();
   }
 
   @Test
@@ -147,10 +153,10 @@ class MatchingTest {
     pass(40_000);
 
     stop(good, false);
-    assertThat(state.lines.isBarred(LINE)).isTrue();
+    assertThat(isBarred()).isTrue();
 
     stop(revoked, false);
-    assertThat(state.lines.isBarred(LINE)).isFalse();
+    assertThat(isBarred()).isFalse();
   }
 
   @Test
@@ -162,7 +168,7 @@ class MatchingTest {
     stop(first, 30_000);
     pass(16_000);
     revoke(open); // It has 19 s to live.
-    assertThat(state.lines.isBarred(LINE)).isTrue();
+    assertThat(isBarred()).isTrue();
   }
 
   @Test
@@ -176,7 +182,7 @@ class MatchingTest {
     stop(first, true);
     pass(51_000);
     revoke(open); // It has 4 s to live.
-    assertThat(state.lines.isBarred(LINE)).isTrue();
+    assertThat(isBarred()).isTrue();
   }
 
   @Test
@@ -188,7 +194,7 @@ class MatchingTest {
     pass(40_000);
     stop(good, true);
     stop(revoked, true);
-    assertThat(state.lines.isBarred(LINE)).isFalse();
+    assertThat(isBarred()).isFalse();
   }
 
   @Test
@@ -202,10 +208,10 @@ class MatchingTest {
     revoke(revoked);
 
     stop(expired.getLast(), false);
-    assertThat(state.lines.isBarred(LINE)).isTrue();
+    assertThat(isBarred()).isTrue();
 
     stop(revoked, false);
-    assertThat(state.lines.isBarred(LINE)).isFalse();
+    assertThat(isBarred()).isFalse();
   }
 
   @Test
@@ -213,7 +219,7 @@ class MatchingTest {
     stop(logIn(), false);
     logIn();
     pass(70_000);
-    state.apply(new StoreCommand.Close(LINE));
+    state.apply(new StoreCommand.Close(LINE, Scope.LINE, Seen.everythingBefore(0)));
 
     stop(logIn(), false);
 
@@ -260,10 +266,10 @@ class MatchingTest {
     revoke(revoked);
 
     stop(expired, LIFETIME_MS - 1000);
-    assertThat(state.lines.isBarred(LINE)).isTrue();
+    assertThat(isBarred()).isTrue();
 
     stop(revoked, true);
-    assertThat(state.lines.isBarred(LINE)).isFalse();
+    assertThat(isBarred()).isFalse();
   }
 
   @Test
@@ -275,16 +281,16 @@ class MatchingTest {
     revoke(revoked);
     stop(good, true);
     pass(40_000);
-    assertThat(state.lines.isBarred(LINE)).isTrue();
+    assertThat(isBarred()).isTrue();
 
     stop(revoked, true);
 
-    assertThat(state.lines.isBarred(LINE)).isFalse();
+    assertThat(isBarred()).isFalse();
   }
 
   private void stop(Shell shell, long elapsedMs) {
     var stop = new StoreCommand.Stop(LINE, shell.task(), Digest.of(shell.task()), elapsedMs);
-    state.apply(new StoreCommand.End(stop, true));
+    state.apply(new StoreCommand.End(stop, true, StoreCommand.Stamp.NONE));
   }
 
   private void pass(long ms) {
@@ -296,18 +302,20 @@ class MatchingTest {
     serial++;
     var signIn = new SignIn(LINE.user(), serial, 0, 0, Long.MAX_VALUE);
     var shell = new Shell(new Minted(signIn, LINE.device(), serial, 0), nowMs);
-    state.lines.open(LINE, shell.token(), serial, nowMs, LIFETIME_MS);
+    state
+        .lines()
+        .open(LINE, new LineState.Opening(shell.token(), serial, serial, nowMs, LIFETIME_MS), 0);
     return shell;
   }
 
   private void start(Shell shell) {
-    state.apply(new StoreCommand.Start(LINE, shell.task()));
+    state.apply(new StoreCommand.Start(LINE, shell.task(), StoreCommand.Stamp.NONE));
   }
 
   private void stop(Shell shell, boolean timed) {
     long wholeSecondsMs = timed ? (nowMs - shell.openedAtMs()) / 1000 * 1000 : 0;
     var stop = new StoreCommand.Stop(LINE, shell.task(), Digest.of(shell.task()), wholeSecondsMs);
-    state.apply(new StoreCommand.End(stop, timed));
+    state.apply(new StoreCommand.End(stop, timed, StoreCommand.Stamp.NONE));
   }
 
   private void revoke(Shell shell) {
@@ -316,17 +324,22 @@ class MatchingTest {
   }
 
   private long liveForMs() {
-    LineSummary summary = state.lines.summary(LINE, nowMs);
+    LineSummary summary = state.lines().summary(LINE, nowMs);
     return summary.refusal().isEmpty() ? summary.liveForMs() : 0;
   }
 
   private void restartFromASnapshot() throws IOException {
     var bytes = new ByteArrayOutputStream();
     state.freeze().writeTo(new DataOutputStream(bytes), state.level());
-    state = new StoreState();
+    state = new StoreState(_ -> true);
     state.restore(
         new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),
         state.snapshotVersion(state.level()));
     state.advance(nowMs);
+  }
+
+  private boolean isBarred() {
+    var token = new Minted(new SignIn("alice", 0, 0, 0, 0), LINE.device(), 0, 0);
+    return !state.lines().admits(LINE, token, serial + 1, 0);
   }
 }

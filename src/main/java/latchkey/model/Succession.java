@@ -1,0 +1,182 @@
+package latchkey.model;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import latchkey.model.Lineage.Origin;
+import org.jspecify.annotations.Nullable;
+
+/** Works out which records inherit from which in one change to the inventory. */
+final class Succession {
+  private static final Comparator<Prefix> BY_ADDRESS =
+      Comparator.comparing(Prefix::high, Long::compareUnsigned)
+          .thenComparing(Prefix::low, Long::compareUnsigned)
+          .thenComparingInt(Prefix::length);
+
+  private final Estate before;
+  private final Estate after;
+  private final long index;
+  private final Table<String, Lineage>.Editor byName;
+  private final Table<Prefix, Origin>.Editor vacated;
+  private final List<Origin> justVacated = new ArrayList<>();
+
+  /** What each record inherits by address. */
+  private final Map<String, List<Origin>> taken = new TreeMap<>();
+
+  /** Made only if a network is put, which must find the addresses inside it. */
+  private @Nullable NavigableMap<Prefix, Origin> vacatedInOrder;
+
+  Succession(Estate before, Estate after, long index) {
+    this.before = before;
+    this.after = after;
+    this.index = index;
+    byName = before.lineages().byName().edit();
+    vacated = before.lineages().vacated().edit();
+  }
+
+  Lineages of(List<String> edited) {
+    var names = new TreeSet<>(edited);
+    names.removeIf(name -> Objects.equals(placeIn(before, name), placeIn(after, name)));
+    if (names.isEmpty()) {
+      return before.lineages();
+    }
+    names.forEach(this::vacate);
+    names.forEach(this::occupy);
+    names.addAll(taken.keySet());
+    names.forEach(this::succeed);
+    taken.values().forEach(origins -> origins.forEach(this::noteSuccession));
+    return new Lineages(byName.done(), vacated.done());
+  }
+
+  /** A record that gives up its address leaves its boxes to any network around them. */
+  private void vacate(String name) {
+    Place old = placeIn(before, name);
+    Place now = placeIn(after, name);
+    if (old != null && (now == null || !now.prefix().equals(old.prefix()))) {
+      Origin origin = lineageBefore(old).leaving(old.prefix(), index);
+      vacated.put(old.prefix(), origin);
+      justVacated.add(origin);
+      take(after.deviceAt(old.prefix()), origin);
+    }
+  }
+
+  /** A record with a new address takes boxes from whoever had them, last or until now. */
+  private void occupy(String name) {
+    Place old = placeIn(before, name);
+    Device now = after.devices().get(name);
+    if (now == null || (old != null && old.prefix().equals(now.prefix()))) {
+      return;
+    }
+    Prefix address = now.prefix();
+    Device holder = before.deviceAt(address);
+    if (holder != null) {
+      take(now, lineageBefore(Place.of(holder)).leaving(address, index));
+    }
+    for (int length : after.prefixLengths) {
+      Origin left = length <= address.length() ? vacated.get(address.shortenedTo(length)) : null;
+      if (left != null) {
+        take(now, new Origin(left.from(), address, left.leftAt()));
+      }
+    }
+    if (!address.isHost()) {
+      for (Origin left : vacatedInOrder().tailMap(address, false).values()) {
+        if (!address.contains(left.boxes())) {
+          break;
+        }
+        take(now.equals(after.deviceAt(left.boxes())) ? now : null, left);
+      }
+    }
+  }
+
+  private void take(@Nullable Device heir, Origin origin) {
+    if (heir != null && !heir.name().equals(origin.from().place().name())) {
+      taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin);
+    }
+  }
+
+  private void succeed(String name) {
+    Place old = placeIn(before, name);
+    Place now = placeIn(after, name);
+    Lineage former = old == null ? before.lineages().of(name) : lineageBefore(old);
+    if (now == null) {
+      byName.put(name, requireNonNull(former));
+      return;
+    }
+    var origins = new ArrayList<>(distinct(taken.getOrDefault(name, List.of())));
+    boolean keepsLines = old != null && keepsLines(old, now);
+    if (origins.isEmpty() && (former == null || keepsLines)) {
+      if (former != null && former.generation() > 0) {
+        byName.put(
+            name,
+            new Lineage(now, former.generation(), former.incarnation(), false, former.origins()));
+      }
+      return;
+    }
+    if (former != null) {
+      origins.add(former.leaving(Prefix.EVERYWHERE, index));
+    }
+    int generation = 1 + origins.stream().mapToInt(it -> it.from().generation()).max().orElse(0);
+    int incarnation = keepsLines ? requireNonNull(former).incarnation() : generation;
+    byName.put(name, new Lineage(now, generation, incarnation, false, List.copyOf(origins)));
+  }
+
+  private void noteSuccession(Origin origin) {
+    String name = origin.from().place().name();
+    Lineage removed = after.devices().get(name) == null ? byName.get(name) : null;
+    Place place = origin.from().place();
+    if (removed != null && !removed.succeeded() && origin.boxes().contains(place.prefix())) {
+      byName.put(
+          name,
+          new Lineage(
+              removed.place(),
+              removed.generation(),
+              removed.incarnation(),
+              true,
+              removed.origins()));
+    }
+  }
+
+  private NavigableMap<Prefix, Origin> vacatedInOrder() {
+    if (vacatedInOrder == null) {
+      var all = new TreeMap<Prefix, Origin>(BY_ADDRESS);
+      before.lineages().vacated().values().forEach(origin -> all.put(origin.boxes(), origin));
+      justVacated.forEach(origin -> all.put(origin.boxes(), origin));
+      vacatedInOrder = all;
+    }
+    return vacatedInOrder;
+  }
+
+  private Lineage lineageBefore(Place place) {
+    Lineage known = before.lineages().of(place.name());
+    return known == null ? Lineage.first(place) : known;
+  }
+
+  /** One link may be found from both of its ends. */
+  private static List<Origin> distinct(List<Origin> origins) {
+    var found = new LinkedHashMap<List<Object>, Origin>();
+    for (Origin it : origins) {
+      found.putIfAbsent(List.of(it.from().place(), it.boxes(), it.leftAt()), it);
+    }
+    return List.copyOf(found.values());
+  }
+
+  /** One box's lines do not hold its address, but those of a network's boxes do. */
+  private static boolean keepsLines(Place old, Place now) {
+    return old.platform() == now.platform()
+        && old.region().equals(now.region())
+        && (old.prefix().equals(now.prefix()) || (old.prefix().isHost() && now.prefix().isHost()));
+  }
+
+  private static @Nullable Place placeIn(Estate estate, String name) {
+    Device device = estate.devices().get(name);
+    return device == null ? null : Place.of(device);
+  }
+}

@@ -1,0 +1,198 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import latchkey.consensus.Done;
+import latchkey.feed.Mirror;
+import latchkey.model.Device;
+import latchkey.model.Digest;
+import latchkey.model.Line;
+import latchkey.model.Lineage;
+import latchkey.model.Minted;
+import latchkey.model.Place;
+import latchkey.model.Prefix;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.shells.LineLogins;
+import latchkey.store.shells.LineState;
+import latchkey.store.shells.Report;
+import latchkey.store.shells.ShellListing;
+import latchkey.store.shells.Shells;
+import latchkey.wire.FrozenPart;
+
+/** Puts a shard's commands to its {@link Shells}, unless the device has left this shard. */
+final class CountedLines implements Lines {
+  final Shells shells;
+
+  private final Mirror mirror;
+  private final Predicate<Place> isHome;
+
+  CountedLines(Mirror mirror, Predicate<Place> isHome) {
+    this.mirror = mirror;
+    this.isHome = isHome;
+    shells = new Shells(mirror);
+  }
+
+  @Override
+  public void advance(long nowMs, long oldestMint) {
+    shells.advance(nowMs, oldestMint);
+  }
+
+  @Override
+  public LineSummary summary(Line line, long nowMs) {
+    return summaryOf(shells.verdict(line, nowMs), nowMs);
+  }
+
+  @Override
+  public long freeNumber(String principal, String device) {
+    requireHome(device);
+    long number = shells.freeNumber(principal, device);
+    if (Shells.isUsedUp(number)) {
+      throw new Refused(
+          Refusal.BARRED,
+          "Revoked shells may be open under all of your names on this device. Ask an admin to close their lines.");
+    }
+    return number;
+  }
+
+  /** A server with an older inventory may name the line as no later command will. */
+  @Override
+  public boolean admits(Line line, Minted token, long mint, long given) {
+    if (!line.fits(requireHome(line.device()))) {
+      throw outdated();
+    }
+    return shells.admits(line, token, mint, given);
+  }
+
+  @Override
+  public void open(Line line, LineState.Opening opening, int budget) {
+    shells.logIn(line, opening, budget);
+  }
+
+  @Override
+  public Object apply(StoreCommand.FromServer command, long nowMs) {
+    switch (command) {
+      case StoreCommand.Inspect(Line line) -> {
+        return summary(line, nowMs);
+      }
+      case StoreCommand.Exec(Line line, Prefix address, long permit) -> {
+        requireAt(line.device(), address);
+        return summaryOf(shells.exec(line, permit, nowMs), nowMs);
+      }
+      case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
+        requireAt(line.device(), stamp.address());
+        long id = stamp.id() != 0 ? stamp.id() : Digest.of(line + task).high();
+        shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
+      }
+      case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
+        requireAt(stop.line().device(), stamp.address());
+        long id = stamp.id() != 0 ? stamp.id() : stop.record().high();
+        long elapsedMs = timed ? stop.elapsedMs() : Report.UNTIMED;
+        shells.stop(stop.line(), new Report(id, stop.task(), stamp.times(), elapsedMs, nowMs));
+      }
+      case StoreCommand.Restart(String device, String box, StoreCommand.Stamp stamp) -> {
+        requireAt(device, stamp.address());
+        shells.restarted(
+            device, box, new Report(stamp.id(), "", stamp.times(), Report.UNTIMED, nowMs));
+      }
+      case StoreCommand.Close close ->
+          shells.close(close.line(), close.scope(), close.seen(), nowMs);
+      case StoreCommand.Stop _, StoreCommand.Mint _, StoreCommand.Redeem _ ->
+          throw Refused.invalid("No server sends that.");
+    }
+    return Done.DONE;
+  }
+
+  Done inherit(StoreCommand.Inherit inherit, long newestMint, long nowMs) {
+    requireHome(inherit.device());
+    Lineage heir = mirror.view().estate().lineages().of(inherit.device());
+    if (heir == null || heir.generation() != inherit.generation()) {
+      throw new Refused(Refusal.CONFLICT);
+    }
+    if (!shells.inheritance().isSettled(inherit.device())) {
+      for (StoreCommand.Inherited each : inherit.pages()) {
+        shells.inheritance().receive(heir, each.from(), each.page(), newestMint, nowMs);
+      }
+      if (inherit.last()) {
+        shells.inheritance().settle(heir);
+      }
+    }
+    return Done.DONE;
+  }
+
+  @Override
+  public LoginPage page(StoreRequest.ListLogins request, long nowMs) {
+    LoginQuery query = request.query();
+    var filter =
+        new ShellListing.Filter(query.principal(), query.device(), query.onlyUnstoppable());
+    ShellListing.Page page = shells.listing().page(filter, request.after(), request.limit(), nowMs);
+    return new LoginPage(
+        page.named().stream().map(CountedLines::listed).toList(),
+        List.of(),
+        page.next(),
+        page.unnamed());
+  }
+
+  @Override
+  public FrozenPart freeze() {
+    return shells.freeze();
+  }
+
+  /** Into a new one. */
+  void restore(DataInputStream in) throws IOException {
+    shells.restore(in);
+  }
+
+  /** This is the fence of a hand-over: once a device has left, nothing more is counted for it. */
+  private Place requireHome(String name) {
+    Device device = mirror.view().estate().devices().get(name);
+    if (device == null || !isHome.test(Place.of(device))) {
+      throw outdated();
+    }
+    return Place.of(device);
+  }
+
+  /** A server that has yet to learn of this feature level gives no address. */
+  private void requireAt(String name, Prefix address) {
+    requireHome(name);
+    if (address.isHost() && !mirror.view().estate().isAt(name, address)) {
+      throw outdated();
+    }
+  }
+
+  private LineSummary summaryOf(Shells.Verdict verdict, long nowMs) {
+    return new LineSummary(
+        Optional.ofNullable(verdict.refusal()),
+        mirror.index(),
+        Math.max(0, verdict.untilMs() - nowMs));
+  }
+
+  private static LoginPage.Listed listed(ShellListing.NamedRow row) {
+    LineLogins.Named named = row.login();
+    LineState state = row.state();
+    var login =
+        new Login(
+            named.token().serial(),
+            row.line(),
+            named.token(),
+            0,
+            named.openedAtMs(),
+            named.expiresAtMs(),
+            false,
+            row.line().isOverRadius() ? LineState.taskOf(named, state.count()) : "",
+            "");
+    return new LoginPage.Listed(
+        login,
+        named.revoked(),
+        state.isDenied(row.line().kind()) ? Optional.of(Refusal.BARRED) : Optional.empty(),
+        state.count().open(),
+        row.seen());
+  }
+
+  private static Refused outdated() {
+    return new Refused(Refusal.NO_STORE, "The device's record has just changed. Try again.");
+  }
+}

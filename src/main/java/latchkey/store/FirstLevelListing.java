@@ -1,0 +1,53 @@
+package latchkey.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.feed.Mirror;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Refusal;
+import latchkey.store.shells.Seen;
+
+/** Reads one page of {@link FirstLevelLines}, in a time that live requests can spare. */
+record FirstLevelListing(FirstLevelLines lines, Mirror mirror) {
+  private static final int LOGINS_PER_SCAN = 5000;
+  private static final int MAX_BARS = 100;
+
+  LoginPage page(StoreRequest.ListLogins request, long nowMs) {
+    LoginQuery query = request.query();
+    List<Line> bars =
+        request.after() == 0 && !query.onlyUnstoppable()
+            ? lines.barsWithoutLogins(query::names, MAX_BARS)
+            : List.of();
+    List<Login> scanned = lines.loginsAfter(request.after(), LOGINS_PER_SCAN);
+    var listed = new ArrayList<LoginPage.Listed>();
+    for (Login login : scanned) {
+      if (matches(query, login)) {
+        listed.add(
+            new LoginPage.Listed(
+                login,
+                isRevoked(login),
+                lines.summary(login.line(), nowMs).refusal(),
+                0,
+                Seen.everythingBefore(0)));
+        if (listed.size() >= request.limit()) {
+          return new LoginPage(listed, bars, login.number(), List.of());
+        }
+      }
+    }
+    long next = scanned.size() < LOGINS_PER_SCAN ? 0 : scanned.getLast().number();
+    return new LoginPage(listed, bars, next, List.of());
+  }
+
+  /** A stop record does not say whose it is, so a login counts until its whole line is closed. */
+  private boolean matches(LoginQuery query, Login login) {
+    return query.names(login.line())
+        && (!query.onlyUnstoppable()
+            || (login.line().kind() == LineKind.UNASKED && isRevoked(login)));
+  }
+
+  private boolean isRevoked(Login login) {
+    Refusal refusal = mirror.view().marks().against(login.token());
+    return login.isDeadForGood(refusal, mirror.index());
+  }
+}

@@ -1,0 +1,60 @@
+package latchkey.store;
+
+import latchkey.feed.Mirror;
+import latchkey.model.DeviceTimes;
+import latchkey.model.Refusal;
+import latchkey.store.shells.LineLogins;
+import latchkey.store.shells.LineState;
+import latchkey.store.shells.Report;
+import latchkey.store.shells.Shell;
+import latchkey.store.shells.ShellCount;
+import latchkey.store.shells.Shells;
+
+/**
+ * Takes a shard's logins and bars from the first feature level to the second. Shells whose logins
+ * had expired without a bar are left behind: only a hash of each was kept, which no mark can find.
+ */
+final class LinesMigration {
+  private LinesMigration() {}
+
+  static void copy(FirstLevelLines from, Shells to, Mirror mirror, long lastMint, long nowMs) {
+    for (OpenLine line : from.all()) {
+      to.adopt(line.line, stateOf(line, mirror, lastMint, nowMs));
+    }
+  }
+
+  private static LineState stateOf(OpenLine line, Mirror mirror, long lastMint, long nowMs) {
+    LineLogins logins = LineLogins.NONE;
+    ShellCount count = ShellCount.NONE;
+    long expiresAtMs = 0;
+    for (Login login : line.logins) {
+      Refusal refusal = mirror.view().marks().against(login.token());
+      boolean revoked = login.isDeadForGood(refusal, mirror.index());
+      logins =
+          logins.with(
+              new LineLogins.Named(
+                  login.token(), login.openedAtMs(), login.expiresAtMs(), revoked));
+      expiresAtMs = Math.max(expiresAtMs, login.expiresAtMs());
+      count = login.stopped() ? count : count.with(shellOf(login, nowMs));
+    }
+    if (line.bar != null) {
+      logins = logins.anyRevoked() ? logins : logins.withUnnamedRevoked();
+      for (int owed = 1; owed <= line.bar.owedStops(); owed++) {
+        count = count.with(Shell.opened(owed, nowMs, 0));
+      }
+    }
+    return count.open() == 0
+        ? LineState.EMPTY
+        : new LineState(logins, count, expiresAtMs, lastMint, nowMs);
+  }
+
+  /** A shell that has started has had its exec, so that the next one is another shell's. */
+  private static Shell shellOf(Login login, long nowMs) {
+    long id = login.token().serial();
+    Shell shell = Shell.opened(id, login.openedAtMs(), login.expiresAtMs());
+    var start = new Report(id, login.task(), DeviceTimes.NONE, Report.UNTIMED, nowMs);
+    return login.task().isEmpty()
+        ? shell
+        : shell.withExec(id).startedBy(start, login.expiresAtMs());
+  }
+}

@@ -1,0 +1,24 @@
+package latchkey.store.shells;
+
+import java.util.List;
+import latchkey.model.Line;
+
+/**
+ * One page of what a shard remembers under a former record of a device. Ask again after {@code
+ * next} unless it is 0.
+ *
+ * @param records the ids of its recent start and stop records
+ * @param lowestForAll anybody's shell may be open under a lower number
+ * @param settled the newest generation whose own inheritance that record had received
+ */
+public record Bequest(
+    List<Held> lines,
+    List<CoarseEntry> coarse,
+    long[] records,
+    long lowestForAll,
+    int settled,
+    long next) {
+
+  /** A line, as the former record named it. */
+  public record Held(Line line, LineState state) {}
+}

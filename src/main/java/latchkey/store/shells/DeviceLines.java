@@ -1,0 +1,90 @@
+package latchkey.store.shells;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+
+/** All that a shard remembers under one incarnation of one device's record. */
+final class DeviceLines {
+  record Key(String name, int incarnation) {}
+
+  /** What a snapshot holds besides the lines and the coarse records. */
+  record Facts(
+      Key key,
+      long number,
+      int settled,
+      long lowestForAll,
+      long vouchedLoss,
+      long inheritedAtMint,
+      long coarseGrewAtMs) {}
+
+  /** A principal's first free number from {@code from} on, by the marks up to the index. */
+  record FreeNumber(long from, long number, long index) {}
+
+  private static final Comparator<Line> ORDER =
+      Comparator.comparing(Line::user)
+          .thenComparingLong(Line::number)
+          .thenComparing(Line::remoteAddress)
+          .thenComparing(Line::port)
+          .thenComparing(Line::box)
+          .thenComparing(Line::kind);
+
+  final Key key;
+
+  /** Its place among the shard's devices. */
+  final long number;
+
+  final NavigableMap<Line, TrackedLine> lines = new TreeMap<>(ORDER);
+  final CoarseRecords coarse = new CoarseRecords();
+
+  /** Only a cache, for principals with many lines here. No snapshot holds it. */
+  final Map<String, FreeNumber> freeNumbers = new HashMap<>();
+
+  /** The newest generation whose inheritance has arrived. */
+  int settled;
+
+  /** Anybody's revoked shell may be open under a lower number. */
+  long lowestForAll;
+
+  /** The shard's loss of state after which an admin has vouched for this device. */
+  long vouchedLoss;
+
+  /** The shard's newest mint when the device last inherited anything. */
+  long inheritedAtMint;
+
+  /** When the newest shell that its coarse records stand for was added. */
+  long coarseGrewAtMs;
+
+  DeviceLines(Key key, long number) {
+    this.key = key;
+    this.number = number;
+  }
+
+  DeviceLines(Facts facts) {
+    this(facts.key(), facts.number());
+    settled = facts.settled();
+    lowestForAll = facts.lowestForAll();
+    vouchedLoss = facts.vouchedLoss();
+    inheritedAtMint = facts.inheritedAtMint();
+    coarseGrewAtMs = facts.coarseGrewAtMs();
+  }
+
+  Facts facts() {
+    return new Facts(
+        key, number, settled, lowestForAll, vouchedLoss, inheritedAtMint, coarseGrewAtMs);
+  }
+
+  /** The principal's lines with numbers from the one up to but not the other, in that order. */
+  Collection<TrackedLine> linesOf(String principal, long from, long to) {
+    return lines.subMap(firstOf(principal, from), firstOf(principal, Math.max(from, to))).values();
+  }
+
+  private Line firstOf(String principal, long number) {
+    return new Line(key.name(), principal, "", "", LineKind.OWN_PORT, number, "");
+  }
+}

@@ -1,0 +1,196 @@
+package latchkey.store.shells;
+
+import latchkey.model.LineKind;
+import latchkey.model.Minted;
+import latchkey.model.RadiusSession;
+
+/**
+ * All that is known of one line, and the steps that change it. A line remembers each login for as
+ * long as it counts any shell, and is barred while one of those logins is revoked. Time ends
+ * rights, and never a bar.
+ *
+ * @param expiresAtMs that of the newest login
+ * @param lastMint the shard's newest mint when that login opened
+ * @param grewAtMs when a shell was last added, so that an admin who looked earlier has not seen it
+ */
+public record LineState(
+    LineLogins logins, ShellCount count, long expiresAtMs, long lastMint, long grewAtMs) {
+
+  public static final LineState EMPTY = new LineState(LineLogins.NONE, ShellCount.NONE, 0, 0, 0);
+
+  /**
+   * A token that has been redeemed.
+   *
+   * @param mint its place among the shard's mints
+   * @param lastMint the shard's newest mint now
+   */
+  public record Opening(Minted token, long mint, long lastMint, long nowMs, long lifetimeMs) {}
+
+  public boolean hasShells() {
+    return count.open() > 0;
+  }
+
+  public boolean isBarred() {
+    return logins.anyRevoked();
+  }
+
+  /** Whether there is nothing left to remember. */
+  public boolean isEmpty() {
+    return !hasShells() && count.shells().isEmpty() && count.earlyStops().isEmpty();
+  }
+
+  /** Whether a command may run, or a shell open. */
+  public boolean permits(LineKind kind, long nowMs) {
+    return nowMs < untilMs() && !isDenied(kind);
+  }
+
+  /** When the last rights end. An untracked shell's records may have taken any other's place. */
+  public long untilMs() {
+    return count.untracked() > 0 ? expiresAtMs : count.untilMs();
+  }
+
+  /** Where devices never ask about commands, a bar would stop nothing but good logins. */
+  public boolean isDenied(LineKind kind) {
+    return kind == LineKind.UNASKED ? logins.allNamedRevoked() : isBarred();
+  }
+
+  /** Whether the token with this place among the mints may log in. */
+  public boolean admits(LineKind kind, long mint) {
+    return kind == LineKind.UNASKED || !isBarred() || isReplacedBy(kind, mint);
+  }
+
+  /** This very object if the marks change nothing. */
+  public LineState after(NewMarks marks) {
+    LineLogins checked = logins.after(marks);
+    return checked.equals(logins) ? this : with(checked);
+  }
+
+  public LineState logIn(LineKind kind, Opening opening) {
+    assert admits(kind, opening.mint());
+    long nowMs = opening.nowMs();
+    long untilMs = nowMs + opening.lifetimeMs();
+    LineState before = isReplacedBy(kind, opening.mint()) ? closed(nowMs) : this;
+    return new LineState(
+        before.logins.with(new LineLogins.Named(opening.token(), nowMs, untilMs, false)),
+        before.count.tidied(nowMs).with(Shell.opened(opening.token().serial(), nowMs, untilMs)),
+        Math.max(before.expiresAtMs, untilMs),
+        opening.lastMint(),
+        nowMs);
+  }
+
+  /** Counts an exec that {@link #permits} has allowed. */
+  public LineState exec(long permit, long nowMs) {
+    return counted(count.exec(permit, nowMs, untilMs()), nowMs);
+  }
+
+  /** A shell that starts where none is counted is that of some login which was forgotten. */
+  public LineState start(LineKind kind, Report start) {
+    LineState after = counted(count.start(start, expiresAtMs), start.arrivedAtMs());
+    if (hasShells() || !after.hasShells()) {
+      return after;
+    }
+    return kind == LineKind.OWN_PORT ? this : after.with(LineLogins.NONE.withAnyToken());
+  }
+
+  public LineState stop(LineKind kind, Report stop) {
+    ShellCount left = count.stop(stop, expiresAtMs);
+    LineState after = counted(left, stop.arrivedAtMs());
+    if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
+      after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));
+    }
+    // A guess may end a line only where no later login could revive a shell that it missed.
+    boolean mayGuess =
+        kind == LineKind.UNASKED || (kind == LineKind.OWN_PORT && logins.named().size() == 1);
+    return mayGuess && after.count.isAllProbablyStopped()
+        ? after.closed(stop.arrivedAtMs())
+        : after;
+  }
+
+  /** The device restarted at this time of its own. A late copy therefore ends nothing newer. */
+  public LineState restarted(long deviceTimeS, long nowMs) {
+    return counted(
+        count.ending(it -> it.startedAtS() != 0 && it.startedAtS() < deviceTimeS, nowMs), nowMs);
+  }
+
+  /** No shell is left. */
+  public LineState closed(long nowMs) {
+    return counted(count.endingAll(nowMs), nowMs);
+  }
+
+  /** This very object if nothing is old enough to drop. */
+  public LineState tidied(long nowMs) {
+    ShellCount kept = count.tidied(nowMs);
+    return kept.equals(count) ? this : counted(kept, nowMs);
+  }
+
+  /** Keeps less of the logins and shells that expired before this time, and forgets none. */
+  public LineState coarsened(long beforeMs) {
+    return new LineState(
+        logins.unnaming(login -> login.expiresAtMs() < beforeMs),
+        count.untracking(shell -> shell.counts() && shell.untilMs() < beforeMs),
+        expiresAtMs,
+        lastMint,
+        grewAtMs);
+  }
+
+  /** With the shells that another device record had on this line, which bar it until they end. */
+  public LineState inheriting(LineState other, long newestMint, long nowMs) {
+    return new LineState(
+        other.hasShells() ? logins.inheriting(other.logins) : logins,
+        count.inheriting(other.count),
+        Math.max(expiresAtMs, other.expiresAtMs),
+        newestMint,
+        nowMs);
+  }
+
+  /** There may be shells here that are not counted, of any of the principal's credentials. */
+  public LineState besideUnknownShells() {
+    return hasShells() ? with(logins.withAnyToken()) : this;
+  }
+
+  /** The same, and they may be revoked. */
+  public LineState besideRevokedShells() {
+    return hasShells() ? with(logins.withUnnamedRevoked()) : this;
+  }
+
+  /** About how many logins' worth of memory this takes. */
+  public int weight() {
+    int records = count.shells().size() + count.earlyStops().size();
+    return Math.max(1, Math.max(logins.named().size(), records));
+  }
+
+  /**
+   * A port holds one shell at a time, and a token that was minted after the last login there cannot
+   * be in a request from before it. An earlier token may be in a late copy, whose shell never
+   * opened.
+   */
+  private boolean isReplacedBy(LineKind kind, long mint) {
+    return kind == LineKind.OWN_PORT && mint > lastMint;
+  }
+
+  /** A RADIUS record that repeats its login's Class is the one kind that says whose it is. */
+  private static boolean isEndedBy(Report stop, LineLogins.Named login, ShellCount left) {
+    return RadiusSession.isOf(stop.task(), login.token()) && taskOf(login, left).isEmpty();
+  }
+
+  /** The task of a shell that is proven to be this login's, or nothing. */
+  public static String taskOf(LineLogins.Named login, ShellCount count) {
+    return count.shells().stream()
+        .filter(shell -> shell.counts() && RadiusSession.isOf(shell.task(), login.token()))
+        .map(Shell::task)
+        .findFirst()
+        .orElse("");
+  }
+
+  private LineState with(LineLogins changed) {
+    return new LineState(changed, count, expiresAtMs, lastMint, grewAtMs);
+  }
+
+  private LineState counted(ShellCount next, long nowMs) {
+    int open = next.open();
+    return open == 0
+        ? new LineState(LineLogins.NONE, next.endingAll(nowMs), 0, lastMint, grewAtMs)
+        : new LineState(
+            logins, next, expiresAtMs, lastMint, open > count.open() ? nowMs : grewAtMs);
+  }
+}

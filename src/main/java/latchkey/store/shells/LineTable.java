@@ -1,0 +1,230 @@
+package latchkey.store.shells;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import latchkey.feed.Mirror;
+import latchkey.model.Line;
+import latchkey.model.Lineage;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's lines and coarse records, and what the marks make of them.
+ *
+ * <p>A mark costs nothing when it arrives (P10). Each read applies the marks that its record has
+ * not met, and the {@link Sweep} writes that down for all records before those marks are pruned.
+ */
+final class LineTable {
+  private static final Codec<TrackedLine> LINES = Codec.of(TrackedLine.class);
+  private static final Codec<DeviceLines.Facts> DEVICES = Codec.of(DeviceLines.Facts.class);
+  private static final Codec<CoarseEntry> COARSE = Codec.of(CoarseEntry.class);
+  private static final int MAX_SHARED_RECORDS = 100_000;
+
+  final Mirror mirror;
+
+  /** Every line, and every coarse record, has met the marks up to these indexes. */
+  long linesCheckedAt;
+
+  long coarseCheckedAt;
+
+  private final NumberedTable<TrackedLine> lines = new NumberedTable<>();
+  private final Map<DeviceLines.Key, DeviceLines> devices = new HashMap<>();
+  private final NavigableMap<Long, DeviceLines> devicesInOrder = new TreeMap<>();
+  private final Map<CoarseRecord, CoarseRecord> sharedRecords = new HashMap<>();
+  private long lastNumber;
+  private long weight;
+
+  LineTable(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  long lastNumber() {
+    return lastNumber;
+  }
+
+  /** The sum of the lines' weights. */
+  long weight() {
+    return weight;
+  }
+
+  @Nullable Lineage lineageOf(String device) {
+    return mirror.view().estate().lineages().of(device);
+  }
+
+  int generationOf(String device) {
+    Lineage lineage = lineageOf(device);
+    return lineage == null ? 0 : lineage.generation();
+  }
+
+  /** Of the device's record as it is now. To change the result, use {@link #own} instead. */
+  DeviceLines device(String name) {
+    return device(keyOf(name));
+  }
+
+  DeviceLines device(DeviceLines.Key key) {
+    DeviceLines known = devices.get(key);
+    return known != null ? known : new DeviceLines(key, 0);
+  }
+
+  DeviceLines deviceOf(TrackedLine line) {
+    return requireNonNull(
+        devices.get(new DeviceLines.Key(line.line().device(), line.incarnation())));
+  }
+
+  /** The same as {@link #device(String)}, but kept in the table. */
+  DeviceLines own(String name) {
+    return own(keyOf(name));
+  }
+
+  DeviceLines own(DeviceLines.Key key) {
+    DeviceLines known = devices.get(key);
+    return known != null ? known : add(new DeviceLines(key, devices.size() + 1L));
+  }
+
+  Collection<DeviceLines> devicesFrom(long number) {
+    return devicesInOrder.tailMap(number, true).values();
+  }
+
+  List<TrackedLine> linesAfter(long number, int limit) {
+    return lines.after(number, limit);
+  }
+
+  /** With every mark applied. */
+  LineState stateOf(DeviceLines device, Line line) {
+    TrackedLine tracked = device.lines.get(line);
+    return tracked == null ? LineState.EMPTY : stateOf(tracked);
+  }
+
+  LineState stateOf(TrackedLine tracked) {
+    Line line = tracked.line();
+    long checkedAt = Math.max(tracked.checkedAt(), linesCheckedAt);
+    return mirror.touches().latest(line) <= checkedAt
+        ? tracked.state()
+        : tracked.state().after(marksSince(checkedAt, line.user(), line.device()));
+  }
+
+  /** With every mark applied. */
+  CoarseRecord coarseOf(DeviceLines device, String principal) {
+    CoarseRecord record = device.coarse.get(principal);
+    long checkedAt = Math.max(record.checkedAt(), coarseCheckedAt);
+    String name = device.key.name();
+    return !record.isExposed() || mirror.touches().latest(principal, name) <= checkedAt
+        ? record
+        : record.after(marksSince(checkedAt, principal, name));
+  }
+
+  NewMarks marksSince(long index, String principal, String device) {
+    return new MarksSince(mirror.view().marks(), index, principal, device);
+  }
+
+  /** The state must have every mark applied. */
+  void put(DeviceLines device, Line line, LineState state) {
+    TrackedLine old = device.lines.get(line);
+    boolean hadShells = old != null && old.state().hasShells();
+    put(device, line, state, hadShells ? requireNonNull(old).sinceIndex() : mirror.index());
+  }
+
+  void put(DeviceLines device, Line line, LineState state, long sinceIndex) {
+    TrackedLine old = device.lines.get(line);
+    if (!device.freeNumbers.isEmpty() && state.isBarred() != stateOf(device, line).isBarred()) {
+      device.freeNumbers.remove(line.user());
+    }
+    weight -= old == null ? 0 : old.state().weight();
+    if (!state.isEmpty()) {
+      insert(
+          device,
+          new TrackedLine(
+              old == null ? ++lastNumber : old.number(),
+              old == null ? line.interned() : old.line(),
+              device.key.incarnation(),
+              sinceIndex,
+              mirror.index(),
+              state));
+    } else if (old != null) {
+      device.lines.remove(line);
+      lines.remove(old.number());
+    }
+  }
+
+  /** The record must have every mark applied. */
+  void put(DeviceLines device, String principal, CoarseRecord record) {
+    boolean needsItsIndex = record.isExposed() && record.checkedAt() > coarseCheckedAt;
+    device.coarse.put(principal, needsItsIndex ? record : shared(record.undated()));
+  }
+
+  /** Leaves only a coarse record of the line. */
+  void coarsen(DeviceLines device, Line line, LineState state) {
+    put(device, line, LineState.EMPTY);
+    if (state.hasShells()) {
+      CoarseRecord old = coarseOf(device, line.user());
+      put(device, line.user(), old.with(line, state.isBarred(), mirror.index()));
+      device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, state.grewAtMs());
+    }
+  }
+
+  FrozenPart freeze() {
+    var facts = new ArrayList<DeviceLines.Facts>();
+    var coarse = new ArrayList<Supplier<List<CoarseEntry>>>();
+    for (DeviceLines device : devicesInOrder.values()) {
+      facts.add(device.facts());
+      coarse.add(device.coarse.freeze());
+    }
+    Supplier<List<TrackedLine>> frozen = lines.freeze();
+    return FrozenPart.all(
+        FrozenPart.ofLongs(lastNumber, linesCheckedAt, coarseCheckedAt),
+        (out, level) -> {
+          DEVICES.writeAll(facts, out, level);
+          for (Supplier<List<CoarseEntry>> records : coarse) {
+            COARSE.writeAll(records.get(), out, level);
+          }
+          LINES.writeAll(frozen.get(), out, level);
+        });
+  }
+
+  /** Into an empty table. */
+  void restore(DataInputStream in) throws IOException {
+    lastNumber = in.readLong();
+    linesCheckedAt = in.readLong();
+    coarseCheckedAt = in.readLong();
+    for (DeviceLines.Facts facts : DEVICES.readAll(in)) {
+      DeviceLines device = add(new DeviceLines(facts));
+      COARSE.readAll(in).forEach(it -> device.coarse.put(it.principal(), shared(it.record())));
+    }
+    LINES.readAll(in).forEach(line -> insert(deviceOf(line), line));
+  }
+
+  private DeviceLines.Key keyOf(String name) {
+    Lineage lineage = lineageOf(name);
+    return new DeviceLines.Key(name, lineage == null ? 0 : lineage.incarnation());
+  }
+
+  private CoarseRecord shared(CoarseRecord record) {
+    if (sharedRecords.size() >= MAX_SHARED_RECORDS) {
+      sharedRecords.clear();
+    }
+    return sharedRecords.computeIfAbsent(record, first -> first);
+  }
+
+  private DeviceLines add(DeviceLines device) {
+    devices.put(device.key, device);
+    devicesInOrder.put(device.number, device);
+    return device;
+  }
+
+  private void insert(DeviceLines device, TrackedLine line) {
+    device.lines.put(line.line(), line);
+    lines.put(line.number(), line);
+    weight += line.state().weight();
+  }
+}

@@ -1,0 +1,15 @@
+package latchkey.store.shells;
+
+import latchkey.model.Minted;
+import latchkey.model.SignIn;
+
+/** What has been marked, of one principal on one device, since a record was last checked. */
+public interface NewMarks {
+  boolean hit(Minted token);
+
+  /** Whether they may hit some token that this sign-in minted for the device. */
+  boolean mayHitATokenOf(SignIn signIn);
+
+  /** Whether they may hit any of the principal's tokens for the device. */
+  boolean mayHitAnyToken();
+}

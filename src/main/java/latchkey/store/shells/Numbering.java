@@ -1,0 +1,163 @@
+package latchkey.store.shells;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import latchkey.model.Device;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.wire.FrozenPart;
+
+/**
+ * Which numbers a principal may log in under on a device.
+ *
+ * <p>Numbers come in blocks, and nobody climbs out of one. So where shells may be open that this
+ * shard knows nothing of, it has a block that none of them can be in: a device's generation names
+ * one until its inheritance arrives, and the minute names one after the shard has lost state.
+ */
+final class Numbering {
+  static final long BLOCK = 100_000;
+
+  /** A name may be this far above the first free one. More would let a thief use up the block. */
+  private static final long SLACK = 1000;
+
+  /** Up to this many lines are quicker to look at than to remember. */
+  private static final int FEW_LINES = 16;
+
+  private static final long FIRST_MINUTE_MS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+  /** Above any device's generation. */
+  private static final long FIRST_LOSS_BLOCK = 100_000;
+
+  private final LineTable table;
+
+  /** The block after the newest loss of state, or 0. */
+  private long loss;
+
+  /** No mark up to this index hit a lost shell. */
+  private long lostAtIndex;
+
+  private long lostAtMs;
+
+  Numbering(LineTable table) {
+    this.table = table;
+  }
+
+  /** Any principal may have a shell on any device, under any number that was given out so far. */
+  void stateLost(long nowMs) {
+    long index = table.mirror.index();
+    lostAtIndex = loss == 0 ? index : Math.min(lostAtIndex, index);
+    long minute = Duration.ofMillis(nowMs - FIRST_MINUTE_MS).toMinutes();
+    loss = Math.max(Math.max(loss + 1, minute), FIRST_LOSS_BLOCK);
+    lostAtMs = nowMs;
+  }
+
+  /** The first number that no lost shell can have, or 0 if none can be open on the device. */
+  long aboveLostShells(DeviceLines device) {
+    return device.vouchedLoss == loss ? 0 : loss * BLOCK;
+  }
+
+  long lostAtMs() {
+    return lostAtMs;
+  }
+
+  /** An admin has seen that the device has no shell which this shard does not know of. */
+  void vouchFor(DeviceLines device) {
+    device.vouchedLoss = loss;
+    device.lowestForAll = 0;
+    device.settled = table.generationOf(device.key.name());
+  }
+
+  /**
+   * The first number that the device's former records cannot have used, or 0 once it has theirs.
+   */
+  long aboveAwaitedShells(DeviceLines device) {
+    int generation = table.generationOf(device.key.name());
+    return device.settled >= generation ? 0 : generation * BLOCK;
+  }
+
+  /** Under a lower number, a revoked shell may be open on a line that the table does not hold. */
+  long lowestUsable(DeviceLines device, String principal) {
+    return Math.max(
+        table.coarseOf(device, principal).lowestUsable(), lowestOnTheDevice(device, principal));
+  }
+
+  /** The first usable number under which the principal has no barred line. */
+  long firstFree(DeviceLines device, String principal) {
+    long from = lowestUsable(device, principal);
+    if (!hasSharedLines(device)) {
+      return from;
+    }
+    DeviceLines.FreeNumber known = device.freeNumbers.get(principal);
+    if (known != null
+        && known.from() == from
+        && known.index() >= table.mirror.touches().latest(principal, device.key.name())) {
+      return known.number();
+    }
+    long free = from;
+    int looked = 0;
+    for (TrackedLine tracked : device.linesOf(principal, from, Long.MAX_VALUE)) {
+      Line line = tracked.line();
+      if (line.number() > free) {
+        break;
+      }
+      looked++;
+      if (line.number() == free
+          && line.kind() == LineKind.SHARED
+          && table.stateOf(tracked).isBarred()) {
+        free++;
+      }
+    }
+    // After marks were missed, what the table says can change without a new mark.
+    if (looked > FEW_LINES && table.mirror.view().marks().horizon() <= table.linesCheckedAt) {
+      device.freeNumbers.put(
+          principal, new DeviceLines.FreeNumber(from, free, table.mirror.index()));
+    } else {
+      device.freeNumbers.remove(principal);
+    }
+    return free;
+  }
+
+  /** The last number of a block stays unused, so that no record can raise anybody into the next. */
+  static boolean isLastOfItsBlock(long number) {
+    return number % BLOCK == BLOCK - 1;
+  }
+
+  /** Whether a number is one that this shard could have given out. */
+  boolean isInReach(DeviceLines device, Line line) {
+    long number = line.number();
+    if (number <= SLACK) {
+      return true;
+    }
+    long free = firstFree(device, line.user());
+    return number / BLOCK <= Math.max(table.generationOf(line.device()), free / BLOCK)
+        && number % BLOCK <= free % BLOCK + SLACK
+        && !isLastOfItsBlock(number);
+  }
+
+  /** Only shared lines can be confused with a lost shell's, once unspent tokens are dead. */
+  private long lowestOnTheDevice(DeviceLines device, String principal) {
+    long lowest = Math.max(device.lowestForAll, aboveAwaitedShells(device));
+    boolean lostShellIsRevoked =
+        aboveLostShells(device) > lowest
+            && hasSharedLines(device)
+            && table.marksSince(lostAtIndex, principal, device.key.name()).mayHitAnyToken();
+    return lostShellIsRevoked ? aboveLostShells(device) : lowest;
+  }
+
+  private boolean hasSharedLines(DeviceLines device) {
+    Device record = table.mirror.view().estate().devices().get(device.key.name());
+    return record != null && record.platform().lineKind() == LineKind.SHARED;
+  }
+
+  FrozenPart freeze() {
+    return FrozenPart.ofLongs(loss, lostAtIndex, lostAtMs);
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    loss = in.readLong();
+    lostAtIndex = in.readLong();
+    lostAtMs = in.readLong();
+  }
+}

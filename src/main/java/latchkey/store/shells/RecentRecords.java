@@ -1,0 +1,116 @@
+package latchkey.store.shells;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import latchkey.wire.FrozenPart;
+
+/**
+ * The ids of the newest start and stop records, by which a copy is known. It holds at least the
+ * last million however old they are, in at most 32 MB.
+ */
+final class RecentRecords {
+  private static final int PER_GENERATION = 1 << 20;
+
+  /** The bits of a kept id that come from its device's name, so that they can be handed over. */
+  private static final long DEVICE_BITS = -1L << 44;
+
+  /** Only ever added to, so that a snapshot can share its array. */
+  private static final class Generation {
+    long[] ids = new long[16];
+    int size;
+
+    /** Open addressing. A slot holds a place in {@code ids} plus one, or 0. */
+    int[] slots = new int[32];
+
+    boolean contains(long id) {
+      return slots[slotOf(id)] != 0;
+    }
+
+    void add(long id) {
+      if (size == ids.length) {
+        ids = Arrays.copyOf(ids, 2 * size);
+        slots = new int[4 * size];
+        for (int at = 0; at < size; at++) {
+          slots[slotOf(ids[at])] = at + 1;
+        }
+      }
+      ids[size++] = id;
+      slots[slotOf(id)] = size;
+    }
+
+    /** Ids are hashes already. */
+    int slotOf(long id) {
+      int slot = (int) id & (slots.length - 1);
+      while (slots[slot] != 0 && ids[slots[slot] - 1] != id) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      return slot;
+    }
+
+    FrozenPart freeze() {
+      long[] shared = ids;
+      int count = size;
+      return (out, _) -> {
+        out.writeInt(count);
+        for (int at = 0; at < count; at++) {
+          out.writeLong(shared[at]);
+        }
+      };
+    }
+
+    static Generation read(DataInputStream in) throws IOException {
+      var generation = new Generation();
+      for (int left = in.readInt(); left > 0; left--) {
+        generation.add(in.readLong());
+      }
+      return generation;
+    }
+  }
+
+  private Generation older = new Generation();
+  private Generation newer = new Generation();
+
+  /** Whether this is the first copy. */
+  boolean add(String device, long record) {
+    long id = tagOf(device) | (record & ~DEVICE_BITS);
+    if (newer.contains(id) || older.contains(id)) {
+      return false;
+    }
+    if (newer.size == PER_GENERATION) {
+      older = newer;
+      newer = new Generation();
+    }
+    newer.add(id);
+    return true;
+  }
+
+  /** The device's, and perhaps a few of others. */
+  long[] of(String device) {
+    long tag = tagOf(device);
+    var found = LongStream.builder();
+    for (Generation generation : List.of(older, newer)) {
+      for (int at = 0; at < generation.size; at++) {
+        if ((generation.ids[at] & DEVICE_BITS) == tag) {
+          found.add(generation.ids[at]);
+        }
+      }
+    }
+    return found.build().toArray();
+  }
+
+  private static long tagOf(String device) {
+    return (device.hashCode() * 0x9e3779b97f4a7c15L) & DEVICE_BITS;
+  }
+
+  FrozenPart freeze() {
+    return FrozenPart.all(older.freeze(), newer.freeze());
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    older = Generation.read(in);
+    newer = Generation.read(in);
+  }
+}

@@ -1,0 +1,15 @@
+package latchkey.store.shells;
+
+import latchkey.model.DeviceTimes;
+
+/**
+ * A shell's start or stop record, as its shard sees it.
+ *
+ * @param id the same for each copy of one record
+ * @param task the device's name for the shell, which may be empty and may be used again
+ * @param elapsedMs how long the shell ran, or {@link #UNTIMED}
+ * @param arrivedAtMs in group time
+ */
+public record Report(long id, String task, DeviceTimes times, long elapsedMs, long arrivedAtMs) {
+  public static final long UNTIMED = -1;
+}

@@ -1,0 +1,115 @@
+package latchkey.store.shells;
+
+import latchkey.model.DeviceTimes;
+import latchkey.model.RadiusSession;
+
+/**
+ * One shell that a line counts. No record says which login a shell belongs to, so a shell is only a
+ * place in the count, which a login, an exec and a start record each fill once.
+ *
+ * @param id tells it from others when two lines are merged
+ * @param untilMs its rights end then; if it is gone, it is forgotten then
+ * @param exec names the exec permit that it has had, or is 0
+ * @param task and {@code startedAtS} are those of its start record, if it is {@code started}
+ */
+public record Shell(
+    long id,
+    State state,
+    long openedAtMs,
+    long untilMs,
+    long exec,
+    boolean started,
+    String task,
+    long startedAtS) {
+
+  /** How much is known of its end. */
+  public enum State {
+    OPEN,
+    /** A stop record without a start was probably its own. That ends its rights, and no bar. */
+    PROBABLY_STOPPED,
+    /** It has ended. It is kept for a while, so that its own late records end no other shell. */
+    GONE,
+    /** It has ended, and its stop record has come without a start. */
+    GONE_AND_STOPPED,
+    /** It has ended, and has since taken a start record that may be a newer shell's. */
+    GONE_AND_STARTED
+  }
+
+  /** Far longer than a device goes on resending a record. */
+  static final long LATEST_RECORD_MS = 600_000;
+
+  /**
+   * A start record is sent at once. Waiting longer for one that was lost would let a shell that is
+   * gone take the records of each later one.
+   */
+  private static final long LATEST_START_MS = 120_000;
+
+  private static final long ROUNDING_S = 2;
+
+  public static Shell opened(long id, long nowMs, long untilMs) {
+    return new Shell(id, State.OPEN, nowMs, untilMs, 0, false, "", 0);
+  }
+
+  boolean counts() {
+    return state == State.OPEN || state == State.PROBABLY_STOPPED;
+  }
+
+  /** Whether a stop record that matched no start was taken for its own. */
+  boolean hasAStop() {
+    return state == State.PROBABLY_STOPPED || state == State.GONE_AND_STOPPED;
+  }
+
+  boolean awaitsStart(long nowMs) {
+    return !started && (counts() || nowMs - openedAtMs <= LATEST_START_MS);
+  }
+
+  /** A task id may be used again, by a shell that ended before this one began or began after it. */
+  boolean mayEndBy(Report stop) {
+    DeviceTimes times = stop.times();
+    boolean inTime =
+        startedAtS == 0
+            || times.madeS() == 0
+            || (startedAtS <= times.madeS() && times.beganS() <= startedAtS + ROUNDING_S);
+    return started && inTime && RadiusSession.isSame(task, stop.task());
+  }
+
+  public Shell withExec(long permit) {
+    return new Shell(id, state, openedAtMs, untilMs, permit, started, task, startedAtS);
+  }
+
+  /** The record may be of any login so far, so the shell gets the rights of the newest. */
+  public Shell startedBy(Report start, long newestExpiryMs) {
+    return new Shell(
+        id,
+        counts() ? State.OPEN : State.GONE_AND_STARTED,
+        openedAtMs,
+        counts() ? newestExpiryMs : untilMs,
+        exec,
+        true,
+        start.task(),
+        start.times().madeS());
+  }
+
+  Shell withStartOf(Shell other, long newestExpiryMs) {
+    return new Shell(
+        id, State.OPEN, openedAtMs, newestExpiryMs, exec, true, other.task, other.startedAtS);
+  }
+
+  Shell lastingUntil(long leastMs) {
+    return counts() && untilMs < leastMs
+        ? new Shell(id, state, openedAtMs, leastMs, exec, started, task, startedAtS)
+        : this;
+  }
+
+  Shell probablyStopped() {
+    State next = counts() ? State.PROBABLY_STOPPED : State.GONE_AND_STOPPED;
+    return new Shell(id, next, openedAtMs, untilMs, exec, started, task, startedAtS);
+  }
+
+  Shell gone(long nowMs) {
+    State next = hasAStop() ? State.GONE_AND_STOPPED : State.GONE;
+    return counts()
+        ? new Shell(id, next, openedAtMs, nowMs + LATEST_RECORD_MS, exec, started, task, startedAtS)
+        : this;
+  }
+}

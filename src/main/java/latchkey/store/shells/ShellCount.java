@@ -1,0 +1,248 @@
+package latchkey.store.shells;
+
+import static latchkey.store.shells.Lists.NOWHERE;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The shells that may be open on a line. The count is never below the true number, however records
+ * are lost, repeated, delayed or reordered, as long as the caller passes on only one copy of each.
+ *
+ * <p>A stop takes one off only together with a start of the same task. Which place in the count
+ * that was does not matter to a bar. It does matter to rights, so the oldest place is always used
+ * first, and those that remain last at least as long as the shells that remain.
+ *
+ * @param shells oldest first
+ * @param earlyStops stop records whose starts have not come
+ * @param untracked shells whose records can no longer be matched, so that only a close ends them
+ */
+public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int untracked) {
+
+  /**
+   * @param awaited a shell that is still counted had no start when it came. Any other may be left
+   *     over from before, and its task id be used again.
+   */
+  public record EarlyStop(Report stop, boolean awaited) {}
+
+  public static final ShellCount NONE = new ShellCount(List.of(), List.of(), 0);
+
+  /** Many times what a device allows at once, so more than this means that stops are being lost. */
+  static final int MAX_SHELLS = 1024;
+
+  private static final int MAX_EARLY_STOPS = 64;
+
+  /** A device rounds the elapsed time to seconds, and its record takes a moment to come. */
+  private static final long ROUNDING_MS = 1000;
+
+  private static final long USUAL_DELAY_MS = 2000;
+
+  /** A device may count a shell's time from before its password was typed. */
+  private static final long PROMPT_MS = 10_000;
+
+  public int open() {
+    int open = untracked;
+    for (Shell shell : shells) {
+      open += shell.counts() ? 1 : 0;
+    }
+    return open;
+  }
+
+  /** When the rights of the last shell that is tracked end. */
+  long untilMs() {
+    long untilMs = 0;
+    for (Shell shell : shells) {
+      untilMs = shell.state() == Shell.State.OPEN ? Math.max(untilMs, shell.untilMs()) : untilMs;
+    }
+    return untilMs;
+  }
+
+  boolean isAllProbablyStopped() {
+    return untracked == 0 && find(shell -> shell.state() == Shell.State.OPEN) == NOWHERE;
+  }
+
+  public ShellCount with(Shell shell) {
+    ShellCount more = having(Lists.plus(shells, shell));
+    if (shells.size() < MAX_SHELLS) {
+      return more;
+    }
+    Shell oldest = shells.get(Math.max(0, find(each -> !each.counts())));
+    return more.untracking(each -> each.id() == oldest.id());
+  }
+
+  /** {@code permit} is not 0, and is the same when one request is decided twice. */
+  ShellCount exec(long permit, long nowMs, long untilMs) {
+    if (find(shell -> shell.exec() == permit) != NOWHERE) {
+      return this;
+    }
+    int waiting = find(shell -> shell.counts() && shell.exec() == 0);
+    return waiting == NOWHERE
+        ? with(Shell.opened(permit, nowMs, untilMs).withExec(permit))
+        : having(Lists.replacing(shells, waiting, shells.get(waiting).withExec(permit)));
+  }
+
+  ShellCount start(Report start, long newestExpiryMs) {
+    long nowMs = start.arrivedAtMs();
+    Shell fresh = Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs);
+    int early = Lists.indexOf(earlyStops, it -> fresh.mayEndBy(it.stop()));
+    int waiting = findAwaitingStart(nowMs);
+    if (early != NOWHERE) {
+      int guessed = find(it -> it.awaitsStart(nowMs) && it.state() != Shell.State.OPEN);
+      int ended = guessed != NOWHERE ? guessed : waiting;
+      if (ended == NOWHERE
+          || earlyStops.get(early).awaited()
+          || !shells.get(ended).counts()
+          || findInDoubt() != NOWHERE) {
+        return new ShellCount(
+            ended == NOWHERE ? shells : stopping(ended, newestExpiryMs),
+            Lists.without(earlyStops, early),
+            untracked);
+      }
+    }
+    return waiting == NOWHERE
+        ? with(fresh)
+        : having(
+            Lists.replacing(shells, waiting, shells.get(waiting).startedBy(start, newestExpiryMs)));
+  }
+
+  ShellCount stop(Report stop, long newestExpiryMs) {
+    int matched = match(stop);
+    if (matched != NOWHERE) {
+      // If several have this task, the stop may be another's, whose place then stands for this one.
+      Shell shell = shells.get(matched);
+      return having(
+          stopping(matched, newestExpiryMs).stream()
+              .map(
+                  it -> shell.counts() && it.mayEndBy(stop) ? it.lastingUntil(shell.untilMs()) : it)
+              .toList());
+    }
+    List<EarlyStop> room =
+        earlyStops.size() < MAX_EARLY_STOPS ? earlyStops : Lists.without(earlyStops, 0);
+    // Where there are start records, the place of this stop's shell may have been taken by another.
+    int guessed = find(Shell::started) != NOWHERE ? NOWHERE : guess(stop);
+    List<Shell> after =
+        guessed == NOWHERE
+            ? shells
+            : Lists.replacing(shells, guessed, shells.get(guessed).probablyStopped());
+    boolean awaited = find(it -> it.counts() && !it.started()) != NOWHERE;
+    return new ShellCount(after, Lists.plus(room, new EarlyStop(stop, awaited)), untracked);
+  }
+
+  /** The chosen shells are known to have ended. */
+  ShellCount ending(Predicate<Shell> ended, long nowMs) {
+    return having(shells.stream().map(it -> ended.test(it) ? it.gone(nowMs) : it).toList());
+  }
+
+  ShellCount endingAll(long nowMs) {
+    List<EarlyStop> leftOver =
+        earlyStops.stream().map(it -> new EarlyStop(it.stop(), false)).toList();
+    return new ShellCount(ending(_ -> true, nowMs).shells, leftOver, 0);
+  }
+
+  /** Goes on counting the chosen shells, but forgets all else about them. */
+  ShellCount untracking(Predicate<Shell> chosen) {
+    int dropped = (int) shells.stream().filter(chosen.and(Shell::counts)).count();
+    return new ShellCount(Lists.keeping(shells, chosen.negate()), earlyStops, untracked + dropped);
+  }
+
+  /** Drops what was kept only for records that will not come any more. */
+  ShellCount tidied(long nowMs) {
+    List<Shell> kept = Lists.keeping(shells, shell -> shell.counts() || nowMs < shell.untilMs());
+    List<EarlyStop> waiting =
+        open() > 0
+            ? earlyStops
+            : Lists.keeping(
+                earlyStops, it -> nowMs - it.stop().arrivedAtMs() < Shell.LATEST_RECORD_MS);
+    return kept.size() == shells.size() && waiting.size() == earlyStops.size()
+        ? this
+        : new ShellCount(kept, waiting, untracked);
+  }
+
+  /** With the other's shells too. Doing it twice changes nothing more. */
+  ShellCount inheriting(ShellCount other) {
+    List<EarlyStop> stops = earlyStops.isEmpty() ? other.earlyStops : earlyStops;
+    var all = new ShellCount(shells, stops, Math.max(untracked, other.untracked));
+    for (Shell shell : other.shells) {
+      if (find(own -> own.id() == shell.id()) == NOWHERE) {
+        all = all.with(shell);
+      }
+    }
+    return all;
+  }
+
+  /**
+   * Takes this shell off. But if one that is gone holds a start which may be a newer shell's, the
+   * two starts may have been swapped. Then the gone one goes, and this place waits for the other
+   * stop.
+   */
+  private List<Shell> stopping(int at, long newestExpiryMs) {
+    Shell shell = shells.get(at);
+    int doubt = shell.counts() ? findInDoubt() : NOWHERE;
+    return doubt == NOWHERE
+        ? Lists.without(shells, at)
+        : Lists.without(
+            Lists.replacing(shells, at, shell.withStartOf(shells.get(doubt), newestExpiryMs)),
+            doubt);
+  }
+
+  private int findInDoubt() {
+    return find(shell -> shell.state() == Shell.State.GONE_AND_STARTED);
+  }
+
+  /** A shell that is gone comes first, so that a doubt takes nothing off. */
+  private int findAwaitingStart(long nowMs) {
+    int likely = find(shell -> shell.awaitsStart(nowMs) && !shell.hasAStop());
+    return likely != NOWHERE ? likely : find(shell -> shell.counts() && shell.awaitsStart(nowMs));
+  }
+
+  /** Of the starts with the stop's task, the last before it; and in doubt one that is gone. */
+  private int match(Report stop) {
+    int best = NOWHERE;
+    for (int at = 0; at < shells.size(); at++) {
+      Shell shell = shells.get(at);
+      if (shell.mayEndBy(stop) && (best == NOWHERE || isLikelier(shell, shells.get(best), stop))) {
+        best = at;
+      }
+    }
+    return best;
+  }
+
+  private static boolean isLikelier(Shell shell, Shell other, Report stop) {
+    if (stop.times().madeS() != 0 && shell.startedAtS() != other.startedAtS()) {
+      return shell.startedAtS() > other.startedAtS();
+    }
+    return !shell.counts() && other.counts();
+  }
+
+  /**
+   * Whose rights a stop ends where no shell has a start record: the oldest's, unless the elapsed
+   * time shows that the shell began well after that one.
+   */
+  private int guess(Report stop) {
+    Predicate<Shell> possible = shell -> !shell.hasAStop();
+    if (stop.elapsedMs() == Report.UNTIMED) {
+      return find(possible);
+    }
+    long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
+    int before = NOWHERE;
+    for (int at = 0; at < shells.size(); at++) {
+      long afterMs = shells.get(at).openedAtMs() - beganAtMs;
+      if (!possible.test(shells.get(at))) {
+        continue;
+      }
+      if (afterMs >= -USUAL_DELAY_MS - ROUNDING_MS) {
+        return afterMs <= (before == NOWHERE ? PROMPT_MS : ROUNDING_MS) ? at : before;
+      }
+      before = at;
+    }
+    return before;
+  }
+
+  private int find(Predicate<Shell> wanted) {
+    return Lists.indexOf(shells, wanted);
+  }
+
+  private ShellCount having(List<Shell> changed) {
+    return new ShellCount(changed, earlyStops, untracked);
+  }
+}

@@ -1,0 +1,188 @@
+package latchkey.store.shells;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Lineage;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of the shells that may be open, in a time that live requests can spare. */
+public final class ShellListing {
+  /** Either name may be empty, for any. */
+  public record Filter(String principal, String device, boolean onlyUnstoppable) {
+    boolean wants(String somePrincipal, String someDevice) {
+      return (principal.isEmpty() || principal.equals(somePrincipal)) && wants(someDevice);
+    }
+
+    boolean wants(String someDevice) {
+      return device.isEmpty() || device.equals(someDevice);
+    }
+  }
+
+  /** A login that may have a shell, with all that is known of its line. */
+  public record NamedRow(Line line, LineLogins.Named login, LineState state, Seen seen) {}
+
+  /**
+   * Shells whose logins are no longer known.
+   *
+   * @param line only as much of it as the scope has
+   * @param shells how many the line counts in all, or 0 if the scope is wider
+   * @param unasked whether the device may never ask about their commands
+   */
+  public record UnnamedRow(
+      Line line, Scope scope, int shells, boolean revoked, boolean unasked, Seen seen) {}
+
+  /** Ask again after {@code next} unless it is 0. */
+  public record Page(List<NamedRow> named, List<UnnamedRow> unnamed, long next) {}
+
+  private static final int RECORDS_PER_SCAN = 20_000;
+
+  /** A cursor is a line's number and then a place among its rows, or this and a device's. */
+  private static final long COARSE = 1L << 58;
+
+  private static final int LINE_PLACE_BITS = 9;
+  private static final int DEVICE_PLACE_BITS = 24;
+
+  private final LineTable table;
+  private final Numbering numbering;
+  private final List<NamedRow> named = new ArrayList<>();
+  private final List<UnnamedRow> unnamed = new ArrayList<>();
+
+  ShellListing(LineTable table, Numbering numbering) {
+    this.table = table;
+    this.numbering = numbering;
+  }
+
+  /** Call it once. {@code nowMs} is the time of the shard's last entry. */
+  public Page page(Filter filter, long after, int limit, long nowMs) {
+    if (after == 0 && !filter.device().isEmpty() && table.device(filter.device()).number == 0) {
+      add(deviceRow(table.device(filter.device()), filter, nowMs), limit);
+      return new Page(named, unnamed, 0);
+    }
+    long next = after < COARSE ? listLines(filter, after, limit, nowMs) : after;
+    return new Page(named, unnamed, next < COARSE ? next : listCoarse(filter, next, limit, nowMs));
+  }
+
+  private long listLines(Filter filter, long cursor, int limit, long nowMs) {
+    long first = cursor >> LINE_PLACE_BITS;
+    List<TrackedLine> some = table.linesAfter(Math.max(0, first - 1), RECORDS_PER_SCAN);
+    for (TrackedLine tracked : some) {
+      Line line = tracked.line();
+      if (!filter.wants(line.user(), line.device())
+          || (filter.onlyUnstoppable() && line.kind() != LineKind.UNASKED)
+          || !isCurrent(table.deviceOf(tracked))) {
+        continue;
+      }
+      LineState state = table.stateOf(tracked);
+      List<LineLogins.Named> logins = state.logins().named();
+      Seen seen = new Seen(nowMs, table.generationOf(line.device()), state.isBarred());
+      int at = tracked.number() == first ? (int) (cursor % (1 << LINE_PLACE_BITS)) : 0;
+      for (; at <= logins.size() && state.hasShells(); at++) {
+        boolean fits =
+            at == logins.size()
+                ? add(lineRow(line, state, filter, seen), limit)
+                : (filter.onlyUnstoppable() && !logins.get(at).revoked())
+                    || (rows() < limit
+                        && named.add(new NamedRow(line, logins.get(at), state, seen)));
+        if (!fits) {
+          return tracked.number() << LINE_PLACE_BITS | at;
+        }
+      }
+    }
+    return some.size() < RECORDS_PER_SCAN
+        ? COARSE
+        : (some.getLast().number() + 1) << LINE_PLACE_BITS;
+  }
+
+  private static @Nullable UnnamedRow lineRow(
+      Line line, LineState state, Filter filter, Seen seen) {
+    LineLogins logins = state.logins();
+    boolean unasked = line.kind() == LineKind.UNASKED;
+    boolean revoked = unasked ? logins.unnamedRevoked() : state.isBarred();
+    return (logins.hasUnnamed() || logins.named().isEmpty())
+            && (!filter.onlyUnstoppable() || revoked)
+        ? new UnnamedRow(line, Scope.LINE, state.count().open(), revoked, unasked, seen)
+        : null;
+  }
+
+  /** Place 0 of a device is its own record, and its principals' follow. */
+  private long listCoarse(Filter filter, long cursor, int limit, long nowMs) {
+    long first = (cursor - COARSE) >> DEVICE_PLACE_BITS;
+    int scanned = 0;
+    for (DeviceLines device : table.devicesFrom(first)) {
+      if (!filter.wants(device.key.name()) || !isCurrent(device)) {
+        continue;
+      }
+      int from = device.number == first ? (int) (cursor % (1 << DEVICE_PLACE_BITS)) : 0;
+      for (int at = from; at <= device.coarse.size(); at = nextPlace(device, at, filter)) {
+        UnnamedRow row =
+            at == 0
+                ? deviceRow(device, filter, nowMs)
+                : principalRow(device, device.coarse.at(at - 1).principal(), filter, nowMs);
+        if (scanned++ >= RECORDS_PER_SCAN || !add(row, limit)) {
+          return COARSE + (device.number << DEVICE_PLACE_BITS | at);
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** If one principal is wanted, the only place where it can be. */
+  private static int nextPlace(DeviceLines device, int place, Filter filter) {
+    if (filter.principal().isEmpty()) {
+      return place + 1;
+    }
+    int only = device.coarse.placeAfter(filter.principal());
+    return only > place ? only : Integer.MAX_VALUE;
+  }
+
+  private @Nullable UnnamedRow principalRow(
+      DeviceLines device, String principal, Filter filter, long nowMs) {
+    CoarseRecord record = table.coarseOf(device, principal);
+    return filter.wants(principal, device.key.name())
+            && (!filter.onlyUnstoppable() || record.unstoppable())
+        ? row(device, principal, Scope.PRINCIPAL, record.isRevoked(), record.unasked(), nowMs)
+        : null;
+  }
+
+  private @Nullable UnnamedRow deviceRow(DeviceLines device, Filter filter, long nowMs) {
+    boolean revoked = device.lowestForAll > 0 || numbering.aboveAwaitedShells(device) > 0;
+    Device record = table.mirror.view().estate().devices().get(device.key.name());
+    boolean unasked = record != null && record.platform().lineKind() == LineKind.UNASKED;
+    return record != null
+            && (revoked || numbering.aboveLostShells(device) > 0)
+            && (!filter.onlyUnstoppable() || unasked)
+        ? row(device, "", Scope.DEVICE, revoked, unasked, nowMs)
+        : null;
+  }
+
+  /** False if there is a row, and no room for it. */
+  private boolean add(@Nullable UnnamedRow row, int limit) {
+    return row == null || (rows() < limit && unnamed.add(row));
+  }
+
+  private UnnamedRow row(
+      DeviceLines device, String user, Scope scope, boolean revoked, boolean unasked, long nowMs) {
+    String name = device.key.name();
+    return new UnnamedRow(
+        new Line(name, user, "", "", LineKind.SHARED, 0, ""),
+        scope,
+        0,
+        revoked,
+        unasked,
+        new Seen(nowMs, table.generationOf(name), revoked));
+  }
+
+  /** What another record has inherited is listed there. */
+  private boolean isCurrent(DeviceLines device) {
+    Lineage lineage = table.lineageOf(device.key.name());
+    return lineage == null
+        || (!lineage.succeeded() && lineage.incarnation() == device.key.incarnation());
+  }
+
+  private int rows() {
+    return named.size() + unnamed.size();
+  }
+}

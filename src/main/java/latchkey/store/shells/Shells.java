@@ -1,0 +1,284 @@
+package latchkey.store.shells;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import latchkey.feed.Mirror;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Minted;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's memory of every shell that may be open on its devices (P6). */
+public final class Shells {
+  /** Whether commands may run on a line: if there is no refusal, until that time. */
+  public record Verdict(@Nullable Refusal refusal, long untilMs) {}
+
+  private final LineTable table;
+  private final Numbering numbering;
+  private final Sweep sweep;
+  private final RecentRecords records = new RecentRecords();
+
+  public Shells(Mirror mirror) {
+    table = new LineTable(mirror);
+    numbering = new Numbering(table);
+    sweep = new Sweep(table);
+  }
+
+  public Inheritance inheritance() {
+    return new Inheritance(table, numbering, records);
+  }
+
+  public ShellListing listing() {
+    return new ShellListing(table, numbering);
+  }
+
+  /** No token that was minted before {@code oldestMint} can still be redeemed. */
+  public void advance(long nowMs, long oldestMint) {
+    sweep.advance(nowMs, oldestMint);
+  }
+
+  /** Changes nothing that a snapshot holds, so a member may call it outside the log. */
+  public Verdict verdict(Line asked, long nowMs) {
+    DeviceLines device = table.device(asked.device());
+    Line line = counting(device, asked);
+    LineState state = table.stateOf(device, line);
+    boolean asks = line.kind() != LineKind.UNASKED;
+    if (asks && line.number() < numbering.aboveAwaitedShells(device)) {
+      return new Verdict(Refusal.BARRED, 0);
+    }
+    if (state.permits(line.kind(), nowMs)) {
+      return new Verdict(null, state.untilMs());
+    }
+    if (state.isDenied(line.kind())) {
+      return new Verdict(whyDenied(line, state), 0);
+    }
+    boolean coarseBar = asks && line.number() < numbering.lowestUsable(device, line.user());
+    return new Verdict(coarseBar && !state.hasShells() ? Refusal.BARRED : Refusal.NO_LOGIN, 0);
+  }
+
+  /** The number of the name that the principal should log in with. */
+  public long freeNumber(String principal, String device) {
+    return numbering.firstFree(table.device(device), principal);
+  }
+
+  public static boolean isUsedUp(long freeNumber) {
+    return Numbering.isLastOfItsBlock(freeNumber);
+  }
+
+  /**
+   * Whether a token may log in on the line.
+   *
+   * @param mint its place among the shard's mints
+   * @param given the number that came with it
+   */
+  public boolean admits(Line line, Minted token, long mint, long given) {
+    DeviceLines device = table.device(line.device());
+    if (!numbering.isInReach(device, line)) {
+      return false;
+    }
+    if (line.kind() != LineKind.UNASKED
+        && line.number() < numbering.lowestUsable(device, line.user())
+        && !(line.number() == given && isStillFree(device, token, mint))) {
+      return false;
+    }
+    return table.stateOf(device, line).admits(line.kind(), mint)
+        && table.stateOf(device, counting(device, line)).admits(line.kind(), mint);
+  }
+
+  /**
+   * Opens a login that {@link #admits} has allowed.
+   *
+   * @param budget how much to remember exactly from now on, as {@link LineState#weight} counts it
+   */
+  public void logIn(Line line, LineState.Opening opening, long budget) {
+    sweep.keepTo(budget, opening.lifetimeMs());
+    DeviceLines device = table.own(line.device());
+    LineState before = table.stateOf(device, line);
+    boolean besideUnknown =
+        line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
+    LineState after = before.logIn(line.kind(), compact(opening));
+    table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
+  }
+
+  /** Counts a shell if the line permits one. */
+  public Verdict exec(Line line, long permit, long nowMs) {
+    Verdict verdict = verdict(line, nowMs);
+    if (verdict.refusal() == null) {
+      change(line, state -> state.exec(permit, nowMs));
+    }
+    return verdict;
+  }
+
+  public void start(Line line, Report start) {
+    if (isNews(line, start)) {
+      // The login that such a shell belongs to may have been revoked at any time.
+      long horizon = table.mirror.view().marks().horizon();
+      NewMarks all = table.marksSince(horizon, line.user(), line.device());
+      change(
+          line,
+          state -> {
+            LineState after = state.start(line.kind(), start);
+            return state.hasShells() ? after : after.after(all);
+          });
+    }
+  }
+
+  public void stop(Line line, Report stop) {
+    if (isNews(line, stop)) {
+      change(line, state -> state.stop(line.kind(), stop));
+    }
+  }
+
+  /** {@code box} is as a line has it. */
+  public void restarted(String name, String box, Report restart) {
+    DeviceLines device = table.device(name);
+    if (records.add(name, restart.id())) {
+      for (TrackedLine tracked : List.copyOf(device.lines.values())) {
+        if (tracked.line().box().equals(box)) {
+          LineState state = table.stateOf(tracked);
+          table.put(
+              device,
+              tracked.line(),
+              state.restarted(restart.times().madeS(), restart.arrivedAtMs()));
+        }
+      }
+    }
+  }
+
+  /** An admin vouches that none of the shells that they saw is left. */
+  public void close(Line line, Scope scope, Seen seen, long nowMs) {
+    int generation = table.generationOf(line.device());
+    requireAsSeen(seen.generation() == generation || seen.generation() == Seen.ANY_GENERATION);
+    DeviceLines device = table.own(line.device());
+    switch (scope) {
+      case LINE -> {
+        LineState state = table.stateOf(device, line);
+        requireAsSeen(!state.hasShells() || isAsSeen(state.grewAtMs(), state.isBarred(), seen));
+        table.put(device, line, state.closed(nowMs));
+      }
+      case PRINCIPAL -> {
+        CoarseRecord record = table.coarseOf(device, line.user());
+        requireAsSeen(isAsSeen(device.coarseGrewAtMs, record.isRevoked(), seen));
+        table.put(device, line.user(), CoarseRecord.NONE);
+      }
+      case DEVICE -> {
+        requireAsSeen(isAsSeen(Math.max(device.coarseGrewAtMs, numbering.lostAtMs()), false, seen));
+        numbering.vouchFor(device);
+      }
+    }
+  }
+
+  /** Logins may have been opened that this state lacks. */
+  public void stateLost(long nowMs) {
+    numbering.stateLost(nowMs);
+    for (TrackedLine tracked : table.linesAfter(0, Integer.MAX_VALUE)) {
+      if (tracked.line().kind() != LineKind.UNASKED) {
+        LineState state = table.stateOf(tracked).besideUnknownShells();
+        table.put(table.deviceOf(tracked), tracked.line(), state);
+      }
+    }
+  }
+
+  /** Takes over a line that was kept in another form, with every mark so far applied. */
+  public void adopt(Line line, LineState state) {
+    table.put(table.own(new DeviceLines.Key(line.device(), 0)), line, state, 0);
+  }
+
+  public FrozenPart freeze() {
+    return FrozenPart.all(table.freeze(), numbering.freeze(), sweep.freeze(), records.freeze());
+  }
+
+  /** Into a new one. */
+  public void restore(DataInputStream in) throws IOException {
+    table.restore(in);
+    numbering.restore(in);
+    sweep.restore(in);
+    records.restore(in);
+  }
+
+  /** A line of a network's record that names no box stands for that line on each of its boxes. */
+  private Line counting(DeviceLines device, Line line) {
+    if (line.box().isEmpty() || table.stateOf(device, line).hasShells()) {
+      return line;
+    }
+    Line anyBox = line.onBox("");
+    return table.stateOf(device, anyBox).hasShells() ? anyBox : line;
+  }
+
+  private boolean mayHaveUnknownShells(DeviceLines device, Line line) {
+    return line.number() < device.coarse.get(line.user()).firstUnused()
+        || line.number() < numbering.aboveLostShells(device)
+        || !counting(device, line).equals(line);
+  }
+
+  /**
+   * A barred line that is coarsened takes all lower numbers out of use with it. One that was free
+   * at a mint is still safe for that token if no bar can have come since.
+   */
+  private boolean isStillFree(DeviceLines device, Minted token, long mint) {
+    return mint > device.inheritedAtMint
+        && numbering.aboveAwaitedShells(device) == 0
+        && !table
+            .marksSince(token.mintIndex(), token.signIn().principal(), token.device())
+            .mayHitAnyToken();
+  }
+
+  private Refusal whyDenied(Line line, LineState state) {
+    List<LineLogins.Named> named = state.logins().named();
+    boolean own = line.kind() == LineKind.OWN_PORT && named.size() == 1;
+    if (!own && !state.logins().allNamedRevoked()) {
+      return Refusal.BARRED;
+    }
+    Refusal marked = table.mirror.view().marks().against(named.getLast().token());
+    return marked != null ? marked : Refusal.BARRED;
+  }
+
+  /** Devices also report local accounts, whose shells are none of this shard's business. */
+  private boolean isNews(Line line, Report report) {
+    DeviceLines device = table.device(line.device());
+    boolean ours =
+        device.lines.containsKey(line)
+            || (table.mirror.view().estate().accounts().get(line.user()) != null
+                && numbering.isInReach(device, line));
+    return ours && records.add(line.device(), report.id());
+  }
+
+  private void change(Line asked, UnaryOperator<LineState> step) {
+    DeviceLines device = table.own(asked.device());
+    Line line = counting(device, asked);
+    table.put(device, line, step.apply(table.stateOf(device, line)));
+  }
+
+  /** Each request brings its own copies of the names, and a login may be kept for years. */
+  private static LineState.Opening compact(LineState.Opening opening) {
+    Minted token = opening.token();
+    SignIn by = token.signIn();
+    var signIn =
+        new SignIn(
+            by.principal().intern(), by.serial(), by.keySerial(), by.epoch(), by.expiresAtMs());
+    return new LineState.Opening(
+        new Minted(signIn, token.device().intern(), token.serial(), token.mintIndex()),
+        opening.mint(),
+        opening.lastMint(),
+        opening.nowMs(),
+        opening.lifetimeMs());
+  }
+
+  private static boolean isAsSeen(long grewAtMs, boolean barred, Seen seen) {
+    return grewAtMs < seen.atMs() && (seen.barred() || !barred);
+  }
+
+  private static void requireAsSeen(boolean unchanged) {
+    if (!unchanged) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "The line has gained a shell or a bar since it was listed. Check the device again, then list and close it again.");
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package latchkey.store.shells;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.wire.FrozenPart;
+
+/**
+ * Goes round the table, a few records at a time. It writes down what marks have done, so that a bar
+ * outlasts its mark, and it coarsens the oldest lines while the table is over its budget.
+ */
+final class Sweep {
+  private static final int RECORDS_PER_MS = 10;
+
+  /** So that a round ends however fast lines are added. */
+  private static final int RECORDS_PER_NEW_LINE = 4;
+
+  private static final int SMALLEST_STEP = 200;
+  private static final int LARGEST_STEP = 2000;
+
+  /** A device is told its session time in whole minutes. */
+  private static final long SHORTEST_SESSION_MS = 60_000;
+
+  private final LineTable table;
+
+  /** These come with each redemption, so that members agree on them whatever their settings. */
+  private long budget = Long.MAX_VALUE;
+
+  private long lifetimeMs;
+
+  private long steppedAtMs;
+  private long steppedAtNumber;
+
+  /**
+   * The round of the lines has reached this one. It began at that index, with that much too much.
+   */
+  private long line;
+
+  private long linesFromIndex;
+  private long excess;
+
+  /** The round of the coarse records has passed this principal of this device. */
+  private long device;
+
+  private String principal = "";
+  private long coarseFromIndex;
+
+  Sweep(LineTable table) {
+    this.table = table;
+  }
+
+  void keepTo(long records, long loginLifetimeMs) {
+    budget = records > 0 ? records : budget;
+    lifetimeMs = loginLifetimeMs;
+  }
+
+  /** No token that was minted before {@code oldestMint} can still be redeemed. */
+  void advance(long nowMs, long oldestMint) {
+    long due =
+        Math.min(nowMs - steppedAtMs, LARGEST_STEP) * RECORDS_PER_MS
+            + (table.lastNumber() - steppedAtNumber) * RECORDS_PER_NEW_LINE;
+    if (due >= SMALLEST_STEP) {
+      steppedAtMs = nowMs;
+      steppedAtNumber = table.lastNumber();
+      sweepLines((int) Math.min(due, LARGEST_STEP), nowMs, oldestMint);
+      sweepCoarseRecords((int) Math.min(due, LARGEST_STEP));
+    }
+  }
+
+  private void sweepLines(int step, long nowMs, long oldestMint) {
+    if (line == 0) {
+      linesFromIndex = table.mirror.index();
+      excess = table.weight() - budget;
+    }
+    List<TrackedLine> some = table.linesAfter(line, step);
+    int left = step;
+    for (TrackedLine tracked : some) {
+      if (left <= 0) {
+        return;
+      }
+      long before = table.weight();
+      visit(tracked, nowMs, oldestMint);
+      excess -= before - table.weight();
+      left -= 1 + tracked.state().weight() / 8;
+      line = tracked.number();
+    }
+    if (some.size() < step) {
+      line = 0;
+      table.linesCheckedAt = linesFromIndex;
+    }
+  }
+
+  private void visit(TrackedLine tracked, long nowMs, long oldestMint) {
+    Line name = tracked.line();
+    LineState state = table.stateOf(tracked).tidied(nowMs);
+    // A shell often outlives its login a little, and its stop record should still find it.
+    long longAgoMs = nowMs - lifetimeMs / 4;
+    boolean dormant = Math.max(state.expiresAtMs(), state.grewAtMs()) < longAgoMs;
+    if (name.kind() == LineKind.OWN_PORT) {
+      // Once only later tokens are left, the port's next login proves that this shell has ended.
+      boolean mayGo = excess > 0 ? dormant : state.hasShells() && hasTimedOut(name, state, nowMs);
+      state = mayGo && state.lastMint() < oldestMint ? LineState.EMPTY : state;
+    } else if (excess > 0 && dormant) {
+      table.coarsen(table.deviceOf(tracked), name, state);
+      return;
+    } else if (excess > 0 && state.weight() > 1) {
+      LineState coarser = state.coarsened(longAgoMs);
+      state = coarser.weight() < state.weight() ? coarser : state;
+    }
+    if (!state.equals(tracked.state())) {
+      table.put(table.deviceOf(tracked), name, state);
+    }
+  }
+
+  /** The last exec was permitted before the login expired, and was given a session time. */
+  private boolean hasTimedOut(Line name, LineState state, long nowMs) {
+    if (nowMs < state.expiresAtMs() + Math.max(lifetimeMs, SHORTEST_SESSION_MS)) {
+      return false;
+    }
+    Device record = table.mirror.view().estate().devices().get(name.device());
+    return record == null || record.platform().enforcesSessionTime();
+  }
+
+  private void sweepCoarseRecords(int step) {
+    if (device == 0) {
+      coarseFromIndex = table.mirror.index();
+    }
+    int left = step;
+    for (DeviceLines each : table.devicesFrom(device)) {
+      principal = each.number == device ? principal : "";
+      device = each.number;
+      for (int at = each.coarse.placeAfter(principal); at < each.coarse.size() && left > 0; at++) {
+        CoarseEntry entry = each.coarse.at(at);
+        principal = entry.principal();
+        CoarseRecord checked = table.coarseOf(each, principal);
+        if (!checked.equals(entry.record()) || checked.checkedAt() != 0) {
+          table.put(each, principal, checked);
+        }
+        left--;
+      }
+      if (left-- <= 0) {
+        return;
+      }
+    }
+    device = 0;
+    table.coarseCheckedAt = coarseFromIndex;
+  }
+
+  FrozenPart freeze() {
+    String passed = principal;
+    return FrozenPart.all(
+        FrozenPart.ofLongs(budget, lifetimeMs, steppedAtMs, steppedAtNumber),
+        FrozenPart.ofLongs(line, linesFromIndex, excess, device, coarseFromIndex),
+        (out, _) -> out.writeUTF(passed));
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    budget = in.readLong();
+    lifetimeMs = in.readLong();
+    steppedAtMs = in.readLong();
+    steppedAtNumber = in.readLong();
+    line = in.readLong();
+    linesFromIndex = in.readLong();
+    excess = in.readLong();
+    device = in.readLong();
+    coarseFromIndex = in.readLong();
+    principal = in.readUTF();
+  }
+}

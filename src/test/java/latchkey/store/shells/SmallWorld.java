@@ -1,0 +1,248 @@
+package latchkey.store.shells;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import latchkey.model.DeviceTimes;
+import latchkey.model.LineKind;
+import latchkey.model.Minted;
+import latchkey.model.SignIn;
+
+/**
+ * One user on one device, with what is really open there beside what the lines say. It gives every
+ * world that one more event can lead to. A record may be delivered at any time after its event, or
+ * never, and a copy of it at any time after that.
+ *
+ * @param lines by the number of the login name
+ * @param delivered a bit for each record id, which is how a shard knows a copy
+ * @param doubtful something has happened after which a line may count too many for good
+ */
+record SmallWorld(
+    Rules rules,
+    List<LineState> lines,
+    List<Login> logins,
+    List<Opened> shells,
+    int delivered,
+    int expiries,
+    boolean doubtful) {
+
+  /** How the device names its shells. */
+  enum Tasks {
+    UNIQUE,
+    REUSED_WITH_TIMES,
+    REUSED_WITHOUT_TIMES
+  }
+
+  record Rules(LineKind kind, Tasks tasks, int mostShells) {}
+
+  /** {@code pending} until its first exec has been asked for. */
+  record Login(int name, long expiresAtMs, boolean pending, boolean marked) {}
+
+  /** A shell on the device. {@code endedAfter} is how many had opened when it ended, or 0. */
+  record Opened(int login, int endedAfter) {
+    boolean isOpen() {
+      return endedAfter == 0;
+    }
+  }
+
+  private static final long LIFETIME_MS = 60_000;
+  private static final long RESENT_EXEC = 99;
+
+  static SmallWorld of(Rules rules) {
+    return new SmallWorld(rules, List.of(LineState.EMPTY), List.of(), List.of(), 0, 0, false);
+  }
+
+  long nowMs() {
+    return 1000L * logins.size() + expiries * LIFETIME_MS;
+  }
+
+  /** The first name that has no bar, as a mint gives it. */
+  int freeName() {
+    int name = 0;
+    while (name < lines.size() && rules.kind() == LineKind.SHARED && lines.get(name).isBarred()) {
+      name++;
+    }
+    return name;
+  }
+
+  LineState line(int name) {
+    return name < lines.size() ? lines.get(name) : LineState.EMPTY;
+  }
+
+  boolean permits(Login login) {
+    return line(login.name()).permits(rules.kind(), nowMs());
+  }
+
+  boolean haveAllRecordsArrived() {
+    for (int shell = 0; shell < shells.size(); shell++) {
+      if (shells.get(shell).isOpen() || !has(startOf(shell)) || !has(stopOf(shell))) {
+        return false;
+      }
+    }
+    return logins.stream().noneMatch(Login::pending);
+  }
+
+  List<SmallWorld> next() {
+    var next = new ArrayList<SmallWorld>();
+    long pending = logins.stream().filter(Login::pending).count();
+    boolean room =
+        shells.size() + pending < rules.mostShells() && logins.size() < rules.mostShells();
+    boolean idle = pending == 0 && shells.stream().noneMatch(Opened::isOpen);
+    if (room && (idle || rules.kind() != LineKind.OWN_PORT)) {
+      next.add(logIn(logins.size() + 1, true));
+    }
+    // A token from before every login, in a late copy whose device gave up long ago.
+    if (room && rules.kind() == LineKind.OWN_PORT && line(0).admits(rules.kind(), 0)) {
+      next.add(logIn(0, false).inDoubt());
+    }
+    for (int at = 0; at < logins.size(); at++) {
+      int number = at;
+      Login login = logins.get(at);
+      boolean connected = shells.stream().anyMatch(it -> it.login() == number && it.isOpen());
+      // A device asks for a login's first shell at once, so no further shell comes between.
+      if (login.pending() || (room && connected && pending == 0 && isCounting())) {
+        next.add(exec(at));
+      }
+      if (connected && !doubtful && isCounting() && permits(login)) {
+        next.add(on(login.name(), line -> line.exec(RESENT_EXEC, nowMs())).inDoubt());
+      }
+      if (!login.marked()) {
+        next.add(mark(at));
+      }
+    }
+    for (int shell = 0; shell < shells.size(); shell++) {
+      next.add(deliver(shell, startOf(shell), true));
+      next.add(shells.get(shell).isOpen() ? end(shell) : deliver(shell, stopOf(shell), false));
+    }
+    if (expiries == 0 && pending == 0 && !logins.isEmpty()) {
+      next.add(new SmallWorld(rules, lines, logins, shells, delivered, 1, doubtful));
+    }
+    if (!doubtful && expiries > 0 && isCounting()) {
+      next.add(on(0, line -> line.coarsened(nowMs() + 1)).inDoubt());
+    }
+    if (!doubtful && idle && line(0).hasShells()) {
+      next.add(on(0, line -> line.closed(nowMs())).inDoubt());
+    }
+    return next;
+  }
+
+  private boolean isCounting() {
+    return rules.kind() == LineKind.SHARED;
+  }
+
+  private SmallWorld logIn(long mint, boolean real) {
+    int name = freeName();
+    var login = new Login(name, nowMs() + 1000 + LIFETIME_MS, real, false);
+    var after = having(Lists.plus(logins, login), shells);
+    var opening =
+        new LineState.Opening(
+            token(logins.size()), mint, logins.size() + 1, after.nowMs(), LIFETIME_MS);
+    return after.on(name, line -> line.logIn(rules.kind(), opening));
+  }
+
+  private SmallWorld exec(int at) {
+    Login login = logins.get(at);
+    var asked =
+        Lists.replacing(
+            logins, at, new Login(login.name(), login.expiresAtMs(), false, login.marked()));
+    if (!permits(login)) {
+      return login.pending() ? having(asked, shells).inDoubt() : this;
+    }
+    SmallWorld after = having(asked, Lists.plus(shells, new Opened(at, 0)));
+    return isCounting()
+        ? after.on(login.name(), line -> line.exec(50 + shells.size(), nowMs()))
+        : after;
+  }
+
+  private SmallWorld end(int shell) {
+    var ended = new Opened(shells.get(shell).login(), shells.size());
+    return having(logins, Lists.replacing(shells, shell, ended));
+  }
+
+  private SmallWorld mark(int at) {
+    Login login = logins.get(at);
+    var marked = new Login(login.name(), login.expiresAtMs(), login.pending(), true);
+    var marks = new OneToken(token(at));
+    return new SmallWorld(
+        rules,
+        lines.stream().map(line -> line.after(marks)).toList(),
+        Lists.replacing(logins, at, marked),
+        shells,
+        delivered,
+        expiries,
+        doubtful);
+  }
+
+  private SmallWorld deliver(int shell, Report record, boolean isStart) {
+    if (has(record)) {
+      return this;
+    }
+    int all = delivered | 1 << record.id();
+    return new SmallWorld(rules, lines, logins, shells, all, expiries, doubtful)
+        .on(
+            logins.get(shells.get(shell).login()).name(),
+            line -> isStart ? line.start(rules.kind(), record) : line.stop(rules.kind(), record));
+  }
+
+  private boolean has(Report record) {
+    return (delivered & 1 << record.id()) != 0;
+  }
+
+  /** Without times, all starts of a reused task are alike. Its stops differ in some other field. */
+  private Report startOf(int shell) {
+    int id = rules.tasks() == Tasks.REUSED_WITHOUT_TIMES ? 10 : 10 + shell;
+    return record(id, shell, new DeviceTimes(10L * (shell + 1), 0));
+  }
+
+  private Report stopOf(int shell) {
+    return record(
+        20 + shell,
+        shell,
+        new DeviceTimes(10L * shells.get(shell).endedAfter() + 5, 10L * (shell + 1)));
+  }
+
+  private Report record(int id, int shell, DeviceTimes times) {
+    return new Report(
+        id,
+        rules.tasks() == Tasks.UNIQUE ? "task " + shell : "task",
+        rules.tasks() == Tasks.REUSED_WITH_TIMES ? times : DeviceTimes.NONE,
+        Report.UNTIMED,
+        nowMs());
+  }
+
+  private SmallWorld on(int name, UnaryOperator<LineState> step) {
+    LineState changed = step.apply(line(name));
+    List<LineState> all =
+        name < lines.size() ? Lists.replacing(lines, name, changed) : Lists.plus(lines, changed);
+    return new SmallWorld(rules, all, logins, shells, delivered, expiries, doubtful);
+  }
+
+  private SmallWorld having(List<Login> newLogins, List<Opened> newShells) {
+    return new SmallWorld(rules, lines, newLogins, newShells, delivered, expiries, doubtful);
+  }
+
+  private SmallWorld inDoubt() {
+    return new SmallWorld(rules, lines, logins, shells, delivered, expiries, true);
+  }
+
+  private static Minted token(int login) {
+    return new Minted(new SignIn("alice", 1, 0, 1, 0), "leaf-1", login + 1, 1);
+  }
+
+  private record OneToken(Minted token) implements NewMarks {
+    @Override
+    public boolean hit(Minted other) {
+      return token.equals(other);
+    }
+
+    @Override
+    public boolean mayHitATokenOf(SignIn signIn) {
+      return true;
+    }
+
+    @Override
+    public boolean mayHitAnyToken() {
+      return true;
+    }
+  }
+}
