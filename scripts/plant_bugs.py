@@ -73,8 +73,8 @@ BUGS = {
         ("server/Lease", "sentAtMs + renewal.leaseMs()", "loop.monotonicMs() + renewal.leaseMs()")
     ],
     "lease-of-three-seconds": [("store/Rounds", "long LEASE_MS = 1700", "long LEASE_MS = 3000")],
-    "one-answer-confirms-a-round": [("store/Rounds", "silent.size() <= 1", "silent.size() <= 2")],
-    "no-lease-in-a-cut": [("store/Rounds", "++misses >= MISSES_FOR_A_CUT", "false")],
+    "one-answer-confirms-a-round": [("store/Rounds", "answers >= 2", "answers >= 1")],
+    "no-lease-in-a-cut": [("store/Rounds", "(misses >= MISSES_FOR_A_CUT)", "(false)")],
     "no-witness-poll": [("server/Lease", "? Standing.UNSURE", "? Standing.CURRENT")],
     "no-barrier-in-a-poll": [("store/Witness", ".thenCompose(_ -> replica.barrier())", "")],
     "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],

@@ -33,6 +33,15 @@ groups:
         annotations:
           summary: "{{ $labels.member }} does not vote yet. 'latchkey status' says what it waits for."
 
+      - alert: LatchkeyDirectoryWaitsWithNoMajority
+        expr: >-
+          max by (member) (latchkey_member_state{member=~".+-directory", state="waiting"} == 1
+          and on (instance) latchkey_state{state=~"cut|stale"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.member }} waits, and the directory has no majority without it. After a power loss, see 'latchkey vouch'."
+
       - alert: LatchkeyMemberUnreachable
         expr: min by (member) (latchkey_member_state{state="unreachable"}) == 1
         for: 2m

@@ -9,7 +9,7 @@ tests:
       - {series: 'latchkey_state{instance="b",region="east",state="unsure"}', values: 0 1x5}
       - {series: 'latchkey_confirmation_age_seconds{instance="a",region="west"}', values: 7100+60x6}
       - {series: 'latchkey_staleness_ceiling_seconds{instance="a",region="west"}', values: 14400x6}
-      - {series: 'latchkey_member_state{instance="a",member="m",state="waiting"}', values: 0 1x5}
+      - {series: 'latchkey_member_state{instance="a",member="west-directory",state="waiting"}', values: 0 1x5}
       - {series: 'latchkey_member_state{instance="a",member="n",state="unreachable"}', values: 0 1x5}
       - {series: 'latchkey_redemptions_total{instance="a",outcome="already_used"}', values: 0 1x5}
       - {series: 'latchkey_disconnects_total{instance="a",outcome="nak"}', values: 0 1x5}
@@ -21,6 +21,7 @@ tests:
           - {labels: '{alertname="LatchkeyCeilingNear"}', value: 1}
           - {labels: '{alertname="LatchkeyServerRefusing"}', value: 1}
           - {labels: '{alertname="LatchkeyMemberWaiting"}', value: 1}
+          - {labels: '{alertname="LatchkeyDirectoryWaitsWithNoMajority"}', value: 1}
           - {labels: '{alertname="LatchkeyMemberUnreachable"}', value: 1}
           - {labels: '{alertname="LatchkeyTokenReuse"}', value: 1}
           - {labels: '{alertname="LatchkeyDisconnectFailed"}', value: 1}
@@ -34,7 +35,7 @@ tests:
       - {series: 'latchkey_confirmation_age_seconds{instance="b",region="west"}', values: 14400x6}
       - {series: 'latchkey_staleness_ceiling_seconds{instance="a",region="west"}', values: 14400x6}
       - {series: 'latchkey_staleness_ceiling_seconds{instance="b",region="west"}', values: 14400x6}
-      - {series: 'latchkey_member_state{instance="a",member="m",state="waiting"}', values: 0 1 1 0x3}
+      - {series: 'latchkey_member_state{instance="a",member="west-directory",state="waiting"}', values: 0 1 1 0x3}
       - {series: 'latchkey_redemptions_total{instance="a",outcome="ok"}', values: 0+100x6}
       - {series: 'latchkey_redemptions_total{instance="a",outcome="already_used"}', values: 3 3 0x4}
       - {series: 'latchkey_disconnects_total{instance="a",outcome="ok"}', values: 0+1x6}

@@ -77,7 +77,19 @@ final class StatusCommand implements Callable<Integer> {
       }
       text.append('\n');
     }
-    return text + "Seen from " + cluster.seenFrom() + ".";
+    return text + majorityNote(cluster) + "Seen from " + cluster.seenFrom() + ".";
+  }
+
+  private static String majorityNote(ClusterReply cluster) {
+    long voters =
+        cluster.regions().stream()
+            .flatMap(region -> region.processes().stream())
+            .filter(node -> node.role().equals("directory"))
+            .filter(node -> node.state().equals("leader") || node.state().equals("follower"))
+            .count();
+    return voters >= 2
+        ? ""
+        : "The directory has no majority that this server can reach, so it can save no mark or change, and sign in no code.\n";
   }
 
   private static String confirmation(ClusterReply.Region region) {

@@ -27,6 +27,9 @@ public final class GroupService<Q> implements Service {
     /** Whether the caller's certificate allows this request. */
     boolean allows(Identity caller, Q request);
 
+    /** Whether any applied state answers this truly, so that a member below its floor may. */
+    boolean asksOnlyForFacts(Q request);
+
     long markIndex();
   }
 
@@ -127,7 +130,7 @@ public final class GroupService<Q> implements Service {
 
   /** Below its floor, a member may have forgotten what it once revealed. */
   private CompletableFuture<?> answer(Identity caller, Q request) {
-    return replica.waitingFor() == null
+    return replica.waitingFor() == null || handler.asksOnlyForFacts(request)
         ? handler.handle(caller, request)
         : failedFuture(new NotLeaderException());
   }

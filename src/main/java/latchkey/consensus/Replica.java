@@ -169,6 +169,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     machine.advance(timeMs);
     if (position.era() != applied.era()) {
       machine.enterEra(position.era());
+    } else if (position.stretch() != applied.stretch()) {
+      machine.enterStretch();
     }
     applied = position;
 

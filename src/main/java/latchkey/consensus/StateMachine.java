@@ -18,6 +18,12 @@ public interface StateMachine<C> {
   /** An operator overrode a member's floor, so entries that were committed before may be gone. */
   void enterEra(long era);
 
+  /**
+   * The group went on from disks that nobody could show to be current. Most likely it only lost
+   * power, but it may have been restored from backups. See {@link Position#stretch}.
+   */
+  default void enterStretch() {}
+
   /** The feature level that this state has reached. It never falls. */
   int level();
 

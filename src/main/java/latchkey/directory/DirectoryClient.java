@@ -9,6 +9,7 @@ import latchkey.feed.Fetched;
 import latchkey.feed.Page;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
+import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
@@ -38,17 +39,19 @@ public final class DirectoryClient {
     return group.describe(member);
   }
 
-  /** The index that one member has applied, once that is at least this one or the time is up. */
-  public CompletableFuture<Long> applied(String member, long index, long patienceMs) {
+  /** What one member has applied, once that is at least this index or the time is up. */
+  public CompletableFuture<Applied> applied(String member, long index, long patienceMs) {
     var request = new DirectoryRequest.AwaitIndex(index, patienceMs);
+    return group.ask(member, request, Applied.class, Lane.LIVE, patienceMs + ANSWER_TIMEOUT_MS);
+  }
+
+  /** See {@link DirectoryRequest.NoteShard}. */
+  public CompletableFuture<Long> noteShard(
+      String member, Layout.Shard shard, long checkedMs, long entryMs) {
+    var request = new DirectoryRequest.NoteShard(shard, checkedMs, entryMs);
     return group
-        .ask(
-            member,
-            request,
-            DirectoryRequest.Applied.class,
-            Lane.LIVE,
-            patienceMs + ANSWER_TIMEOUT_MS)
-        .thenApply(DirectoryRequest.Applied::index);
+        .ask(member, request, DirectoryRequest.ShardNote.class, Lane.LIVE, ANSWER_TIMEOUT_MS)
+        .thenApply(DirectoryRequest.ShardNote::entryMs);
   }
 
   public CompletableFuture<Page> fetch(String member, Want want) {

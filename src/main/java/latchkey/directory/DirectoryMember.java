@@ -2,7 +2,9 @@ package latchkey.directory;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.GroupService;
@@ -42,10 +44,16 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final Publisher publisher;
   private final Gate progress;
   private final DirectoryCommand.Found founding;
+  private final Layout layout;
+
+  /** In memory only. The other regions' members keep theirs while one region is restored. */
+  private final Map<Layout.Shard, Long> shardNotesMs = new HashMap<>();
+
   private long foundingReign = -1;
 
   private DirectoryMember(Surroundings around, ReplicatedLog log, DirectoryCommand.Found founding) {
     this.loop = around.loop();
+    layout = around.layout();
     this.founding = founding;
     around.level().follow(state::level);
     List<String> members = around.layout().directoryMembers();
@@ -76,7 +84,6 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   private void join(Surroundings around) {
-    Layout layout = around.layout();
     service.compareClocks(layout.members(layout.witnessOf(around.self().region())));
     long markLifetimeMs = around.settings().markLifetime().toMillis() + PRUNE_SLACK_MS;
     loop.every(
@@ -100,6 +107,9 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     return switch (request) {
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER;
       case DirectoryRequest.Fetch _ -> caller.kind() == Identity.Kind.STORE;
+      case DirectoryRequest.NoteShard note ->
+          layout.shards().contains(note.shard())
+              && layout.members(note.shard()).contains(caller.id());
       case DirectoryRequest.CheckMajority _,
           DirectoryRequest.Propose _,
           DirectoryRequest.Raise _,
@@ -114,8 +124,9 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.AwaitIndex(long index, long patienceMs) ->
           progress
               .await(() -> markIndex() >= index, Math.min(patienceMs, MAX_PATIENCE_MS))
-              .thenApply(_ -> new DirectoryRequest.Applied(markIndex()));
+              .thenApply(_ -> new Applied(markIndex(), state.mirror().view().chain()));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
+      case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
       case DirectoryRequest.CheckMajority() ->
           replica.barrier().thenApply(_ -> new Majority(replica.nowMs(), markIndex()));
       case DirectoryRequest.ReadLocks(Subject subject) ->
@@ -133,6 +144,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   @Override
+  public boolean asksOnlyForFacts(DirectoryRequest request) {
+    return request instanceof DirectoryRequest.Fetch;
+  }
+
+  @Override
   public long markIndex() {
     return state.mirror().index();
   }
@@ -144,6 +160,14 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
         .thenCompose(saved -> appliedByAPeer((Saved) saved));
   }
 
+  private DirectoryRequest.ShardNote noteShard(DirectoryRequest.NoteShard note) {
+    return new DirectoryRequest.ShardNote(
+        shardNotesMs.merge(
+            note.shard(),
+            note.entryMs(),
+            (noted, offered) -> noted == note.checkedMs() ? Math.max(noted, offered) : noted));
+  }
+
   /** Once two members have applied a change, any two reveal it, even with no leader (P5, P6). */
   private CompletableFuture<Object> appliedByAPeer(Saved saved) {
     replica.barrier(); // The next entry is what tells the followers of this commit.
@@ -151,14 +175,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     var await = new DirectoryRequest.AwaitIndex(saved.index(), MAX_PATIENCE_MS);
     var answers =
         peers.stream()
-            .map(
-                peer ->
-                    group.ask(
-                        peer,
-                        await,
-                        DirectoryRequest.Applied.class,
-                        Lane.LIVE,
-                        MAX_PATIENCE_MS + 500))
+            .map(peer -> group.ask(peer, await, Applied.class, Lane.LIVE, MAX_PATIENCE_MS + 500))
             .map(
                 answer ->
                     answer.thenAccept(

@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import latchkey.feed.Want;
+import latchkey.model.Layout;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.wire.Codec;
@@ -38,5 +39,13 @@ sealed interface DirectoryRequest {
     }
   }
 
-  record Applied(long index) {}
+  /**
+   * Gives {@link ShardNote}: when this shard last committed an entry, as far as this member has
+   * heard. The note moves on to {@code entryMs} only once the shard has checked the one before, so
+   * a lost reply loses no evidence of a restore.
+   */
+  @Since(2)
+  record NoteShard(Layout.Shard shard, long checkedMs, long entryMs) implements DirectoryRequest {}
+
+  record ShardNote(long entryMs) {}
 }

@@ -24,7 +24,7 @@ import latchkey.wire.Since;
  */
 public final class Image {
   private sealed interface Content {
-    record Horizon(long horizon) implements Content {}
+    record Horizon(long horizon, @Since(2) long chain) implements Content {}
 
     record Edits(List<Edit> edits) implements Content {}
 
@@ -61,7 +61,7 @@ public final class Image {
     index = view.index();
     level = view.level();
     Estate estate = view.estate();
-    parts.add(() -> new Content.Horizon(view.marks().horizon()));
+    parts.add(() -> new Content.Horizon(view.marks().horizon(), view.chain()));
     addEdits(estate.accounts().buckets(), account -> account.edits().stream());
     addEdits(estate.devices().buckets(), device -> Stream.of(new Edit.PutDevice(device)));
     List<Edit> roles =
@@ -108,10 +108,10 @@ public final class Image {
     var staged = new TreeMap<Long, List<List<Edit>>>();
     var lineages = new ArrayList<Lineage>();
     var vacated = new ArrayList<Lineage.Origin>();
-    long horizon = 0;
+    var head = new Content.Horizon(0, Chain.UNKNOWN);
     for (Page.Part part : parts) {
       switch (CODEC.decode(part.bytes())) {
-        case Content.Horizon content -> horizon = content.horizon();
+        case Content.Horizon content -> head = content;
         case Content.Edits content -> content.edits().forEach(editor::apply);
         case Content.Standings content -> standings.addAll(content.standings());
         case Content.Credentials content -> credentials.addAll(content.buckets());
@@ -121,14 +121,14 @@ public final class Image {
             staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
       }
     }
-    Marks marks = Marks.of(horizon, standings, Fingerprints.ofBuckets(credentials));
+    Marks marks = Marks.of(head.horizon(), standings, Fingerprints.ofBuckets(credentials));
     Page.Part first = parts.getFirst();
     return new View(
         first.index(),
         Codec.levelOf(first.bytes()),
         editor.done().with(Lineages.of(lineages, vacated)),
         marks,
-        staged);
+        staged, head.chain());
   }
 
   private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {

@@ -59,9 +59,22 @@ public final class Mirror {
     return new Want(index(), image, collected.size());
   }
 
-  /** Takes what fits, and ignores what is old, repeated or beyond a gap. */
+  /** Whether these deltas show that their sender had another view at this mirror's index. */
+  public boolean isContradictedBy(Page.Deltas deltas) {
+    if (deltas.chain() == Chain.UNKNOWN || index() < deltas.after() || index() > deltas.reach()) {
+      return false;
+    }
+    long chain = deltas.chain();
+    for (byte[] delta : deltas.deltas().subList(0, (int) (index() - deltas.after()))) {
+      chain = Chain.after(chain, delta);
+    }
+    return Chain.differ(chain, view.chain());
+  }
+
+  /** Takes what fits. Ignores what is old, repeated, beyond a gap, or from another history. */
   public void accept(Page page) {
     switch (page) {
+      case Page.Deltas deltas when isContradictedBy(deltas) -> {}
       case Page.Deltas deltas -> {
         while (deltas.after() <= index() && index() < deltas.reach()) {
           byte[] delta = deltas.deltas().get((int) (index() - deltas.after()));
@@ -83,7 +96,7 @@ public final class Mirror {
 
   /** Moves by the step that {@link #next} has just given for this delta. */
   public void take(View.Step step, byte[] delta) {
-    View next = step.view();
+    View next = step.view().withChain(Chain.after(view.chain(), delta));
     for (Mark mark : step.marks()) {
       touches.touch(mark.subject(), next.index());
     }

@@ -2,13 +2,22 @@ package latchkey.feed;
 
 import java.util.List;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
 /** A piece of the feed, small enough for one message or one log entry. */
 public sealed interface Page {
   Codec<Page> CODEC = Codec.of(Page.class);
 
-  /** The encoded deltas at {@code after + 1} and the indexes that follow. */
-  record Deltas(long after, List<byte[]> deltas) implements Page {
+  /**
+   * The encoded deltas at {@code after + 1} and the indexes that follow.
+   *
+   * @param chain the {@link Chain} of the view that they start from
+   */
+  record Deltas(long after, List<byte[]> deltas, @Since(2) long chain) implements Page {
+    public Deltas(long after, List<byte[]> deltas) {
+      this(after, deltas, Chain.UNKNOWN);
+    }
+
     public long reach() {
       return after + deltas.size();
     }

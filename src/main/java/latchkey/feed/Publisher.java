@@ -38,13 +38,18 @@ public final class Publisher implements Mirror.Listener {
     }
   }
 
+  /** A delta, and the chain of the view that it was applied to. */
+  private record Link(long chain, byte[] delta) {}
+
   private final Mirror mirror;
-  private final NavigableMap<Long, byte[]> tail = new TreeMap<>();
+  private final NavigableMap<Long, Link> tail = new TreeMap<>();
   private final Deque<Offer> offers = new ArrayDeque<>();
   private long tailBytes;
+  private long chain;
 
   private Publisher(Mirror mirror) {
     this.mirror = mirror;
+    chain = mirror.view().chain();
   }
 
   public static Publisher of(Mirror mirror, Loop loop) {
@@ -81,27 +86,40 @@ public final class Publisher implements Mirror.Listener {
   public Page.Deltas deltas(long after, int maxBytes) {
     var deltas = new ArrayList<byte[]>();
     int bytes = 0;
-    for (byte[] delta = tail.get(after + 1);
-        delta != null && bytes < maxBytes;
-        delta = tail.get(after + 1 + deltas.size())) {
-      deltas.add(delta);
-      bytes += delta.length;
+    for (Link link = tail.get(after + 1);
+        link != null && bytes < maxBytes;
+        link = tail.get(after + 1 + deltas.size())) {
+      deltas.add(link.delta());
+      bytes += link.delta().length;
     }
-    return new Page.Deltas(after, deltas);
+    return new Page.Deltas(after, deltas, chainAt(after));
+  }
+
+  /** Whether this mirror is known to have had another view at that index. */
+  public boolean contradicts(long index, long otherChain) {
+    return Chain.differ(chainAt(index), otherChain);
+  }
+
+  private long chainAt(long index) {
+    Link next = tail.get(index + 1);
+    return next != null ? next.chain() : index == mirror.index() ? chain : Chain.UNKNOWN;
   }
 
   @Override
   public void stepped(View view, byte[] delta) {
-    tail.put(view.index(), delta);
+    tail.put(view.index(), new Link(chain, delta));
+    chain = view.chain();
     tailBytes += delta.length + BYTES_PER_DELTA;
     offers.forEach(offer -> offer.bytesSince += delta.length + BYTES_PER_DELTA);
     while (tailBytes > TAIL_BYTES) {
-      tailBytes -= requireNonNull(tail.pollFirstEntry()).getValue().length + BYTES_PER_DELTA;
+      tailBytes -=
+          requireNonNull(tail.pollFirstEntry()).getValue().delta().length + BYTES_PER_DELTA;
     }
   }
 
   @Override
   public void jumped(View view) {
+    chain = view.chain();
     tail.clear();
     tailBytes = 0;
     offers.clear();

@@ -23,13 +23,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param level the committed feature level
  * @param staged the chunks of each bulk change that is not yet switched on
+ * @param chain see {@link Chain}. Only a mirror sets it
  */
 public record View(
-    long index, int level, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
+    long index,
+    int level,
+    Estate estate,
+    Marks marks,
+    Map<Long, List<List<Edit>>> staged,
+    long chain) {
   public static final View EMPTY = new View(0, Level.FIRST, Estate.EMPTY, Marks.NONE, Map.of());
 
   /** A next view, and the marks that came with it, whether written or implied by an edit. */
   public record Step(View view, List<Mark> marks) {}
+
+  public View(
+      long index, int level, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
+    this(index, level, estate, marks, staged, Chain.UNKNOWN);
+  }
+
+  View withChain(long newChain) {
+    return new View(index, level, estate, marks, staged, newChain);
+  }
 
   Step after(Delta delta, Drafts drafts) {
     return switch (delta) {
@@ -51,7 +66,7 @@ public record View(
 
   /** This view, at no lower a level than this one. */
   View atLeast(int least) {
-    return least <= level ? this : new View(index, least, estate, marks, staged);
+    return least <= level ? this : new View(index, least, estate, marks, staged, chain);
   }
 
   /**

@@ -20,6 +20,7 @@ import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
+import latchkey.runtime.HealthLog;
 import latchkey.runtime.Lag;
 import latchkey.store.Follower;
 import latchkey.store.RegionReport;
@@ -224,7 +225,9 @@ public final class Broker {
   }
 
   private void follow() {
-    new Follower(core.around, core.witness, core.mirror, new Leaseholder()).start();
+    var wellness = new Wellness(core.loop, core.lease, core.mirror);
+    wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
+    new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
     openUnlessMoved(core.mirror.want());
   }
 
@@ -241,6 +244,17 @@ public final class Broker {
   }
 
   private final class Leaseholder implements Follower.Owner {
+    private final Wellness wellness;
+
+    Leaseholder(Wellness wellness) {
+      this.wellness = wellness;
+    }
+
+    @Override
+    public void diverged() {
+      wellness.diverged();
+    }
+
     @Override
     public CompletableFuture<?> accept(Page page) {
       core.mirror.accept(page);
@@ -253,6 +267,7 @@ public final class Broker {
     public void renewed(Renewal renewal, long sentAtMs) {
       arrivals.reached(core.mirror.index());
       core.lease.renew(renewal, sentAtMs);
+      wellness.renewed();
       // Past the ceiling no other server would do better, and a closed port refuses nothing.
       if (core.lease.standing() != Standing.UNSURE) {
         opening.complete(null);

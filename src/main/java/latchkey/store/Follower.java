@@ -21,6 +21,9 @@ public final class Follower {
     /** The mirror has all that the reply to a poll sent at this time named. */
     void renewed(Renewal renewal, long sentAtMs);
 
+    /** The mirror holds changes that the witness never had, or lacks some below its own index. */
+    void diverged();
+
     Standing standing();
 
     /** Whether there is time to wait for news. If not, the witness answers as soon as it can. */
@@ -33,6 +36,7 @@ public final class Follower {
   public static final long COMFORTABLE_LEASE_MS = 1000;
 
   private static final long RETRY_MS = 50;
+  private static final long RETRY_WHEN_DIVERGED_MS = 1000;
 
   private final Surroundings around;
   private final StoreClient witness;
@@ -66,6 +70,11 @@ public final class Follower {
             (renewal, failure) -> {
               if (failure != null) {
                 around.loop().schedule(RETRY_MS, this::poll);
+                return;
+              }
+              if (mirror.isContradictedBy(renewal.news())) {
+                owner.diverged();
+                around.loop().schedule(RETRY_WHEN_DIVERGED_MS, this::poll);
                 return;
               }
               if (mirror.index() >= renewal.markIndex()) {

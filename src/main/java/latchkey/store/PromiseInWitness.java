@@ -2,7 +2,9 @@ package latchkey.store;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Done;
 import latchkey.consensus.Promise;
@@ -21,6 +23,7 @@ public final class PromiseInWitness implements PromiseRecord {
 
   private final Loop loop;
   private final StoreClient witness;
+  private final Set<Long> ownRuns = new HashSet<>();
   private long run;
   private long writes;
   private Optional<Promise> kept = Optional.empty();
@@ -38,7 +41,7 @@ public final class PromiseInWitness implements PromiseRecord {
             beginRun()
                 .thenApply(
                     begun -> {
-                      run = begun.number();
+                      take(begun);
                       kept = begun.promise();
                       return kept;
                     }));
@@ -64,19 +67,27 @@ public final class PromiseInWitness implements PromiseRecord {
     return beginRun()
         .thenCompose(
             begun -> {
-              if (!mayPassForOwn(begun.promise(), promise)) {
+              if (!ownRuns.contains(begun.promisedBy())
+                  && !mayPassForOwn(begun.promise(), promise)) {
                 superseded = true;
                 throw new Refused(
                     Refusal.CONFLICT, "Another process has made promises for this one.");
               }
-              run = begun.number();
+              take(begun);
               return keep(promise);
             });
   }
 
+  private void take(PromiseKeeper.Run begun) {
+    run = begun.number();
+    ownRuns.add(run);
+  }
+
   /**
-   * The pending promise may be there already, if only its reply was lost. But a promise names no
-   * vote, so one for a new term may equally be another process's, which has voted otherwise.
+   * For a record that names no run of this process: one from before this process began, or from the
+   * first feature level. The pending promise may be there already, if only its reply was lost. But
+   * a promise names no vote, so one for a new term may equally be another process's, which has
+   * voted otherwise.
    */
   private boolean mayPassForOwn(Optional<Promise> recorded, Promise pending) {
     boolean sameTerm = kept.isPresent() && kept.get().term() == pending.term();

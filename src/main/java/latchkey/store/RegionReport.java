@@ -8,13 +8,15 @@ import latchkey.wire.Since;
  * What a witness knows of its region. The servers are in order of id.
  *
  * @param ledForMs how long this member has led the witness, and so has been polled
+ * @param ceilingMs the witness's own setting, or 0 at the first feature level
  */
 public record RegionReport(
     Standing standing,
     long markIndex,
     long confirmationAgeMs,
     List<Server> servers,
-    @Since(2) long ledForMs) {
+    @Since(2) long ledForMs,
+    @Since(2) long ceilingMs) {
   /** How much longer until every live server has polled this leader. 0 or less once they have. */
   public long incompleteForMs() {
     return Server.SILENT_MS - ledForMs;

@@ -1,17 +1,23 @@
 package latchkey.store;
 
-import java.util.LinkedHashSet;
+import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
+import latchkey.directory.Applied;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Download;
 import latchkey.feed.Mirror;
+import latchkey.feed.Publisher;
 import latchkey.model.Layout;
 import latchkey.runtime.Gate;
+import latchkey.runtime.HealthLog;
 import latchkey.runtime.Loop;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * How the witness's leader follows the directory, and until when that lets servers serve (P6).
@@ -19,9 +25,19 @@ import org.slf4j.LoggerFactory;
  * <p>A change is saved once two directory members have applied it, so a round that two of them
  * answer reveals every mark that was saved before the round was sent. A lease that ends less than 2
  * s after that send therefore ends before the deadline of any mark that the round missed.
+ *
+ * <p>A committed mark is a fact, whoever tells it. So while rounds find no majority, they also take
+ * marks from the other regions' witnesses, and from directory members below their floors. Those may
+ * lack saved marks, so their answers confirm nothing.
  */
 final class Rounds {
-  private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
+  private static final String CUT =
+      "it hears from no majority of the directory, so its region is cut off";
+  private static final String BEHIND =
+      "it has not caught up with the directory in 10 s, and gives no leases. Its link is slow, or its marks have diverged";
+  private static final String DIVERGED =
+      "its marks have diverged from the directory's, so it gives no leases. See 'Marks that have diverged' in the runbook";
+
   private static final long PERIOD_MS = 250;
   private static final long ROUND_TIMEOUT_MS = 500;
   private static final long LEASE_MS = 1700;
@@ -47,6 +63,11 @@ final class Rounds {
   private final DirectoryClient directory;
   private final String localMember;
   private final Download download;
+  private final Publisher publisher;
+  private final HealthLog health;
+
+  /** Every member that may have marks for this region, and how to fetch from it. */
+  private final Map<String, Download.Fetch> sources = new LinkedHashMap<>();
 
   private long reign = -1;
   private long periods;
@@ -54,13 +75,18 @@ final class Rounds {
   private long finished;
   private int misses;
   private boolean watching;
-  private boolean behind;
+
+  /** In a cut: an index that some source has and the mirror lacks, and since when that is known. */
+  private long owedIndex;
+
+  private long owedSinceMs;
 
   /** {@code progress} must be rechecked whenever the mirror moves. */
   Rounds(
       Surroundings around,
       Replica<StoreCommand> replica,
       Mirror mirror,
+      Publisher publisher,
       Gate progress,
       Runnable onRenewal) {
     this.onRenewal = onRenewal;
@@ -70,10 +96,19 @@ final class Rounds {
     this.progress = progress;
     directory = new DirectoryClient(around);
     localMember = Layout.directoryMember(around.self().region());
+    this.publisher = publisher;
+    health = new HealthLog(loop, around.self().id());
+    directory.members().forEach(member -> sources.put(member, directory::fetch));
+    for (Layout.Region region : around.layout().regions()) {
+      if (!region.name().equals(around.self().region())) {
+        var witness = new StoreClient(around, around.layout().witnessOf(region.name()));
+        witness.members().forEach(member -> sources.put(member, witness::fetch));
+      }
+    }
     download =
         new Download(
             mirror,
-            directory::fetch,
+            (source, want) -> requireNonNull(sources.get(source)).page(source, want),
             page -> replica.submit(new StoreCommand.Accept(page)),
             localMember);
   }
@@ -130,8 +165,8 @@ final class Rounds {
             (applied, failure) -> {
               watching = failure == null && replica.isLeader();
               if (watching) {
-                download.offer(localMember, applied);
-                watchFrom(Math.max(index, applied));
+                download.offer(localMember, applied.index());
+                watchFrom(Math.max(index, applied.index()));
               }
             });
   }
@@ -142,51 +177,91 @@ final class Rounds {
     onRenewal.run();
   }
 
+  /**
+   * A region that knows of marks which it lacks has healed, as far as P6 goes. It gets one long
+   * lease in which to fetch them, and no more.
+   */
+  private long leaseLimitMs(long knownIndex, long nowMs) {
+    if (owedIndex <= mirror.index()) {
+      owedIndex = knownIndex;
+      owedSinceMs = nowMs;
+    }
+    owedIndex = Math.min(owedIndex, knownIndex);
+    return (owedIndex > mirror.index() ? owedSinceMs : nowMs) + LEASE_IN_A_CUT_MS;
+  }
+
   private final class Round {
     final long sentAtMs = loop.monotonicMs();
     final long sentAtGroupMs = replica.nowMs();
     final long sentInReign = replica.reign();
-    final Set<String> silent = new LinkedHashSet<>(directory.members());
+    final Set<String> heard = new HashSet<>();
+    int answers;
+
+    /** The highest index that any source gave. */
     long revealed;
+
+    /** The highest index among the answers that count toward a majority. */
+    long needed;
+
+    boolean contradicted;
 
     void send() {
       for (String member : directory.members()) {
-        directory.applied(member, 0, 0).thenAccept(index -> answered(member, index));
+        directory.applied(member, 0, 0).thenAccept(applied -> answered(member, applied));
+      }
+      // At the first level, a source may run a release that gives its marks to no other region.
+      if (misses > 0 && mirror.level() >= 2) {
+        for (String source : sources.keySet()) {
+          directory.describe(source).thenAccept(status -> told(source, status.markIndex()));
+        }
       }
       loop.schedule(ROUND_TIMEOUT_MS, this::timeUp);
     }
 
     boolean hasMajority() {
-      return silent.size() <= 1;
+      return answers >= 2;
     }
 
-    void answered(String member, long index) {
+    void told(String source, long index) {
+      if (sentInReign == replica.reign()) {
+        heard.add(source);
+        download.offer(source, index);
+        revealed = Math.max(revealed, index);
+      }
+    }
+
+    void answered(String member, Applied applied) {
       if (sentInReign != replica.reign()) {
         return;
       }
+      if (publisher.contradicts(applied.index(), applied.chain())) {
+        contradicted = true;
+        return;
+      }
+      told(member, applied.index());
+      needed = Math.max(needed, applied.index());
       boolean decisive = !hasMajority();
-      silent.remove(member);
-      download.offer(member, index);
-      revealed = Math.max(revealed, index);
+      answers++;
       if (decisive && hasMajority()) {
         misses = 0;
-        long needed = revealed;
+        long index = needed;
         progress
-            .await(() -> mirror.index() >= needed, CATCH_UP_PATIENCE_MS)
+            .await(() -> mirror.index() >= index, CATCH_UP_PATIENCE_MS)
             .thenAccept(this::confirm);
       }
     }
 
     void confirm(boolean caughtUp) {
-      if (!caughtUp && !behind && replica.isLeader()) {
-        LOG.warn(
-            "This region has not caught up with the directory in 10 s, and its leases may lapse");
+      if (sentInReign != replica.reign()) {
+        return;
       }
-      behind = !caughtUp;
-      if (caughtUp && sentInReign == replica.reign()) {
+      if (caughtUp) {
+        health.well();
         replica
             .submit(new StoreCommand.Confirm(sentAtGroupMs))
             .thenRun(() -> renew(sentAtMs + LEASE_MS));
+      } else {
+        health.unwell(BEHIND);
       }
     }
 
@@ -194,10 +269,19 @@ final class Rounds {
       if (sentInReign != replica.reign()) {
         return;
       }
+      if (hasMajority() || revealed > mirror.index()) {
+        sources.keySet().stream().filter(not(heard::contains)).forEach(download::abandon);
+      }
       if (hasMajority()) {
-        silent.forEach(download::abandon);
-      } else if (++misses >= MISSES_FOR_A_CUT) {
-        renew(sentAtMs + (misses >= MISSES_FOR_A_LONG_LEASE ? LEASE_IN_A_CUT_MS : LEASE_MS));
+        return;
+      }
+      misses++;
+      if (contradicted) {
+        health.unwell(DIVERGED);
+      } else if (misses >= MISSES_FOR_A_CUT) {
+        health.unwell(CUT);
+        long leaseMs = misses >= MISSES_FOR_A_LONG_LEASE ? LEASE_IN_A_CUT_MS : LEASE_MS;
+        renew(Math.min(sentAtMs + leaseMs, leaseLimitMs(revealed, sentAtMs)));
       }
     }
   }

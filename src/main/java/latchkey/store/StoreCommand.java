@@ -151,4 +151,8 @@ public sealed interface StoreCommand {
   @Since(2)
   record Inherit(String device, int generation, List<Inherited> pages, boolean last)
       implements StoreCommand {}
+
+  /** A directory member saw this shard commit an entry at this time, and the log has none. */
+  @Since(2)
+  record Lost(long entryMs) implements StoreCommand {}
 }

@@ -24,6 +24,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Gate;
+import latchkey.runtime.HealthLog;
 import org.jspecify.annotations.Nullable;
 
 /** One of a shard's three members. Everything here runs on the loop. */
@@ -40,7 +41,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private final Replica<StoreCommand> replica;
   private final GroupService<StoreRequest> service;
   private final Gate progress;
+  private final Ceiling ceiling;
   private @Nullable Witness witness;
+  private @Nullable RestoreWatch restoreWatch;
   private long indexSeen;
 
   private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
@@ -54,6 +57,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
             around, around.layout().members(shard), replica, StoreRequest.CODEC, this);
     progress = new Gate(around.loop());
     handOvers = new HandOvers(around, shard, replica, state);
+    ceiling = new Ceiling(around, shard, replica, state);
   }
 
   /** Starts a member, and returns what answers its links. Call it from any thread. */
@@ -75,6 +79,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           .start();
     }
     handOvers.start();
+    restoreWatch = new RestoreWatch(around, shard, replica, state);
     replica.start(this::progressed);
   }
 
@@ -84,6 +89,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       progress.recheck();
     }
     handOvers.progressed();
+    ceiling.progressed();
+    requireNonNull(restoreWatch).progressed();
     if (witness != null) {
       witness.progressed();
     }
@@ -96,8 +103,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return switch (request) {
       case StoreRequest.Decide _, StoreRequest.ReadLines _, StoreRequest.ListLogins _ -> server;
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
-      case StoreRequest.Poll _, StoreRequest.Fetch _ ->
-          ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
+      case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
+      case StoreRequest.Fetch _ ->
+          (ownWitness && server) || (shard.isWitness() && caller.kind() == Identity.Kind.STORE);
       case StoreRequest.Report _ -> shard.isWitness() && server;
       case StoreRequest.CountGuess _ -> ownWitness && server;
       case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;
@@ -132,14 +140,21 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   @Override
+  public boolean asksOnlyForFacts(StoreRequest request) {
+    return request instanceof StoreRequest.Fetch;
+  }
+
+  @Override
   public long markIndex() {
     return state.mirror.index();
   }
 
   private CompletableFuture<Object> decide(long markIndex, StoreCommand.FromServer command) {
-    return command instanceof StoreCommand.Redeem redeem
-        ? redeem(markIndex, redeem)
-        : atIndex(markIndex, () -> submitOnceInherited(command));
+    return switch (command) {
+      case StoreCommand.Redeem redeem -> redeem(markIndex, redeem);
+      case StoreCommand.Mint mint -> ceiling.requireWithin().thenCompose(_ -> atIndex(markIndex, () -> submitOnceInherited(mint)));
+      default -> atIndex(markIndex, () -> submitOnceInherited(command));
+    };
   }
 
   private CompletableFuture<Object> submitOnceInherited(StoreCommand.FromServer command) {
@@ -154,7 +169,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     }
     return reach(markIndex)
         .thenCompose(
-            caughtUp -> caughtUp ? submitOnceInherited(redeem) : replica.submit(redeem.unsure()));
+            caughtUp -> caughtUp && ceiling.backs(redeem.standing()) ? submitOnceInherited(redeem) : replica.submit(redeem.unsure()));
   }
 
   /**
@@ -191,13 +206,24 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   /** Another shard takes its marks from the witness, through its own log. It needs no lease. */
   private final class WhileLeading implements Follower.Owner {
+    private final HealthLog divergence = new HealthLog(around.loop(), around.self().id());
+
     @Override
     public CompletableFuture<?> accept(Page page) {
       return replica.submit(new StoreCommand.Accept(page));
     }
 
     @Override
-    public void renewed(Renewal renewal, long sentAtMs) {}
+    public void renewed(Renewal renewal, long sentAtMs) {
+      divergence.well();
+      ceiling.renewed(renewal, sentAtMs);
+    }
+
+    @Override
+    public void diverged() {
+      divergence.unwell(
+          "its marks have diverged from its witness's. See 'Marks that have diverged' in the runbook");
+    }
 
     @Override
     public Standing standing() {

@@ -20,6 +20,7 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   final Mirror mirror = new Mirror();
   final Tokens tokens = new Tokens(mirror, this::lines);
+  final Outages outages = new Outages();
   private final PromiseKeeper promises = new PromiseKeeper();
   private final Predicate<Place> isHome;
   private Lines lines = new FirstLevelLines(mirror);
@@ -53,6 +54,9 @@ final class StoreState implements StateMachine<StoreCommand> {
   @Override
   public void advance(long nowMs) {
     this.nowMs = nowMs;
+    if (level() >= 2) {
+      outages.noteEntry(nowMs);
+    }
     tokens.expire(nowMs, EXPIRY_BUDGET);
     lines.advance(nowMs, tokens.oldestUnspent());
   }
@@ -66,16 +70,31 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Inherit inherit ->
           ((CountedLines) lines).inherit(inherit, tokens.newestMint(), nowMs);
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
-      case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep));
+      case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep, level()));
       case StoreCommand.Accept(Page page) -> done(() -> accept(page));
       case StoreCommand.Confirm(long sentAtMs) ->
           done(() -> confirmedAtMs = Math.max(confirmedAtMs, sentAtMs));
+      case StoreCommand.Lost(long entryMs) ->
+          outages.cover(entryMs) ? done(this::allowForLostState) : Done.DONE;
     };
   }
 
-  /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
   @Override
   public void enterEra(long era) {
+    allowForLostState();
+  }
+
+  /** The directory member's disk may have gone back together with this record of it. */
+  @Override
+  public void enterStretch() {
+    if (level() >= 2) {
+      promises.forget();
+    }
+  }
+
+  /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
+  private void allowForLostState() {
+    outages.clear();
     tokens.dropUnspent();
     if (lines instanceof CountedLines counted) {
       counted.shells.stateLost(nowMs);
@@ -101,7 +120,8 @@ final class StoreState implements StateMachine<StoreCommand> {
         mirror.freeze(),
         tokens.freeze(),
         lines.freeze(),
-        promises.freeze());
+        promises.freeze(),
+        outages.freeze());
   }
 
   @Override
@@ -119,6 +139,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       lines = counted;
     }
     promises.restore(in);
+    outages.restore(in, version - 1);
     migrateIfDue();
   }
 

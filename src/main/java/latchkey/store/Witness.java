@@ -48,7 +48,7 @@ final class Witness {
     this.state = state;
     publisher = Publisher.of(state.mirror, loop);
     news = new Gate(loop);
-    rounds = new Rounds(around, replica, state.mirror, progress, this::progressed);
+    rounds = new Rounds(around, replica, state.mirror, publisher, progress, this::progressed);
     rounds.start();
   }
 
@@ -124,7 +124,7 @@ final class Witness {
             confirmationAgeMs() >= ceilingMs,
             rounds.isCut(confirmationAgeMs()));
     return new RegionReport(
-        standing, state.mirror.index(), confirmationAgeMs(), listed, now - ledSinceMs);
+        standing, state.mirror.index(), confirmationAgeMs(), listed, now - ledSinceMs, ceilingMs);
   }
 
   private long confirmationAgeMs() {

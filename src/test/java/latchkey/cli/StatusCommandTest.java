@@ -25,6 +25,7 @@ class StatusCommandTest {
             "central: stale, mark index 0, never confirmed",
             "east: unreachable",
             "Feature level 1. Level 2 is due: once every process runs the new release, run 'latchkey upgrade'.",
+            "The directory has no majority that this server can reach, so it can save no mark or change, and sign in no code.",
             "Seen from west-server-0.");
   }
 }

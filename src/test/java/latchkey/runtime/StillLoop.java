@@ -3,10 +3,16 @@ package latchkey.runtime;
 /** Runs tasks at once, on clocks that stand still. A timer runs only when the test says. */
 public final class StillLoop implements Loop {
   private final long wallMs;
+  private long monotonicMs;
   private Runnable newestTimer;
 
   public StillLoop(long wallMs) {
     this.wallMs = wallMs;
+  }
+
+  /** Moves the monotonic clock, and runs nothing. */
+  public void skip(long ms) {
+    monotonicMs += ms;
   }
 
   public void runNewestTimer() {
@@ -26,7 +32,7 @@ public final class StillLoop implements Loop {
 
   @Override
   public long monotonicMs() {
-    return 0;
+    return monotonicMs;
   }
 
   @Override

@@ -22,6 +22,7 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import latchkey.consensus.Position;
 import latchkey.consensus.Promise;
 import latchkey.simulation.world.History;
@@ -59,6 +60,28 @@ class MembersTest {
     world.runFor(ofSeconds(10));
 
     assertThat(world.region(WEST).revoke(BOB)).isEqualTo(SAVED);
+  }
+
+  @InWorlds
+  void norDoesItAfterTheReplyToANewTermsPromiseWasLost(long seed) {
+    var world = World.threeRegions(seed);
+    Member member = world.directory().getFirst();
+    var record = member.anotherRunsRecord();
+    record.begin().thenCompose(_ -> record.write(new Promise(98, new Position(98, 1))));
+    world.runFor(ofSeconds(2));
+    var promise = new Promise(99, new Position(98, 1));
+    var unanswered = record.write(promise);
+    member.process().execute(() -> member.machine().setUnplugged(true));
+    world.runUntil(unanswered::isCompletedExceptionally);
+    member.machine().setUnplugged(false);
+    var late = member.anotherRunsRecord().begin();
+    world.runFor(ofSeconds(2));
+    assertThat(late).isCompletedWithValue(Optional.of(promise));
+
+    var again = record.write(promise);
+    world.runFor(ofSeconds(2));
+
+    assertThat(again).isCompleted();
   }
 
   @InWorlds

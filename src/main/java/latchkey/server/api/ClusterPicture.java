@@ -33,8 +33,9 @@ record ClusterPicture(Layout layout, Settings settings, Survey survey) {
       return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes);
     }
     report.servers().stream().map(ClusterPicture::server).forEach(nodes::add);
-    long ceilingLeftMs =
-        Math.max(0, settings.stalenessCeiling().toMillis() - report.confirmationAgeMs());
+    long ceilingMs =
+        report.ceilingMs() > 0 ? report.ceilingMs() : settings.stalenessCeiling().toMillis();
+    long ceilingLeftMs = Math.max(0, ceilingMs - report.confirmationAgeMs());
     return new ClusterReply.Region(
         name,
         report.standing().label(),

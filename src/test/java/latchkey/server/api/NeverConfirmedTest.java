@@ -45,7 +45,18 @@ class NeverConfirmedTest {
     assertThat(seenWithAge(aYearMs).confirmationAgeMs()).isEqualTo(aYearMs);
   }
 
+  @Test
+  void aRegionsTimeLeftCountsToItsOwnCeilingIfItNamesOne() {
+    assertThat(seenWith(1000, 60_000).ceilingLeftMs()).isEqualTo(59_000);
+    assertThat(seenWith(1000, 0).ceilingLeftMs())
+        .isEqualTo(SETTINGS.stalenessCeiling().toMillis() - 1000);
+  }
+
   private static ClusterReply.Region seenWithAge(long ageMs) {
+    return seenWith(ageMs, 0);
+  }
+
+  private static ClusterReply.Region seenWith(long ageMs, long ceilingMs) {
     var layout =
         new Layout(
             List.of(
@@ -54,7 +65,8 @@ class NeverConfirmedTest {
                 new Layout.Region("east", 1)));
     var survey =
         new Survey(
-            Map.of(), Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0)));
+            Map.of(),
+            Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs)));
     return new ClusterPicture(layout, SETTINGS, survey)
         .seenFrom("east-server-0", Level.NEWEST)
         .regions()

@@ -59,7 +59,7 @@ public final class MemberDisk implements Disk {
     return snapshot;
   }
 
-  long snapshotIndex() {
+  public long snapshotIndex() {
     return snapshot.position().index();
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import latchkey.consensus.Position;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
@@ -92,6 +93,10 @@ public final class RaftModel implements ReplicatedLog {
   @Override
   public String waitingFor() {
     return floor.waitingFor();
+  }
+
+  public CompletableFuture<Void> vouchForDisk(Consumer<String> audit) {
+    return floor.vouchForDisk(audit);
   }
 
   boolean leads(long term) {

@@ -87,6 +87,10 @@ public final class Member extends Node {
     return new PromiseInWitness(around());
   }
 
+  public long snapshotIndex() {
+    return disk.snapshotIndex();
+  }
+
   public void backUp() {
     backup = disk.copy();
   }
@@ -107,7 +111,17 @@ public final class Member extends Node {
     start();
   }
 
-  /** What its overrides wrote to the audit log. */
+  /** Tells its group's check that whatever this disk lacks is meant to be lost. */
+  public void giveUpLaterEntries() {
+    group.giveUpEntriesBeyond(disk);
+  }
+
+  /** An operator says that its disk was not restored. */
+  public CompletableFuture<Void> vouchForDisk() {
+    return log.vouchForDisk(overrides::add);
+  }
+
+  /** What operators' overrides and words wrote to the audit log. */
   public List<String> overrides() {
     return overrides;
   }

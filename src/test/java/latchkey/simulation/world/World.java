@@ -29,7 +29,8 @@ public final class World {
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.LeaderSearch", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.GroupClock", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.server.snapshot", "error");
-    System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.Rounds", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.RestoreWatch", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.runtime.HealthLog", "error");
   }
 
   private final Scheduler scheduler;

@@ -1,0 +1,81 @@
+package latchkey.store;
+
+import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.Replica;
+import latchkey.consensus.Surroundings;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Standing;
+import latchkey.runtime.Gate;
+import latchkey.runtime.Loop;
+
+/**
+ * Whether a shard's own region is past the ceiling, as its leader knows it.
+ *
+ * <p>A refusal for staleness spends the token (P2). Just after a heal that would spend tokens that
+ * were minted a moment before, by servers of other regions. So a stale region takes no token, and a
+ * region that has caught up lets no lagging server spend one.
+ */
+final class Ceiling {
+  /** Enough for the round that follows a heal. */
+  private static final long HOLD_MS = 1000;
+
+  private final Loop loop;
+  private final long ceilingMs;
+  private final boolean ofWitness;
+  private final Replica<StoreCommand> replica;
+  private final StoreState state;
+  private final Gate confirmations;
+
+  // Another shard has these from its witness. The time is on the monotonic clock.
+  private long confirmedAtMs;
+  private long toldInReign = -1;
+
+  Ceiling(
+      Surroundings around, Layout.Shard shard, Replica<StoreCommand> replica, StoreState state) {
+    loop = around.loop();
+    ceilingMs = around.settings().stalenessCeiling().toMillis();
+    ofWitness = shard.isWitness();
+    this.replica = replica;
+    this.state = state;
+    confirmations = new Gate(loop);
+  }
+
+  void renewed(Renewal renewal, long sentAtMs) {
+    confirmedAtMs = sentAtMs - renewal.confirmationAgeMs();
+    toldInReign = replica.reign();
+    progressed();
+  }
+
+  void progressed() {
+    if (!isPassed()) {
+      confirmations.recheck();
+    }
+  }
+
+  /** Fails with {@link Refusal#STALE} unless the region is within the ceiling, or soon will be. */
+  CompletableFuture<Void> requireWithin() {
+    return confirmations
+        .await(() -> !isPassed(), HOLD_MS)
+        .thenAccept(
+            within -> {
+              if (!within) {
+                throw new Refused(
+                    Refusal.STALE,
+                    "The device's region has been cut off for too long. It serves again once it has caught up.");
+              }
+            });
+  }
+
+  /** Whether a server of this standing may have a token decided by it. */
+  boolean backs(Standing standing) {
+    return standing != Standing.STALE || isPassed();
+  }
+
+  private boolean isPassed() {
+    return ofWitness
+        ? replica.nowMs() - state.confirmedAtMs() >= ceilingMs
+        : toldInReign == replica.reign() && loop.monotonicMs() - confirmedAtMs >= ceilingMs;
+  }
+}

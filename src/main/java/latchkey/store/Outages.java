@@ -1,0 +1,70 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+
+/**
+ * The latest spans of group time in which a shard's log has no entry.
+ *
+ * <p>A power loss and a restore both leave such a span. But if anyone saw the shard commit an entry
+ * inside one, that entry has been lost since, which no power loss can do.
+ */
+final class Outages {
+  /** The times of two entries that follow each other in the log. */
+  private record Outage(long fromMs, long toMs) {}
+
+  /** Longer than an idle log's ticks and most elections, and far shorter than any restore. */
+  private static final long SHORTEST_MS = 1000;
+
+  private static final int MAX_KEPT = 64;
+  private static final Codec<Outage> CODEC = Codec.of(Outage.class);
+
+  private final Deque<Outage> outages = new ArrayDeque<>();
+  private long lastEntryMs;
+
+  /** The time of the newest entry, or 0. */
+  long lastEntryMs() {
+    return lastEntryMs;
+  }
+
+  void noteEntry(long timeMs) {
+    if (lastEntryMs != 0 && timeMs - lastEntryMs >= SHORTEST_MS) {
+      if (outages.size() == MAX_KEPT) {
+        outages.removeFirst();
+      }
+      outages.addLast(new Outage(lastEntryMs, timeMs));
+    }
+    lastEntryMs = timeMs;
+  }
+
+  /** Whether this log surely has no entry of this time. */
+  boolean cover(long timeMs) {
+    return outages.stream().anyMatch(outage -> outage.fromMs() < timeMs && timeMs < outage.toMs());
+  }
+
+  /** For when the shard has allowed for whatever it may have lost so far. */
+  void clear() {
+    outages.clear();
+  }
+
+  FrozenPart freeze() {
+    FrozenPart frozen =
+        FrozenPart.all(FrozenPart.ofLongs(lastEntryMs), FrozenPart.of(CODEC, outages));
+    return (out, level) -> {
+      if (level >= 2) {
+        frozen.writeTo(out, level);
+      }
+    };
+  }
+
+  void restore(DataInputStream in, int level) throws IOException {
+    lastEntryMs = level >= 2 ? in.readLong() : 0;
+    outages.clear();
+    outages.addAll(level >= 2 ? CODEC.readAll(in) : List.of());
+  }
+}

@@ -1,0 +1,238 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
+import static latchkey.simulation.world.Outcome.NO_LEASE;
+import static latchkey.simulation.world.Outcome.NO_MAJORITY;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.SIGNED_IN;
+import static latchkey.simulation.world.Outcome.UNKNOWN_TOKEN;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.BOB;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.model.Platform;
+import latchkey.model.Standing;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** A whole region that comes back from backups, and one that only lost power (P3, P5, P11). */
+class RestoresTest {
+  @InWorlds
+  void aRestoredRegionLosesNoMarkAndNoSpentCode(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(EAST).logIn(BOB, Population.device(EAST, Platform.IOS));
+    var code = world.code(ALICE, 1);
+    var replay = new History.Code(ALICE, code.step(), 0);
+
+    restoreWestBesideALaggingEast(
+        world,
+        () -> {
+          assertThat(world.region(CENTRAL).trySignIn(code)).isEqualTo(SIGNED_IN);
+          assertThat(world.region(CENTRAL).revoke(BOB)).isEqualTo(SAVED);
+        });
+
+    assertThat(directoryMemberOf(world, WEST).status().waitingFor())
+        .get()
+        .asString()
+        .contains("no promise record", "central-directory");
+    assertThat(world.region(EAST).trySignIn(replay)).isEqualTo(NO_MAJORITY);
+    world.heal();
+    world.runFor(ofSeconds(10));
+    assertThat(world.region(WEST).trySignIn(replay)).isEqualTo(BAD_CREDENTIALS);
+    assertThat(shell.run("show version")).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aCrashRightAfterTheRestoreDoesNotMakeTheWitnessTrustItsDisks(long seed) {
+    var world = World.threeRegions(seed);
+    List<Member> witness = world.witness(WEST);
+    backUp(world, WEST);
+    world.cutOff(CENTRAL);
+    restore(world, WEST);
+
+    witness.forEach(Node::start);
+    world.runUntil(
+        () ->
+            witness.stream()
+                .noneMatch(it -> it.status().waitingFor().orElse("").contains("promise record")));
+    world.nodes(WEST).forEach(Node::restart);
+    world.runFor(ofSeconds(15));
+
+    assertThat(witness).allMatch(Member::isReady);
+    assertThat(world.region(EAST).revoke(BOB)).isEqualTo(NO_MAJORITY);
+  }
+
+  @InWorlds
+  void aPowerLossDuringACutNeedsAnOperatorsWordAndThenCostsNothing(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var shell = west.logIn(ALICE, ROUTER);
+    var unspent = west.connect(west.signIn(BACKUP), ROUTER);
+    Member member = directoryMemberOf(world, WEST);
+    world.cutOff(CENTRAL);
+    cutPower(world, WEST);
+    world.runFor(ofSeconds(3));
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+    assertThat(world.region(EAST).revoke(BOB)).isEqualTo(NO_MAJORITY);
+    assertThat(member.status().waitingFor()).get().asString().contains("latchkey vouch");
+
+    var vouched = member.vouchForDisk();
+    world.runFor(ofSeconds(8));
+
+    assertThat(vouched).isCompleted();
+    assertThat(member.overrides()).singleElement().asString().contains("central-directory");
+    assertThat(world.region(EAST).revoke(BOB)).isEqualTo(SAVED);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+    assertThat(unspent.redeem()).isEqualTo(ACCEPTED);
+  }
+
+  @InWorlds
+  void restartsWithOneRebootDuringACutNeedNoOperator(long seed) {
+    var world = World.threeRegions(seed);
+    world.cutOff(CENTRAL);
+    world.nodes(WEST).forEach(Node::kill);
+    world.witness(WEST).getFirst().cutPower();
+    directoryMemberOf(world, WEST).cutPower();
+
+    world.witness(WEST).reversed().forEach(Node::start);
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+
+    assertThat(world.region(EAST).revoke(BOB)).isEqualTo(SAVED);
+  }
+
+  @InWorlds
+  void everyShardOfARestoredRegionLearnsOfItAndNoSpentTokenComesBack(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+    List<Shell> shells =
+        Population.PLATFORMS.stream()
+            .map(platform -> west.connect(job, Population.device(WEST, platform)))
+            .toList();
+    backUp(world, WEST);
+    shells.forEach(shell -> assertThat(shell.redeem()).isEqualTo(ACCEPTED));
+    world.runFor(ofSeconds(1));
+
+    restore(world, WEST);
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(10));
+
+    shells.forEach(shell -> assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN));
+    assertThat(west.logIn(DEPLOY, ROUTER).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aRegionRestoredInsideACutLearnsOfItAtTheHeal(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var shell = west.connect(west.signIn(BACKUP), ROUTER);
+    backUp(world, WEST);
+    assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+    world.runFor(ofSeconds(1));
+    restore(world, WEST);
+    world.cutOff(WEST);
+    for (int start = 0; start < 2; start++) {
+      world.nodes(WEST).forEach(Node::restart);
+      world.runFor(ofSeconds(15));
+    }
+
+    world.heal();
+    world.runFor(ofSeconds(5));
+
+    assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN);
+  }
+
+  @InWorlds
+  void afterAFalseWordARegionWhoseMarksHaveDivergedRefuses(long seed) {
+    var world = World.threeRegions(seed);
+    var central = world.region(CENTRAL);
+    var shell = central.logIn(DEPLOY, Population.device(CENTRAL, Platform.IOS));
+    restoreWestBesideALaggingEast(world, () -> assertThat(central.revoke(BOB)).isEqualTo(SAVED));
+    Member lost = directoryMemberOf(world, CENTRAL);
+    lost.wipe();
+    directoryMemberOf(world, WEST).giveUpLaterEntries();
+    directoryMemberOf(world, WEST).vouchForDisk();
+    world.runFor(ofSeconds(8));
+    assertThat(world.region(EAST).revoke(DEPLOY)).isEqualTo(SAVED);
+    assertThat(world.region(EAST).server().status().markIndex())
+        .isEqualTo(central.server().status().markIndex());
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+    assertThat(shell.run("show version")).isEqualTo(NO_LEASE);
+
+    long index = central.server().status().markIndex();
+    assertThat(world.region(EAST).revoke(ALICE)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(10));
+    assertThat(central.server().status().markIndex()).isEqualTo(index);
+    assertThat(shell.run("show version")).isEqualTo(NO_LEASE);
+    assertThat(world.region(EAST).server().status().standing()).isEqualTo(Standing.CURRENT);
+  }
+
+  /** Only central and west get the write. West then forgets it, and can reach only east. */
+  private static void restoreWestBesideALaggingEast(World world, Runnable write) {
+    backUp(world, WEST);
+    world.cutOff(EAST);
+    world.runFor(ofSeconds(6));
+    write.run();
+    restore(world, WEST);
+    // Long enough for all that waits in buffers on the way to east to be given up.
+    world.cutOff(CENTRAL);
+    world.runFor(ofSeconds(21));
+    world.network().mend(WEST.number(), EAST.number());
+    world.network().mend(EAST.number(), WEST.number());
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+  }
+
+  private static void backUp(World world, Region region) {
+    world.runFor(ofSeconds(1));
+    membersOf(world, region).forEach(Member::backUp);
+  }
+
+  private static void restore(World world, Region region) {
+    cutPower(world, region);
+    world.servers(region).forEach(server -> server.snapshots().files.clear());
+    for (Member member : membersOf(world, region)) {
+      member.rollBack();
+      if (!world.directory().contains(member)) {
+        member.giveUpLaterEntries();
+      }
+    }
+    world.runFor(ofSeconds(2));
+  }
+
+  private static void cutPower(World world, Region region) {
+    world.servers(region).forEach(Node::kill);
+    membersOf(world, region).forEach(Member::cutPower);
+  }
+
+  private static List<Member> membersOf(World world, Region region) {
+    return world.groups().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.region() == region)
+        .toList();
+  }
+
+  private static Member directoryMemberOf(World world, Region region) {
+    return world.directory().get(region.number());
+  }
+}
