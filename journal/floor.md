@@ -71,3 +71,5 @@ we had never asked what a late *begin* does. 20,000 earlier seeds had not found 
 Our first version also took the record for its own if it equalled the pending promise, whose reply might have been lost. A separate model
 review showed that a promise names no vote, so two live processes could each vote in one term. That is now accepted only within a term. A lost
 reply to a new term's promise, together with a late begin, therefore still silences a member until it restarts.
+
+That last gap is now closed. The witness notes which run made the promise, so a member can recognise its own record by that, whatever the term.

@@ -59,20 +59,26 @@ final class Terminal {
   }
 
   Answer run(LabFile.Server server, String command) {
+    try {
+      AuthorizationReply reply = authorize(server, command);
+      return reply.status() == AuthorizationReply.Status.PASS_ADD
+          ? Answer.YES
+          : Answer.saying(reply.message());
+    } catch (IOException | MalformedPacketException e) {
+      return Answer.none(e);
+    }
+  }
+
+  AuthorizationReply authorize(LabFile.Server server, String command)
+      throws IOException, MalformedPacketException {
     var arguments = new ArrayList<>(List.of("service=shell"));
     for (String word : (command + " <cr>").split(" ", -1)) {
       arguments.add((arguments.size() == 1 ? "cmd=" : "cmd-arg=") + word);
     }
     var request = new AuthorizationRequest(caller, new Arguments(arguments));
     try (Socket socket = connect(server)) {
-      var reply =
-          (AuthorizationReply)
-              exchange(socket, Header.opening(request, RANDOM.nextInt(), false), request);
-      return reply.status() == AuthorizationReply.Status.PASS_ADD
-          ? Answer.YES
-          : Answer.saying(reply.message());
-    } catch (IOException | MalformedPacketException e) {
-      return Answer.none(e);
+      return (AuthorizationReply)
+          exchange(socket, Header.opening(request, RANDOM.nextInt(), false), request);
     }
   }
 

@@ -28,6 +28,7 @@ import latchkey.radius.Code;
 import latchkey.radius.MalformedPacketException;
 import latchkey.radius.Packet;
 import latchkey.radius.Secret;
+import latchkey.tacacs.AuthorizationReply;
 
 /** Logs a lab's jobs in to its devices, each through the first server of the device's region. */
 public final class TestFleet implements AutoCloseable {
@@ -60,6 +61,18 @@ public final class TestFleet implements AutoCloseable {
             port,
             null,
             null);
+    put(it, spec);
+  }
+
+  /** Returns once the device's region knows that. */
+  public void setNoFallback(LabFile.Device it) {
+    put(
+        it,
+        DeviceSpec.of(it.name(), it.address(), it.platform(), it.region(), List.of(), it.secret())
+            .withNoFallback(true));
+  }
+
+  private void put(LabFile.Device it, DeviceSpec spec) {
     var change =
         ChangesRequest.upserting(
             Client.newRequestId(), List.of(), List.of(spec), List.of(), List.of());
@@ -86,6 +99,12 @@ public final class TestFleet implements AutoCloseable {
 
   public String run(String job, LabFile.Device device, String port, String command) {
     return new Terminal(device, job, port).run(home(device), command).word();
+  }
+
+  public AuthorizationReply.Status authorize(
+      String job, LabFile.Device device, String port, String command)
+      throws IOException, latchkey.tacacs.MalformedPacketException {
+    return new Terminal(device, job, port).authorize(home(device), command).status();
   }
 
   /** Returns the Access-Accept's Class, or empty. */
