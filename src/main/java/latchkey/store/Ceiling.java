@@ -54,7 +54,9 @@ final class Ceiling {
     }
   }
 
-  /** Fails with {@link Refusal#STALE} unless the region is within the ceiling, or soon will be. */
+  /**
+   * Fails with {@link Refusal#NO_STORE} unless the region is within the ceiling, or soon will be.
+   */
   CompletableFuture<Void> requireWithin() {
     return confirmations
         .await(() -> !isPassed(), HOLD_MS)
@@ -62,7 +64,7 @@ final class Ceiling {
             within -> {
               if (!within) {
                 throw new Refused(
-                    Refusal.STALE,
+                    Refusal.NO_STORE,
                     "The device's region has been cut off for too long. It serves again once it has caught up.");
               }
             });

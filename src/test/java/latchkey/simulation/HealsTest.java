@@ -4,10 +4,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.MINTED;
+import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
-import static latchkey.simulation.world.Outcome.STALE;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Region.CENTRAL;
@@ -133,7 +133,7 @@ class HealsTest {
     world.runFor(ofSeconds(3));
 
     for (Platform platform : Population.PLATFORMS) {
-      assertThat(west.tryMint(job, Population.device(EAST, platform))).isEqualTo(STALE);
+      assertThat(west.tryMint(job, Population.device(EAST, platform))).isEqualTo(NO_STORE);
     }
     world.heal();
     world.runFor(ofSeconds(1));
