@@ -29,7 +29,8 @@ stale region's shard. The device then asked a local server that had not yet hear
 | Refuse the mint while the device's region is stale | A server can lag behind its own shard |
 
 We took the third, with a hold of 1 s for the confirmation, and closed its gap: the shard's leader treats a `stale` server as `unsure`
-unless the shard's own region is stale too. That answer decides nothing, so the device gets ERROR, asks again, and the token is still good. Both checks are the leader's own,
+unless the shard's own region is stale too. That answer decides nothing, so the token stays good. Our first version passed it on as ERROR, and 3 of about 5,400 random
+runs saw that in a calm region. The server now asks again for up to 1.5 s, as it waits for a lease. Both checks are the leader's own,
 so the log did not change. `HealsTest` mints 40 tokens across such a heal, with one slow server.
 
 ## ERROR for devices with no fallback

@@ -128,7 +128,8 @@ public final class Image {
         Codec.levelOf(first.bytes()),
         editor.done().with(Lineages.of(lineages, vacated)),
         marks,
-        staged, head.chain());
+        staged,
+        head.chain());
   }
 
   private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Lease {
   /** Times are on this process's monotonic clock. */
   private record Terms(long endMs, long confirmedAtMs, boolean cut, long timeOffsetMs) {}
+
+  private static final long ASK_AGAIN_MS = 200;
 
   private final Loop loop;
   private final long ceilingMs;
@@ -62,6 +66,27 @@ final class Lease {
     return renewals
         .await(() -> standing() != Standing.UNSURE, timeoutMs)
         .thenApply(_ -> standing());
+  }
+
+  /**
+   * Asks a shard under this server's standing, once that is known or at the deadline. A shard whose
+   * region has caught up decides nothing for a stale server, which is about to hear the same news.
+   * So it is asked again until the deadline. Call it on the loop.
+   */
+  <T> CompletableFuture<T> askUnder(long deadlineMs, Function<Standing, CompletableFuture<T>> ask) {
+    return await(deadlineMs - loop.monotonicMs())
+        .thenCompose(
+            standing ->
+                ask.apply(standing)
+                    .exceptionallyCompose(
+                        failure ->
+                            standing == Standing.STALE
+                                    && Refused.reasonOf(failure) == Refusal.NO_LEASE
+                                    && loop.monotonicMs() + ASK_AGAIN_MS < deadlineMs
+                                ? renewals
+                                    .await(() -> standing() != Standing.STALE, ASK_AGAIN_MS)
+                                    .thenCompose(_ -> askUnder(deadlineMs, ask))
+                                : failedFuture(failure)));
   }
 
   /** Fails with {@link Refused} unless this server may serve by then. Call it on the loop. */

@@ -105,8 +105,8 @@ public final class Logins {
     long lifetimeMs = core.settings.loginLifetime().toMillis();
     // Even with no lease the shard is asked, since a receipt may hold the answer.
     return core.lease
-        .await(Core.HOLD_MS)
-        .thenCompose(
+        .askUnder(
+            startMs + Core.HOLD_MS,
             standing -> {
               var redeem =
                   new StoreCommand.Redeem(

@@ -152,7 +152,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private CompletableFuture<Object> decide(long markIndex, StoreCommand.FromServer command) {
     return switch (command) {
       case StoreCommand.Redeem redeem -> redeem(markIndex, redeem);
-      case StoreCommand.Mint mint -> ceiling.requireWithin().thenCompose(_ -> atIndex(markIndex, () -> submitOnceInherited(mint)));
+      case StoreCommand.Mint mint ->
+          ceiling
+              .requireWithin()
+              .thenCompose(_ -> atIndex(markIndex, () -> submitOnceInherited(mint)));
       default -> atIndex(markIndex, () -> submitOnceInherited(command));
     };
   }
@@ -169,7 +172,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     }
     return reach(markIndex)
         .thenCompose(
-            caughtUp -> caughtUp && ceiling.backs(redeem.standing()) ? submitOnceInherited(redeem) : replica.submit(redeem.unsure()));
+            caughtUp ->
+                caughtUp && ceiling.backs(redeem.standing())
+                    ? submitOnceInherited(redeem)
+                    : replica.submit(redeem.unsure()));
   }
 
   /**

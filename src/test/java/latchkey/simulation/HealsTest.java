@@ -20,6 +20,7 @@ import java.util.Map;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.model.Standing;
+import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Population;
@@ -97,7 +98,7 @@ class HealsTest {
     laggard.machine().setSlowness(400);
 
     world.heal();
-    var shells = new ArrayList<Shell>();
+    var firstTries = new ArrayList<Attempt<?>>();
     for (int number = 0; number < 40; number++) {
       Platform platform = Population.PLATFORMS.get(number % Population.PLATFORMS.size());
       var mint = world.history().mint(west.server(), job, Population.device(EAST, platform));
@@ -108,15 +109,14 @@ class HealsTest {
               5000,
               () -> {
                 Shell shell = world.history().shell(server, mint, port, port);
-                shell.redeemAt(server);
-                shells.add(shell);
+                firstTries.add(shell.redeemAt(server));
               });
       world.runFor(ofMillis(20));
     }
     laggard.machine().setSlowness(0);
     world.runFor(ofSeconds(5));
 
-    assertThat(shells).hasSize(40).allSatisfy(it -> assertThat(it.redeem()).isEqualTo(ACCEPTED));
+    assertThat(firstTries).hasSize(40).extracting(Attempt::outcome).containsOnly(ACCEPTED);
   }
 
   @InWorlds
