@@ -17,6 +17,7 @@ public final class Relay implements AutoCloseable {
   private final AtomicInteger changes = new AtomicInteger();
   private volatile InetSocketAddress target;
   private volatile boolean cut;
+  private volatile boolean losesReplies;
   private volatile long delayMs;
   private volatile long roundTripMs;
 
@@ -42,6 +43,11 @@ public final class Relay implements AutoCloseable {
   public void cut() {
     cut = true;
     changes.incrementAndGet();
+  }
+
+  /** For good, on every connection. */
+  public void loseReplies() {
+    losesReplies = true;
   }
 
   public void heal() {
@@ -71,17 +77,17 @@ public final class Relay implements AutoCloseable {
         var far = new Socket(target.getAddress(), target.getPort())) {
       near.setTcpNoDelay(true);
       far.setTcpNoDelay(true);
-      run(() -> pump(far, near, born));
-      pump(near, far, born);
+      run(() -> pump(far, near, born, true));
+      pump(near, far, born, false);
     }
   }
 
-  private void pump(Socket from, Socket to, int born) throws IOException {
+  private void pump(Socket from, Socket to, int born, boolean replies) throws IOException {
     try (to;
         var wire = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
       byte[] buffer = new byte[65536];
       for (int n; (n = from.getInputStream().read(buffer)) > 0; ) {
-        if (!cut && changes.get() == born) {
+        if (!cut && changes.get() == born && !(replies && losesReplies)) {
           byte[] bytes = Arrays.copyOf(buffer, n);
           Callable<Void> deliver =
               () -> {

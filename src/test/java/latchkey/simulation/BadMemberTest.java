@@ -47,6 +47,11 @@ class BadMemberTest {
   }
 
   @InWorlds
+  void aLeaderThatIsHeardButHearsNobodyIsReplaced(long seed) {
+    assertReplacedInTime(seed, machine -> machine.isolate(_ -> true, false, true));
+  }
+
+  @InWorlds
   void serversThatCannotReachTheLeaderGoThroughAFollowerUntilTheyCan(long seed) {
     for (List<Boolean> muteAndDeaf :
         List.of(List.of(true, true), List.of(true, false), List.of(false, true))) {

@@ -5,12 +5,14 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import latchkey.consensus.Position;
 import latchkey.consensus.ReplicatedLog.Listener;
 import latchkey.consensus.disk.Snapshot;
@@ -35,7 +37,11 @@ final class Applier extends StateMachineAdapter {
   private final Resignation resignation;
   private final Semaphore room = new Semaphore(MAX_EVENTS_QUEUED);
   private volatile @Nullable Listener listener;
+  private volatile LongConsumer onMajorityLost = _ -> {};
   private volatile Position reached = Position.START;
+
+  /** Belongs to JRaft's thread. */
+  private long ledTerm;
 
   // These two belong to the loop, and change in step with what the listener is told.
   private @Nullable String leader;
@@ -58,6 +64,11 @@ final class Applier extends StateMachineAdapter {
 
   void drive(Listener driven) {
     listener = driven;
+  }
+
+  /** The action is given each term that this member stops leading for want of answers. */
+  void onMajorityLost(LongConsumer action) {
+    onMajorityLost = action;
   }
 
   /** The last position that was passed on. */
@@ -123,6 +134,7 @@ final class Applier extends StateMachineAdapter {
     if (resignation.covers(term)) {
       return;
     }
+    ledTerm = term;
     LOG.info("{} leads in term {}", self, term);
     pass(
         driven -> {
@@ -137,6 +149,9 @@ final class Applier extends StateMachineAdapter {
   @Override
   public void onLeaderStop(Status why) {
     LOG.info("{} stops leading: {}", self, why.getErrorMsg());
+    if (why.getRaftError() == RaftError.ERAFTTIMEDOUT && !resignation.covers(ledTerm)) {
+      onMajorityLost.accept(ledTerm);
+    }
     pass(_ -> stopLeading());
   }
 

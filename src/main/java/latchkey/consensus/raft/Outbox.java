@@ -3,6 +3,7 @@ package latchkey.consensus.raft;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -28,6 +29,8 @@ record Outbox(
     Health health,
     Resignation resignation,
     Precedence precedence) {
+  private static final long URGE_TIMEOUT_MS = 500;
+
   /** The outcome arrives later and on the loop, never within JRaft's call and under its locks. */
   void send(String to, Message request, long timeoutMs, BiConsumer<Message, Throwable> outcome) {
     if (request instanceof AppendEntriesRequest append) {
@@ -39,6 +42,18 @@ record Outbox(
             (allowed(request) ? call(to, request, bytes, timeoutMs) : withheld())
                 .thenApply(reply -> ((Rpc.Raft) Rpc.CODEC.decode(reply)).message())
                 .whenComplete(outcome));
+  }
+
+  /** Tells a follower that the leader of this term is gone, so that it stands at once. */
+  void urgeToStand(String self, String follower, long term) {
+    var request =
+        TimeoutNowRequest.newBuilder()
+            .setGroupId("")
+            .setServerId(NodeSetup.peer(self).toString())
+            .setPeerId(NodeSetup.peer(follower).toString())
+            .setTerm(term)
+            .build();
+    send(follower, request, URGE_TIMEOUT_MS, (_, _) -> {});
   }
 
   private CompletableFuture<byte[]> call(String to, Message request, byte[] bytes, long timeoutMs) {

@@ -227,6 +227,8 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     storage.write(
         () -> {
           var outbox = new Outbox(raftLoop, link, floor, storage, health, resignation, precedence);
+          // Its followers may still hear it, and would then wait out a second time-out.
+          applier.onMajorityLost(term -> outbox.urgeToStand(self, peers.ids().getFirst(), term));
           var started = NodeSetup.startNode(self, options, applier, outbox, storage, snapshots);
           node = started;
           inbox.deliverTo(started);

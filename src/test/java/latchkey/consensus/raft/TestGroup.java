@@ -131,6 +131,14 @@ final class TestGroup implements AutoCloseable {
     relays.get(List.of(peer, id)).cut();
   }
 
+  /** Its peers still hear it. */
+  void deafen(String id) {
+    for (String peer : others(id)) {
+      relays.get(List.of(id, peer)).loseReplies();
+      relays.get(List.of(peer, id)).cut();
+    }
+  }
+
   void rejoin(String id) {
     for (String peer : others(id)) {
       relays.get(List.of(id, peer)).heal();

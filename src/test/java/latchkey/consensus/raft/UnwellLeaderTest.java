@@ -77,6 +77,17 @@ class UnwellLeaderTest {
     group.assertNothingLost();
   }
 
+  @Test
+  void aLeaderThatHearsNobodyIsReplaced() throws Exception {
+    TestMember deaf = group.leader();
+
+    group.deafen(deaf.id);
+    await("the deaf leader to give up", () -> !deaf.leading);
+
+    group.write(5);
+    assertThat(group.leader()).isNotSameAs(deaf);
+  }
+
   private final class Freezable implements PromiseRecord {
     private final String id;
     private final PromiseRecord record;

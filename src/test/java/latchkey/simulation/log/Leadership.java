@@ -35,7 +35,7 @@ final class Leadership {
 
     /** After a refusal, {@code index} is where the follower's log may still match. */
     void answered(boolean matched, long index) {
-      if (!member.leads(term)) {
+      if (!member.leads(term) || abandoned) {
         return;
       }
       heardAtMs = member.process.monotonicMs();
@@ -53,6 +53,9 @@ final class Leadership {
     }
 
     private void send() {
+      if (abandoned) {
+        return;
+      }
       MemberDisk.Snapshot snapshot = nextIndex <= disk.snapshotIndex() ? disk.snapshot() : null;
       long from = Math.max(nextIndex, disk.snapshotIndex() + 1);
       var entries = disk.entries(from, ENTRIES_PER_MESSAGE);
@@ -72,6 +75,7 @@ final class Leadership {
   private final long openingIndex;
   private final List<Progress> followers;
   private long heardAtMs;
+  private boolean abandoned;
 
   Leadership(RaftModel member) {
     this.member = member;
@@ -91,6 +95,15 @@ final class Leadership {
 
   void sendToAll() {
     followers.forEach(Progress::send);
+  }
+
+  /** Raft has stepped down for want of answers. The replica may learn of that much later. */
+  void abandon() {
+    abandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   long silenceMs() {

@@ -174,8 +174,12 @@ public final class RaftModel implements ReplicatedLog {
   private void tick() {
     if (leadership != null && leadership.silenceMs() > group.lingerMs) {
       follow();
-    } else if (leadership != null) {
+    } else if (leadership != null && !leadership.isAbandoned()) {
       leadership.sendToAll();
+      if (leadership.silenceMs() > group.timing.electionMs() + randomDelayMs()) {
+        leadership.abandon();
+        urgeToStand(peers.getFirst(), leadership.term);
+      }
     }
   }
 
@@ -195,6 +199,11 @@ public final class RaftModel implements ReplicatedLog {
 
   private boolean mayStand() {
     return floor.admits(disk.last()) && health.mayStand();
+  }
+
+  private void urgeToStand(String follower, long term) {
+    RaftModel next = group.run(follower);
+    send(next, 0, () -> next.succeed(term));
   }
 
   /** The leader of this term has resigned, and asks this member to stand without a pre-vote. */
@@ -295,7 +304,9 @@ public final class RaftModel implements ReplicatedLog {
 
   private boolean hasLeader() {
     long silenceMs = process.monotonicMs() - leaderHeardAtMs;
-    return leadership != null || (leader != null && silenceMs < group.timing.electionMs());
+    return leadership != null
+        ? !leadership.isAbandoned()
+        : (leader != null && silenceMs < group.timing.electionMs());
   }
 
   private boolean takesPart() {
@@ -343,9 +354,8 @@ public final class RaftModel implements ReplicatedLog {
     public void resign(long term, String successor) {
       boolean transfers = applier.isLeading();
       follow();
-      RaftModel next = group.run(successor);
       if (transfers) {
-        send(next, 0, () -> next.succeed(term));
+        urgeToStand(successor, term);
       }
     }
   }

@@ -16,6 +16,10 @@ import latchkey.model.Layout;
 public final class Network {
   private static final int MAX_MACHINES = 64;
   private static final long MAX_BUFFERED_MS = 20_000;
+
+  /** A link keeps a silent connection for this long at least, and TCP loses nothing on it. */
+  private static final long RETRANSMITTED_MS = 1000;
+
   private static final int WAN_BYTES_PER_MS = 10_000;
   private static final int LAN_BYTES_PER_MS = 100_000;
 
@@ -128,9 +132,8 @@ public final class Network {
       return;
     }
     if (from.isIsolatedFrom(to)) {
-      if (scheduler.oneIn(4)) {
-        buffer(heldByIsolation, 0, () -> carry(from, to, delayMs, message));
-      }
+      long lostAtMs = scheduler.nowMs() + (scheduler.oneIn(4) ? MAX_BUFFERED_MS : RETRANSMITTED_MS);
+      buffer(heldByIsolation, lostAtMs, 0, () -> carry(from, to, delayMs, message));
       return;
     }
     Runnable arrival =
@@ -139,12 +142,11 @@ public final class Network {
     if (path.cuts == 0) {
       scheduler.after(delayMs, arrival);
     } else if (scheduler.oneIn(4)) {
-      buffer(path.buffered, delayMs, arrival);
+      buffer(path.buffered, scheduler.nowMs() + MAX_BUFFERED_MS, delayMs, arrival);
     }
   }
 
-  private void buffer(List<Runnable> buffered, long delayMs, Runnable arrival) {
-    long givenUpAtMs = scheduler.nowMs() + MAX_BUFFERED_MS;
+  private void buffer(List<Runnable> buffered, long givenUpAtMs, long delayMs, Runnable arrival) {
     if (buffered.size() < 1000) {
       buffered.add(
           () -> {
