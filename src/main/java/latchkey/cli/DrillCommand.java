@@ -31,9 +31,13 @@ import picocli.CommandLine.Parameters;
 /** {@code latchkey drill}: a workload in a lab, one part of a load, or the check of histories. */
 @Command(
     description = "Run a workload and its faults, and check every answer.",
-    footer = {"", "Exits 0 only if no promise broke."})
+    footer = {
+      "",
+      "Exits 0 if the run passed, 1 if it failed, and 2 if its own load was too late to judge."
+    })
 final class DrillCommand implements Callable<Integer> {
   private static final int BROKEN_PROMISE = 1;
+  private static final int LOAD_TOO_LATE = 2;
 
   @Parameters(arity = "0..1", paramLabel = "WORKLOAD.json", description = "The load and faults.")
   private @Nullable Path workloadFile;
@@ -174,6 +178,10 @@ final class DrillCommand implements Callable<Integer> {
     Report report = Report.of(history);
     report.write(reportFile);
     System.out.println(json ? report.json() : report.summary());
-    return report.passed() ? 0 : BROKEN_PROMISE;
+    return switch (report.verdict().result()) {
+      case PASSED -> 0;
+      case FAILED -> BROKEN_PROMISE;
+      case UNJUDGED -> LOAD_TOO_LATE;
+    };
   }
 }

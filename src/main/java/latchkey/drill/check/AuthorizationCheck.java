@@ -30,7 +30,7 @@ final class AuthorizationCheck {
   /**
    * Returns the requests whose answers depended on the session's revoked login and nothing else.
    */
-  List<Request> check(Session session, Login login, Line line) {
+  List<Request> check(Session session, Shell shell) {
     var permitted =
         permittedByRole.computeIfAbsent(
             cluster.run.principals().get(session.principal()).role(), this::permittedBy);
@@ -49,8 +49,8 @@ final class AuthorizationCheck {
       } else if (kind != Exchange.Kind.EXEC && !permitted.get(exchange.detail())) {
         judge.weigh(request, BY_RULE, Revocation.NONE);
       } else {
-        judge.weigh(request, byLine(request, login, line), login.revocation());
-        if (kind != Exchange.Kind.EXEC && tellsOfMark(request, login, line)) {
+        judge.weigh(request, byLine(request, shell), shell.login().revocation());
+        if (kind != Exchange.Kind.EXEC && tellsOfMark(request, shell)) {
           telling.add(request);
         }
       }
@@ -58,38 +58,44 @@ final class AuthorizationCheck {
     return telling;
   }
 
-  private Duty byLine(Request request, Login login, Line line) {
-    var own = credentials.duty(login.revocation(), request).and(byStanding(login, request.when()));
-    var bar = line.barDuty(request, cluster);
-    if (own instanceof Duty.Permit || own instanceof Duty.Either || bar instanceof Duty.Revoked) {
-      return own.and(bar);
+  private Duty byLine(Request request, Shell shell) {
+    var login = shell.login();
+    var line = shell.line();
+    var marked = credentials.duty(login.revocation(), request);
+    var barred = shell.barDuty(request, cluster);
+    if (!login.surelyOpen().contains(request.when())) {
+      // No shell of this session is there to stop, so the request stands for the line's others.
+      return barred.and(
+          line.mayHaveLiveShell(request, cluster)
+              ? new Duty.Either(Cause.NO_LOGIN)
+              : marked.and(NO_LOGIN));
     }
-    if (line.mayHaveOtherLogin(login, request, cluster)) {
-      return new Duty.Either(own instanceof Duty.Deny deny ? deny.cause() : Cause.MARK);
+    var aged = login.byAge(cluster.run, request.when());
+    if (marked instanceof Duty.Revoked) {
+      if (aged instanceof Duty.Deny) {
+        judge.findings().countRevokedAndExpired();
+      }
+      return line.kind == Line.Kind.UNBARRED && line.mayHaveLiveShell(request, cluster)
+          ? new Duty.Either(Cause.MARK)
+          : marked;
     }
-    return own;
+    boolean mayBorrow = aged instanceof Duty.Deny && line.mayHaveLiveShell(request, cluster);
+    return marked.and(barred).and(mayBorrow ? new Duty.Either(Cause.EXPIRY) : aged);
   }
 
-  private Duty byStanding(Login login, Span when) {
-    if (login.surelyOpen().contains(when)) {
-      return login.byAge(cluster.run, when);
-    }
-    return login.mayBeOpen().extendedBy(Times.LINE_CACHE).overlaps(when)
-        ? new Duty.Either(Cause.NO_LOGIN)
-        : NO_LOGIN;
-  }
-
-  private boolean tellsOfMark(Request request, Login login, Line line) {
+  private boolean tellsOfMark(Request request, Shell shell) {
     var when = request.when();
+    var login = shell.login();
     if (!login.revocation().mayApply(when)
         || request.forwarded()
-        || !(byStanding(login, when) instanceof Duty.Permit)) {
+        || !login.surelyOpen().contains(when)
+        || !(login.byAge(cluster.run, when) instanceof Duty.Permit)) {
       return false;
     }
     return request.answer() == Answer.YES
         || (request.answer() == Answer.NO
             && cluster.explainDenial(request) == null
-            && !line.mayBeBarredByOther(login, when));
+            && !shell.mayBeBarredByOther(when));
   }
 
   private BitSet permittedBy(String role) {

@@ -15,6 +15,7 @@ public enum Check {
   P9,
   P10,
   P11,
+  P12,
   WRONG_PERMIT,
   WRONG_DENIAL;
 

@@ -20,7 +20,8 @@ import latchkey.drill.history.Usage;
  * sessions. Lines never span devices, so memory depends on the share and not on the run's length.
  */
 public final class Checker {
-  private static final int SESSIONS_PER_SHARE = 2_000_000;
+  /** Twice what a session on a line of its own takes. */
+  private static final int HEAP_BYTES_PER_SESSION = 1_000;
 
   private final History history;
   private final List<SignIn> signIns = new ArrayList<>();
@@ -35,10 +36,10 @@ public final class Checker {
 
   /** Judges the whole history, warm-up included. */
   public static Outcome check(History history) {
-    return check(history, SESSIONS_PER_SHARE);
+    return check(history, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SESSION);
   }
 
-  static Outcome check(History history, int sessionsPerShare) {
+  static Outcome check(History history, long sessionsPerShare) {
     var checker = new Checker(history);
     history.forEach(checker::collect);
     return checker.judge(Math.max(1, Math.ceilDiv(checker.sessions, sessionsPerShare)));
@@ -60,7 +61,7 @@ public final class Checker {
   private Outcome judge(long shares) {
     var cluster = new Cluster(history.run(), faults);
     var credentials = new Credentials(cluster, marks, signIns);
-    var lines = new Lines(history.run());
+    var lines = new Lines(cluster, marks);
     var findings = new Findings();
     var judge =
         new Judge(
@@ -112,7 +113,8 @@ public final class Checker {
         findings,
         sessionCheck.timeToDeny,
         cluster.servers.restartToAnswerMaxUs(),
-        judge.reconciling());
+        judge.reconciling(),
+        Coverage.dueIn(cluster, marks));
   }
 
   private void forEachSession(Consumer<Session> action) {

@@ -3,6 +3,7 @@ package latchkey.drill.check;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import latchkey.drill.history.Answer;
 import latchkey.drill.history.Call;
 import latchkey.drill.history.Entry;
 import latchkey.drill.history.FaultSpan;
@@ -57,9 +58,6 @@ final class Cluster {
 
   /** P6: when a mark saved at this time binds both regions that a request passes through. */
   long deadlineUs(Request request, long savedUs) {
-    if (savedUs == Times.NEVER) {
-      return Times.NEVER;
-    }
     return Math.max(
         region(request.region()).deadlineUs(savedUs), region(request.home()).deadlineUs(savedUs));
   }
@@ -84,11 +82,14 @@ final class Cluster {
       return null;
     }
     var when = request.when();
+    int server = request.timed().server();
     boolean unsure =
         region(request.region()).storeMayBeDown.overlap(when)
             || region(request.home()).storeMayBeDown.overlap(when)
             || mayMissHome(request)
-            || servers.pausedDuring(request.timed().server(), when);
+            || servers.mayHaveHeldBack(server, when)
+            || (servers.mayReachNobody(server, when)
+                && (request.answer() != Answer.NO || !hasNoFallback(request)));
     return unsure ? Cause.FAULT : null;
   }
 
@@ -102,16 +103,43 @@ final class Cluster {
       return false;
     }
     var region = region(request.region());
+    boolean impaired = servers.mayBeImpaired(request.timed().server(), when);
     return switch (request.need()) {
-      case LINE -> false;
-      case AUDIT -> mayMissHome(request);
-      case DIRECTORY -> region.directoryMayStall.overlap(when);
-      case NEW_TOKEN, RECEIPT, LEASE, STOP ->
-          region.storeMayStall.overlap(when)
-              || region(request.home()).storeMayStall.overlap(when)
+      case LINE ->
+          request.answer() == Answer.UNAVAILABLE
+              && hasNoFallback(request)
+              && explainDenial(request) != null;
+      case AUDIT -> impaired || mayMissHome(request);
+      case DIRECTORY -> impaired || region.directoryMayStall.overlap(when);
+      case NEW_TOKEN, RECEIPT, LEASE, COUNT ->
+          impaired
+              || region.storeMayBeDown.overlap(when)
+              || region(request.home()).storeMayBeDown.overlap(when)
               || mayMissHome(request)
               || mayBeStale(request);
     };
+  }
+
+  /** Whether ERROR and silence are safe, because the device then asks another server or denies. */
+  boolean hasNoFallback(Request request) {
+    return request.owner() instanceof Session session
+        && run.devices().get(session.device()).noFallback();
+  }
+
+  boolean mayMeetBadMember(Request request) {
+    return region(request.home()).mayHaveBadMember.overlap(Span.of(request.timed()));
+  }
+
+  /** Whether it needs the store, and ended within the time that P12 gives a shard to recover. */
+  boolean mayMeetHandOver(Request request) {
+    if (request.need() == Need.LINE
+        || request.need() == Need.AUDIT
+        || !Answers.mayHaveArrived(request.timed())) {
+      return false;
+    }
+    var end = new Span(request.timed().answeredUs(), request.timed().answeredUs());
+    return region(request.region()).storeMayHandOver.overlap(end)
+        || region(request.home()).storeMayHandOver.overlap(end);
   }
 
   private boolean mayBeStale(Request request) {

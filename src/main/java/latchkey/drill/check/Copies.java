@@ -6,7 +6,7 @@ import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Session;
 
-/** The copies of one redemption request, which the store must decide once. */
+/** The copies of one request, which the store must decide once. */
 record Copies(List<Exchange> all) {
 
   /** Each distinct request that showed this session's token. */
@@ -18,6 +18,17 @@ record Copies(List<Exchange> all) {
       }
     }
     return requests;
+  }
+
+  /** The tries of a request that a session makes only once. */
+  static Copies of(Session session, Exchange.Kind kind) {
+    var copies = new ArrayList<Exchange>(1);
+    for (var exchange : session.exchanges()) {
+      if (exchange.kind() == kind) {
+        copies.add(exchange);
+      }
+    }
+    return new Copies(copies);
   }
 
   private static Copies requestOf(Exchange exchange, List<Copies> requests) {

@@ -33,6 +33,13 @@ record Damage(Run run, List<FaultSpan> faults) {
     return fault.action() == Fault.Action.CUT_REGION || fault.action() == Fault.Action.CUT_LINK;
   }
 
+  static boolean endsProcess(FaultSpan fault) {
+    return switch (fault.action()) {
+      case KILL, WIPE, ROLLBACK, DESTROY, RESTART_STORM, POWER_LOSS -> true;
+      case PAUSE, SLOW_DISK, ISOLATE, STARVE, CUT_REGION, CUT_LINK, MARK_FLOOD -> false;
+    };
+  }
+
   /** A request needs its reply, so a cut in one direction is as good as one in both. */
   boolean linked(int one, int other) {
     return one == other

@@ -47,14 +47,15 @@ record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
     context.add(
         String.format(
             "session: %s (%s) on %s (%s, %s) from %s port %s%s",
-            principal.name(),
+            session.user().isEmpty() ? principal.name() : session.user(),
             principal.role(),
             device.name(),
             device.platform(),
             session.protocol(),
             session.remoteAddress(),
             session.port(),
-            session.probing() ? ", probing" : ""));
+            (session.probing() ? ", probing" : "")
+                + (session.ignoredName() ? ", not under its mint's name" : "")));
     var signIn = credentials.signInOf(session);
     context.add(
         session.signIn()
@@ -65,12 +66,12 @@ record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
     context.add("mint: " + describe(session.mints().getLast()));
     credentials.describeMarks(session).forEach(mark -> context.add("mark: " + mark));
     lines.of(session).describe(request.when()).forEach(context::add);
-    // The redemptions and stops matter however long ago they were.
+    // The redemptions, starts and stops matter however long ago they were.
     session.exchanges().stream()
         .sorted(
             Comparator.comparingLong(
                 other ->
-                    Need.of(other) == Need.RECEIPT || Need.of(other) == Need.STOP
+                    Need.of(other) == Need.RECEIPT || Need.of(other) == Need.COUNT
                         ? 0
                         : Math.abs(other.sentUs() - request.timed().sentUs())))
         .limit(NEIGHBOURS)

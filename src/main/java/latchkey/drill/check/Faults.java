@@ -26,12 +26,12 @@ record Faults(Run run, List<FaultSpan> all) {
     return when(fault -> new Span(fault.appliedUs(), fault.undoUs()), condition);
   }
 
-  /** The elections that may follow the onset of each fault that does this damage by itself. */
-  Spans electionsAfter(Predicate<Damage> condition) {
+  /** The onset of each fault that does this damage by itself, and so long after it. */
+  Spans onsets(long lengthUs, Predicate<Damage> condition) {
     return Spans.union(
         all.stream()
             .filter(fault -> condition.test(new Damage(run, List.of(fault))))
-            .map(fault -> new Span(fault.beginUs(), fault.appliedUs() + Times.ELECTION)));
+            .map(fault -> new Span(fault.beginUs(), fault.appliedUs() + lengthUs)));
   }
 
   /** The faults whose effects may reach into this time, as text. */
@@ -70,14 +70,16 @@ record Faults(Run run, List<FaultSpan> all) {
   /** A member that may have forgotten something can need both of its peers to come back. */
   private static boolean waitsFor(FaultSpan fault, FaultSpan other) {
     boolean lostDisk =
-        fault.action() == Fault.Action.WIPE || fault.action() == Fault.Action.ROLLBACK;
+        fault.action() == Fault.Action.WIPE
+            || fault.action() == Fault.Action.ROLLBACK
+            || fault.action() == Fault.Action.DESTROY;
     return Damage.groupsHit(fault)
         .anyMatch(
             group -> {
               boolean peerDown = Damage.groupsHit(other).anyMatch(group::equals);
               return group.equals(Damage.DIRECTORY)
                   ? lostDisk && (peerDown || Damage.isCut(other))
-                  : fault.action() != Fault.Action.PAUSE && peerDown;
+                  : Damage.endsProcess(fault) && peerDown;
             });
   }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import latchkey.drill.history.Answer;
 
 /** What the checker found. */
 public final class Findings {
@@ -38,6 +39,10 @@ public final class Findings {
   private final Map<String, Map<String, Symptom>> symptoms = new LinkedHashMap<>();
 
   private long healToReopenMaxUs;
+  private long unansweredCommands;
+  private long unsentCommands;
+  private long revokedAndExpired;
+  private boolean sawWrongYes;
 
   Findings() {}
 
@@ -64,6 +69,26 @@ public final class Findings {
   /** How many of those got neither yes nor no, with no fault to explain it. */
   public long unexplained(Operation operation) {
     return unexplained.of(operation);
+  }
+
+  /** How many authorizations, probes included, got no yes or no with no fault to explain it. */
+  public long unansweredCommands() {
+    return unansweredCommands;
+  }
+
+  /** How many authorizations the load itself could not send. */
+  public long unsentCommands() {
+    return unsentCommands;
+  }
+
+  /** How many commands came from a revoked shell that had outlived its login. */
+  public long revokedAndExpired() {
+    return revokedAndExpired;
+  }
+
+  /** Whether some violation is a yes, which no lateness of the load can account for. */
+  public boolean sawWrongYes() {
+    return sawWrongYes;
   }
 
   /** The longest after its heal that a region past the ceiling still denied a good request. */
@@ -100,8 +125,21 @@ public final class Findings {
     requests.add(operation);
   }
 
-  void countUnexplained(Operation operation, Example example) {
-    unexplained.add(operation);
+  void countRevokedAndExpired() {
+    revokedAndExpired++;
+  }
+
+  void noteWrongYes() {
+    sawWrongYes = true;
+  }
+
+  void countUnexplained(Request request, Example example) {
+    unexplained.add(request.operation());
+    if (request.need() == Need.LINE && request.answer() == Answer.NOT_SENT) {
+      unsentCommands++;
+    } else if (request.need() == Need.LINE) {
+      unansweredCommands++;
+    }
     keep(UNEXPLAINED, example);
   }
 

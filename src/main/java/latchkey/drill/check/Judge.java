@@ -23,12 +23,18 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
     if (request.timed().dueUs() >= 0) {
       findings.countRequest(request.operation());
     }
+    if (request.need().isLogin()) {
+      testHoldUp(request);
+    }
     if (!Answers.decided(request.timed()) && request.answer() != Answer.MALFORMED) {
-      weighSilence(request);
-      // A device runs the command on ERROR, so where a denial is owed that is a permit.
-      if (request.need() != Need.LINE
-          || request.answer() != Answer.UNAVAILABLE
-          || duty instanceof Duty.Permit) {
+      boolean excused = weighSilence(request);
+      // A device runs the command on ERROR or silence, so where a denial is owed that is a permit.
+      boolean ran =
+          request.need() == Need.LINE
+              && !cluster.hasNoFallback(request)
+              && request.answer() != Answer.NOT_SENT
+              && (request.answer() == Answer.UNAVAILABLE || !excused);
+      if (!ran || duty instanceof Duty.Permit) {
         return;
       }
     }
@@ -48,6 +54,10 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
   /** Counts one case of a check, with this request as the example if it did not hold. */
   void test(Check check, Request request, boolean held, String what) {
     findings.test(check, held, () -> evidence.of(request, what));
+    // A yes that came late is not wrong in itself.
+    if (!held && request.answer() == Answer.YES && check != Check.P12) {
+      findings.noteWrongYes();
+    }
   }
 
   /** Counts one case of P11 if a node was away or coming back. */
@@ -120,17 +130,33 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
     }
   }
 
-  private void weighSilence(Request request) {
-    if (request.timed().dueUs() < 0
+  /** P12: a mint or a redemption has its answer in time, whatever one member does. */
+  private void testHoldUp(Request request) {
+    if (cluster.mayMeetBadMember(request) && !excusesSilence(request)) {
+      boolean held =
+          request.timed().tookUs() <= Times.HOLD_UP
+              && (Answers.decided(request.timed()) || cluster.mayMeetHandOver(request));
+      test(Check.P12, request, held, "one bad member held a login up for over 2 s");
+    }
+  }
+
+  private boolean excusesSilence(Request request) {
+    return request.timed().dueUs() < 0
         || cluster.explainsSilence(request)
-        || mayUseNewerSignIn(request)) {
-      return;
+        || mayUseNewerSignIn(request);
+  }
+
+  /** Returns whether a fault excuses it. */
+  private boolean weighSilence(Request request) {
+    if (excusesSilence(request) || cluster.mayMeetHandOver(request)) {
+      return true;
     }
     var what = "no fault explains it";
-    findings.countUnexplained(request.operation(), evidence.of(request, what));
+    findings.countUnexplained(request, evidence.of(request, what));
     if (request.answer() != Answer.NOT_SENT) {
       testService(request, false, what);
     }
+    return false;
   }
 
   /** A region that is behind cannot judge a sign-in that another region issued meanwhile. */
@@ -145,7 +171,7 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
         && region.deadlineUs(issued.when().toUs()) >= request.when().fromUs();
   }
 
-  /** P7 and P10 promise service, so silence breaks them as a denial does. */
+  /** P7, P10 and P12 promise service, so silence breaks them as a denial does. */
   private void testService(Request request, boolean served, String what) {
     if (request.forwarded() || request.need() == Need.DIRECTORY) {
       return;
@@ -158,6 +184,9 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
     }
     if (reconciling.get(request.home()).overlap(request.when())) {
       test(Check.P10, request, served, what);
+    }
+    if (request.need() == Need.LINE && cluster.mayMeetBadMember(request)) {
+      test(Check.P12, request, served, what);
     }
   }
 

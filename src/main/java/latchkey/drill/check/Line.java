@@ -3,7 +3,7 @@ package latchkey.drill.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import latchkey.drill.history.Run;
 import latchkey.drill.history.Session;
@@ -14,38 +14,41 @@ final class Line {
   enum Kind {
     /** By a port that one login has at a time. */
     UNIQUE_PORT,
-    /** By user and remote address, so a revoked login bars the rest. */
+    /** By name and remote address, so a revoked login bars the rest. */
     SHARED,
     /** On a device that never asks per command, so that a bar would stop nothing. */
     UNBARRED
   }
 
-  /** What identifies a line. */
-  record Key(Kind kind, int device, int principal, String remoteAddress, String port) {
+  /** What identifies a line. Each of a principal's login names has lines of its own. */
+  record Key(Kind kind, int device, int principal, String user, String remoteAddress, String port) {
     static Key of(Run run, Session session) {
       var platform = run.devices().get(session.device()).platform();
       if (session.protocol() == Session.Protocol.RADIUS) {
-        return new Key(Kind.UNBARRED, session.device(), session.principal(), "", session.port());
+        return of(Kind.UNBARRED, session, "", session.port());
       }
-      if (platform.equals("junos")) {
-        return new Key(Kind.UNBARRED, session.device(), session.principal(), "", "");
-      }
-      return platform.equals("ios")
-          ? new Key(
-              Kind.UNIQUE_PORT,
-              session.device(),
-              session.principal(),
-              session.remoteAddress(),
-              session.port())
-          : new Key(
-              Kind.SHARED, session.device(), session.principal(), session.remoteAddress(), "");
+      return switch (platform) {
+        case "junos" -> of(Kind.UNBARRED, session, "", "");
+        case "ios" -> of(Kind.UNIQUE_PORT, session, session.remoteAddress(), session.port());
+        default -> of(Kind.SHARED, session, session.remoteAddress(), "");
+      };
+    }
+
+    private static Key of(Kind kind, Session session, String remoteAddress, String port) {
+      return new Key(
+          kind, session.device(), session.principal(), session.user(), remoteAddress, port);
     }
   }
 
-  private final Kind kind;
+  /** A line with more logins than this since it was last empty need not remember each. */
+  private static final int MOST_REMEMBERED = 256;
+
+  final Kind kind;
+
   private final List<Login> logins = new ArrayList<>(1);
-  private Spans mayBeBarred = Spans.NONE;
+  private List<Bar> bars = List.of();
   private List<Login> revokedWhileOpen = List.of();
+  private long coarseFromUs = Times.NEVER;
 
   Line(Kind kind) {
     this.kind = kind;
@@ -58,72 +61,118 @@ final class Line {
   }
 
   /**
-   * Called once the line has all its logins. A stop record does not say which login it ends, so a
-   * mark on any login of a busy stretch may bar the line until that stretch's last stop.
+   * Called once the line has all its logins. It is divided into stretches, between which it was
+   * surely empty or taken over.
+   *
+   * @param shardHasUs by when the device's shard has a mark, given when it was saved
    */
-  void findBars() {
-    if (kind != Kind.SHARED
-        || logins.stream().allMatch(login -> login.revocation().fromUs() == Times.NEVER)) {
+  void findBars(Run run, LongUnaryOperator shardHasUs) {
+    if (kind == Kind.UNBARRED) {
       return;
     }
-    var busy = Spans.union(logins.stream().map(Login::mayBeOpen));
-    mayBeBarred =
-        Spans.union(
-            logins.stream()
-                .map(
-                    login -> {
-                      var stretch =
-                          Objects.requireNonNullElse(
-                              busy.around(login.mayOpenUs()), login.mayBeOpen());
-                      return new Span(
-                          Math.max(login.mayOpenUs(), login.revocation().fromUs()), stretch.toUs());
-                    }));
-    revokedWhileOpen =
-        logins.stream().filter(login -> login.revocation().savedUs() < login.stopSentUs()).toList();
+    logins.sort(Comparator.comparingLong(Login::mayOpenUs));
+    int first = 0;
+    long endedUs = Long.MIN_VALUE;
+    long openedUs = Long.MIN_VALUE;
+    for (int i = 0; i < logins.size(); i++) {
+      var login = logins.get(i);
+      boolean replaces = kind == Kind.UNIQUE_PORT && login.namedUs() > openedUs;
+      if (replaces) {
+        logins.subList(first, i).replaceAll(earlier -> earlier.replacedBy(login.openedUs()));
+      }
+      if (replaces || login.mayOpenUs() > endedUs) {
+        findBars(logins.subList(first, i), shardHasUs);
+        first = i;
+        endedUs = Long.MIN_VALUE;
+      }
+      endedUs = Math.max(endedUs, login.endedUs());
+      openedUs = Math.max(openedUs, login.openedUs());
+      if (kind == Kind.SHARED) {
+        long forgetsUs = i - first < MOST_REMEMBERED ? login.mayOutliveUs(run) : login.mayOpenUs();
+        coarseFromUs = Math.min(coarseFromUs, forgetsUs);
+      }
+    }
+    findBars(logins.subList(first, logins.size()), shardHasUs);
+    if (kind == Kind.SHARED) {
+      revokedWhileOpen =
+          logins.stream().filter(it -> it.revocation().savedUs() < it.stopSentUs()).toList();
+    }
   }
 
-  /** What the line's bars demand of a command or a redemption. */
-  Duty barDuty(Request request, Cluster cluster) {
-    var when = request.when();
-    if (!mayBeBarred.overlap(when)) {
-      return new Duty.Permit();
+  /**
+   * One login can carry several shells, and no record says whose it is. So a mark on any login of a
+   * stretch may bar the line until the stretch ends.
+   */
+  private void findBars(List<Login> stretch, LongUnaryOperator shardHasUs) {
+    long endedUs = Long.MIN_VALUE;
+    long openedUs = Long.MIN_VALUE;
+    for (var login : stretch) {
+      endedUs = Math.max(endedUs, login.endedUs());
+      openedUs = Math.max(openedUs, login.openedUs());
     }
+    for (var login : stretch) {
+      var revocation = login.revocation();
+      if (revocation.fromUs() <= endedUs && revocation.fromUs() != Times.NEVER) {
+        long knownUs = shardHasUs.applyAsLong(revocation.savedUs());
+        bars = bars.isEmpty() ? new ArrayList<>(1) : bars;
+        bars.add(
+            new Bar(
+                new Span(Math.max(login.mayOpenUs(), revocation.fromUs()), endedUs),
+                kind == Kind.SHARED ? knownUs : Math.min(knownUs, openedUs),
+                revocation));
+      }
+    }
+  }
+
+  /** What marks on the line's own logins may have raised. */
+  List<Bar> bars() {
+    return bars;
+  }
+
+  /** From when the store may know only whose this line is, and not which logins it had. */
+  long coarseFromUs() {
+    return coarseFromUs;
+  }
+
+  /** A request names no shell, so while a revoked one is open here, every permit is that one's. */
+  Duty byRevokedShells(Request request, Cluster cluster) {
     for (var login : revokedWhileOpen) {
       long savedUs = login.revocation().savedUs();
-      if (login.surelyOpen().contains(when)
-          && login.byAge(cluster.run, when) instanceof Duty.Permit
-          && cluster.deadlineUs(request, savedUs) < when.fromUs()) {
+      if (login.surelyOpen().contains(request.when())
+          && cluster.deadlineUs(request, savedUs) < request.when().fromUs()) {
         return new Duty.Revoked("a revoked shell is open on the line", savedUs, Cause.BAR);
       }
     }
-    return new Duty.Either(Cause.BAR);
+    return new Duty.Permit();
   }
 
-  /** Whether a login other than the session's own can account for a permit. */
-  boolean mayHaveOtherLogin(Login own, Request request, Cluster cluster) {
+  /**
+   * Whether the records allow that this request is from a shell with a live login. A shell that may
+   * be open can belong to any login that came before its start record.
+   */
+  boolean mayHaveLiveShell(Request request, Cluster cluster) {
     var when = request.when();
-    boolean replacedEarlier = kind == Kind.UNIQUE_PORT && own.openedUs() < when.fromUs();
+    long lastCountedUs =
+        logins.stream()
+            .filter(login -> login.mayBeOpen().extendedBy(Times.LINE_CACHE).overlaps(when))
+            .mapToLong(Login::countedUs)
+            .reduce(Long.MIN_VALUE, Math::max);
     return logins.stream()
         .anyMatch(
-            other ->
-                !other.equals(own)
-                    && !(replacedEarlier && other.mintedUs() < own.mintedUs())
-                    && other.mayBeOpen().extendedBy(Times.LINE_CACHE).overlaps(when)
-                    && !(other.byAge(cluster.run, when) instanceof Duty.Deny)
-                    && cluster.deadlineUs(request, other.revocation().savedUs()) >= when.fromUs());
-  }
-
-  /** Whether another login may have been revoked, so that a denial says nothing about this one. */
-  boolean mayBeBarredByOther(Login own, Span when) {
-    return mayBeBarred.overlap(when)
-        && logins.stream()
-            .anyMatch(other -> !other.equals(own) && other.revocation().mayApply(when));
+            login ->
+                login.mayOpenUs() <= Math.min(lastCountedUs, when.toUs())
+                    && !(login.byAge(cluster.run, when) instanceof Duty.Deny)
+                    && cluster.deadlineUs(request, login.revocation().savedUs()) >= when.fromUs()
+                    && (kind == Kind.SHARED
+                        || login.mayBeOpen().extendedBy(Times.LINE_CACHE).overlaps(when)));
   }
 
   Stream<String> describe(Span when) {
-    return logins.stream()
-        .sorted(Comparator.comparingLong(login -> Math.abs(login.mayOpenUs() - when.fromUs())))
-        .limit(6)
-        .map(login -> kind + " line: " + login);
+    return Stream.concat(
+        logins.stream()
+            .sorted(Comparator.comparingLong(login -> Math.abs(login.mayOpenUs() - when.fromUs())))
+            .limit(6)
+            .map(login -> kind + " line: " + login),
+        bars.stream().filter(bar -> bar.stands().overlaps(when)).limit(3).map(Bar::toString));
   }
 }

@@ -1,28 +1,79 @@
 package latchkey.drill.check;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import latchkey.drill.history.Run;
+import java.util.function.LongUnaryOperator;
 import latchkey.drill.history.Session;
 
 /** The lines of some of a history's devices. */
 final class Lines {
-  private final Run run;
-  private final Map<Line.Key, Line> lines = new HashMap<>();
+  /** What a coarse record still knows of a shell. */
+  private record Pair(int device, int principal) {}
 
-  Lines(Run run) {
-    this.run = run;
+  private final Cluster cluster;
+  private final Marks marks;
+  private final Map<Line.Key, Line> lines = new HashMap<>();
+  private final Map<Pair, Long> coarseFromUs = new HashMap<>();
+
+  Lines(Cluster cluster, Marks marks) {
+    this.cluster = cluster;
+    this.marks = marks;
   }
 
   Line of(Session session) {
-    return lines.computeIfAbsent(Line.Key.of(run, session), key -> new Line(key.kind()));
+    return lines.computeIfAbsent(Line.Key.of(cluster.run, session), key -> new Line(key.kind()));
   }
 
+  /** Called once every line has all its logins. */
   void findBars() {
-    lines.values().forEach(Line::findBars);
+    lines.forEach(
+        (key, line) -> {
+          line.findBars(cluster.run, shardHasUs(key.device()));
+          if (line.coarseFromUs() != Times.NEVER) {
+            coarseFromUs.merge(
+                new Pair(key.device(), key.principal()), line.coarseFromUs(), Math::min);
+          }
+        });
+  }
+
+  Shell shellOf(Session session, Login login) {
+    var line = of(session);
+    var bars = new ArrayList<>(line.bars());
+    if (line.kind == Line.Kind.SHARED) {
+      bars.addAll(coarseBars(new Pair(session.device(), session.principal())));
+    }
+    bars.removeIf(bar -> !bar.mayCatch(login));
+    return new Shell(login, line, bars);
   }
 
   void clear() {
     lines.clear();
+    coarseFromUs.clear();
+  }
+
+  /** Any mark that could name a login of the pair may hit a coarse record of it. */
+  private List<Bar> coarseBars(Pair pair) {
+    Long fromUs = coarseFromUs.get(pair);
+    if (fromUs == null) {
+      return List.of();
+    }
+    var shardHasUs = shardHasUs(pair.device());
+    return marks
+        .onAnyLoginOf(
+            cluster.run.principals().get(pair.principal()).name(),
+            cluster.run.devices().get(pair.device()).name())
+        .map(
+            change ->
+                new Bar(
+                    new Span(Math.max(fromUs, change.submittedUs()), Times.NEVER),
+                    shardHasUs.applyAsLong(change.savedUs()),
+                    Revocation.NONE))
+        .toList();
+  }
+
+  private LongUnaryOperator shardHasUs(int device) {
+    return cluster.region(cluster.run.devices().get(device).region())::deadlineUs;
   }
 }

@@ -9,15 +9,19 @@ import latchkey.drill.history.Session;
  * What a session shows of the login that its token may have opened. Each time is {@link
  * Times#NEVER} if it did not come.
  *
+ * @param namedUs the earliest at which the cluster can have chosen the name that the device sent
  * @param mayOpenUs the send of the first redemption request that may have won the token
  * @param openedUs the first yes to a redemption
+ * @param countedUs by when the store had counted its shell, exactly once
+ * @param endedUs by when the store had evidence that its shell was gone
  */
 record Login(
-    long mintedUs,
+    long namedUs,
     long mayOpenUs,
     long openedUs,
+    long countedUs,
     long stopSentUs,
-    long stopAcknowledgedUs,
+    long endedUs,
     Revocation revocation) {
 
   static Login of(Session session, Revocation revocation) {
@@ -34,36 +38,63 @@ record Login(
         openedUs = Math.min(openedUs, copies.firstAnswerUs(Answer.YES));
       }
     }
-    long stopSentUs = Times.NEVER;
-    long stopAcknowledgedUs = Times.NEVER;
-    for (var exchange : session.exchanges()) {
-      if (exchange.kind() == Exchange.Kind.STOP_RECORD && Answers.mayHaveArrived(exchange)) {
-        stopSentUs = Math.min(stopSentUs, exchange.sentUs());
-        if (exchange.answer() == Answer.YES) {
-          stopAcknowledgedUs = Math.min(stopAcknowledgedUs, exchange.answeredUs());
-        }
-      }
-    }
+    var stops = Copies.of(session, Exchange.Kind.STOP_RECORD);
+    long countedUs = countedUs(session);
     return new Login(
-        session.mints().getLast().sentUs(),
+        session.ignoredName() ? Long.MIN_VALUE : session.mints().getLast().sentUs(),
         mayOpenUs,
         openedUs,
-        stopSentUs,
-        stopAcknowledgedUs,
+        countedUs,
+        stops.firstSentUs(),
+        Math.max(countedUs, stops.firstAnswerUs(Answer.YES)),
         revocation);
   }
 
-  /** While the store may count it among its line's logins. */
-  Span mayBeOpen() {
-    return new Span(mayOpenUs, stopAcknowledgedUs);
+  /** A stop counts only beside its start, and an exec that was sent again may count twice. */
+  private static long countedUs(Session session) {
+    long execs =
+        Copies.of(session, Exchange.Kind.EXEC).all().stream()
+            .filter(Answers::mayHaveArrived)
+            .mapToLong(exec -> Answers.decided(exec) ? 1 : 2)
+            .sum();
+    return execs > 1
+        ? Times.NEVER
+        : Copies.of(session, Exchange.Kind.START_RECORD).firstAnswerUs(Answer.YES);
   }
 
+  /** This login, on a port that another has taken over by this time. */
+  Login replacedBy(long us) {
+    return new Login(
+        namedUs,
+        mayOpenUs,
+        openedUs,
+        Math.min(countedUs, us),
+        stopSentUs,
+        Math.min(endedUs, us),
+        revocation);
+  }
+
+  /** While the store may count a shell of it. */
+  Span mayBeOpen() {
+    return new Span(mayOpenUs, endedUs);
+  }
+
+  /** While the device has its shell open, as far as any server can know. */
   Span surelyOpen() {
     return new Span(openedUs, stopSentUs);
   }
 
   Duty byAge(Run run, Span when) {
     return Duty.byAge("login", new Span(mayOpenUs, openedUs), run.limits().loginLifetimeUs(), when);
+  }
+
+  /** From when its shell may be open with no live login to account for it. */
+  long mayOutliveUs(Run run) {
+    if (openedUs != Times.NEVER && countedUs == Times.NEVER) {
+      return mayOpenUs;
+    }
+    long expiryUs = mayOpenUs + run.limits().loginLifetimeUs() - Times.CLOCK_SLACK;
+    return endedUs < expiryUs ? Times.NEVER : expiryUs;
   }
 
   @Override

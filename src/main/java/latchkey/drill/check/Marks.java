@@ -18,6 +18,9 @@ final class Marks {
   private final Map<Subject, List<Tried>> bySubject = new HashMap<>();
   private final List<Submission> changes = new ArrayList<>();
 
+  /** The marks on sign-ins and tokens, by the end of their ids, which says whose they are. */
+  private final Map<String, List<Submission>> byOwner = new HashMap<>();
+
   void learn(Change change) {
     var submission = Submission.of(changes.size(), change);
     changes.add(submission);
@@ -25,7 +28,24 @@ final class Marks {
       bySubject
           .computeIfAbsent(new Subject(mark.subject(), mark.name()), _ -> new ArrayList<>(1))
           .add(new Tried(mark.kind(), submission));
+      String[] id = mark.name().split(":", 3);
+      if (id.length == 3
+          && (mark.subject() == Mark.Subject.SIGN_IN || mark.subject() == Mark.Subject.TOKEN)) {
+        byOwner.computeIfAbsent(id[2], _ -> new ArrayList<>(1)).add(submission);
+      }
     }
+  }
+
+  /** The changes that could name some login of this principal on this device. */
+  Stream<Submission> onAnyLoginOf(String principal, String device) {
+    return Stream.concat(
+        Stream.of(principal, principal + ":" + device)
+            .flatMap(owner -> byOwner.getOrDefault(owner, List.of()).stream()),
+        Stream.concat(
+                on(Mark.Subject.PRINCIPAL, principal).stream(),
+                on(Mark.Subject.DEVICE, device).stream())
+            .filter(mark -> mark.kind() != Mark.Kind.UNLOCK)
+            .map(Tried::change));
   }
 
   List<Submission> changes() {

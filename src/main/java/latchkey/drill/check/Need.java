@@ -14,21 +14,25 @@ enum Need {
   LEASE,
   /** A code sign-in or a change. */
   DIRECTORY,
-  /** A start or command record. */
+  /** A command record. */
   AUDIT,
-  /** A stop record, which the store must have too. */
-  STOP;
+  /** A start or stop record, which the store must have too. */
+  COUNT;
 
   static Need of(Exchange exchange) {
     return switch (exchange.kind()) {
       case LOOK_UP, EXEC, COMMAND, PROBE -> LINE;
       case REDEEM, RESEND, REUSE -> RECEIPT;
-      case START_RECORD, COMMAND_RECORD -> AUDIT;
-      case STOP_RECORD -> STOP;
+      case COMMAND_RECORD -> AUDIT;
+      case START_RECORD, STOP_RECORD -> COUNT;
     };
   }
 
   boolean isRecord() {
-    return this == AUDIT || this == STOP;
+    return this == AUDIT || this == COUNT;
+  }
+
+  boolean isLogin() {
+    return this == NEW_TOKEN || this == RECEIPT;
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks every showing of one token: P1, P2, and whether the one decision was right. */
 record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
 
-  void check(Session session, Login login, Line line) {
+  void check(Session session, Shell shell) {
+    var login = shell.login();
     var requests = Copies.of(session);
     Copies winner = null;
     for (var copies : requests) {
@@ -31,14 +32,19 @@ record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
         var duty =
             byOtherUses(copies, winner, requests, when)
                 .and(credentials.duty(login.revocation(), request))
-                .and(line.barDuty(request, cluster))
                 .and(
                     Duty.byAge(
                         "token",
                         Span.of(session.mints().getLast()),
                         cluster.run.limits().tokenLifetimeUs(),
                         when));
-        judge.weigh(request, duty, login.revocation());
+        judge.weigh(request, duty.and(shell.barDuty(request, cluster)), login.revocation());
+        if (duty instanceof Duty.Permit
+            && copy.answer() == Answer.NO
+            && shell.wasSentOntoABar(request, cluster)) {
+          judge.test(
+              Check.WRONG_DENIAL, request, false, "its mint gave a name whose line was barred");
+        }
         first = Answers.decided(copy) ? copy : first;
       }
     }

@@ -21,8 +21,11 @@ final class Region {
   /** A shard may have lacked two members, so that servers had no lease or no lines. */
   final Spans storeMayBeDown;
 
-  /** A shard may have had no leader. */
-  final Spans storeMayStall;
+  /** A shard may have been replacing a leader that had just gone bad. */
+  final Spans storeMayHandOver;
+
+  /** A member of one of its shards, or of the directory, may have been bad: the test of P12. */
+  final Spans mayHaveBadMember;
 
   /** A request for the directory's leader may have gone unanswered. */
   final Spans directoryMayStall;
@@ -66,12 +69,17 @@ final class Region {
         faults
             .possibly(damage -> damage.storeMembersDown(region) > 1)
             .map(span -> span.extendedBy(Times.ELECTION));
-    storeMayStall =
-        storeMayBeDown.plus(faults.electionsAfter(damage -> damage.storeMembersDown(region) > 0));
+    storeMayHandOver = faults.onsets(Times.HOLD_UP, damage -> damage.storeMembersDown(region) > 0);
+    mayHaveBadMember =
+        faults.possibly(
+            damage ->
+                damage.storeMembersDown(region) > 0
+                    || damage.faults().stream().anyMatch(Region::hitsDirectory));
 
     // The leader may be anywhere: behind a cut link, or waiting on its own region's store.
     var elections =
-        faults.electionsAfter(
+        faults.onsets(
+            Times.ELECTION,
             damage ->
                 damage.faults().stream()
                     .anyMatch(
@@ -101,6 +109,9 @@ final class Region {
 
   /** P6: when every server of the region must enforce a mark that was saved at this time. */
   long deadlineUs(long savedUs) {
+    if (savedUs == Times.NEVER) {
+      return Times.NEVER;
+    }
     long connectedUs = savedUs + Times.TO_DENY;
     var behind = mayBeBehind.around(connectedUs);
     return behind == null ? connectedUs : behind.toUs();

@@ -1,12 +1,13 @@
 package latchkey.drill.check;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.Session;
 import latchkey.drill.workload.Fault;
 
-/** When each server was away, and how soon it answered again. */
+/** When each server was away or impaired, and how soon it answered again. */
 final class Servers {
   /** One absence of one server. */
   private static final class Absence {
@@ -19,7 +20,15 @@ final class Servers {
     }
 
     boolean isRestart() {
-      return fault.action() != Fault.Action.PAUSE;
+      return Damage.endsProcess(fault);
+    }
+
+    boolean holdsBack(Span when) {
+      return switch (fault.action()) {
+        case STARVE -> excused().overlaps(when);
+        case PAUSE -> when.fromUs() <= fault.appliedUs() && fault.undoUs() <= when.toUs();
+        default -> false;
+      };
     }
 
     Span excused() {
@@ -33,16 +42,28 @@ final class Servers {
 
   private final List<List<Absence>> absences;
 
+  /** The faults through which a server runs, and so must answer every command. */
+  private final List<List<FaultSpan>> impairments;
+
   Servers(Faults faults) {
-    absences =
+    var hits =
         faults.run().servers().stream()
             .map(
                 server ->
                     faults.all().stream()
                         .filter(fault -> fault.processes().contains(server.id()))
-                        .map(Absence::new)
                         .toList())
             .toList();
+    absences =
+        hits.stream()
+            .map(all -> all.stream().filter(Servers::takesAway).map(Absence::new).toList())
+            .toList();
+    impairments =
+        hits.stream().map(all -> all.stream().filter(fault -> !takesAway(fault)).toList()).toList();
+  }
+
+  private static boolean takesAway(FaultSpan fault) {
+    return fault.action() != Fault.Action.SLOW_DISK && fault.action() != Fault.Action.ISOLATE;
   }
 
   /** Every session must be shown here before any question is asked. */
@@ -70,16 +91,25 @@ final class Servers {
     return false;
   }
 
-  /**
-   * Whether the server may have been frozen with this request in hand, so that its hold ran out.
-   */
-  boolean pausedDuring(int server, Span when) {
-    return absences.get(server).stream()
+  /** Whether its disk or its links may have kept it from serving anything but commands. */
+  boolean mayBeImpaired(int server, Span when) {
+    return impairments.get(server).stream().anyMatch(fault -> impairs(fault, when));
+  }
+
+  /** Whether it may have been unable to tell its own isolation from its region being down. */
+  boolean mayReachNobody(int server, Span when) {
+    return impairments.get(server).stream()
         .anyMatch(
-            absence ->
-                !absence.isRestart()
-                    && when.fromUs() <= absence.fault.appliedUs()
-                    && absence.fault.undoUs() <= when.toUs());
+            fault -> fault.from().equals(Optional.of(Fault.Side.ALL)) && impairs(fault, when));
+  }
+
+  /** Whether it may have had no CPU with this request in hand, so that its hold ran out. */
+  boolean mayHaveHeldBack(int server, Span when) {
+    return absences.get(server).stream().anyMatch(absence -> absence.holdsBack(when));
+  }
+
+  private static boolean impairs(FaultSpan fault, Span when) {
+    return new Span(fault.beginUs(), fault.undoneUs() + Times.TO_HEAL).overlaps(when);
   }
 
   /** Whether the server's process ended within this time. */

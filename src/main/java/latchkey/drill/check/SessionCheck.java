@@ -28,9 +28,9 @@ final class SessionCheck {
       return;
     }
     var login = Login.of(session, credentials.ofToken(session));
-    var line = lines.of(session);
-    redemptions.check(session, login, line);
-    var telling = authorizations.check(session, login, line);
+    var shell = lines.shellOf(session, login);
+    redemptions.check(session, shell);
+    var telling = authorizations.check(session, shell);
     if (!telling.isEmpty()) {
       enforcement.check(login.revocation(), telling);
       timeToDeny.learn(login.revocation(), telling);

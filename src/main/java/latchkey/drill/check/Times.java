@@ -17,10 +17,13 @@ final class Times {
   /** P2: how long a receipt answers. */
   static final long RECEIPT = 60 * SECOND;
 
+  /** P12: how long one bad member may hold up a login. */
+  static final long HOLD_UP = 2 * SECOND;
+
   /** How long after a stop record another server may permit from its cache. */
   static final long LINE_CACHE = 5 * SECOND;
 
-  /** How long a group may go without a leader after it loses a member. */
+  /** How long an election may take in the directory, or in a shard that had lost its majority. */
   static final long ELECTION = 5 * SECOND;
 
   /** From a member's launch until it counts toward a majority. */

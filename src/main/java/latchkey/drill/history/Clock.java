@@ -24,6 +24,11 @@ public final class Clock {
     return System.nanoTime() / 1000 + EPOCH_MINUS_MONOTONIC_US;
   }
 
+  /** Unix seconds, as a device writes them in its records. */
+  public static long epochS() {
+    return epochUs() / SECOND;
+  }
+
   public static long micros(double seconds) {
     return Math.round(seconds * SECOND);
   }

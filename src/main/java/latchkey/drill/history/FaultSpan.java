@@ -3,6 +3,7 @@ package latchkey.drill.history;
 import java.util.List;
 import java.util.Optional;
 import latchkey.drill.workload.Fault;
+import latchkey.wire.Since;
 
 /**
  * One fault as it happened. It set in somewhere between {@code beginUs} and {@code appliedUs}, and
@@ -25,7 +26,7 @@ public record FaultSpan(
     long appliedUs,
     long undoUs,
     long undoneUs,
-    Optional<Fault.Side> from)
+    @Since(2) Optional<Fault.Side> from)
     implements Entry {
 
   /** Later than any run, and small enough to add to. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
 import latchkey.wire.MalformedException;
 
 /**
@@ -19,26 +20,28 @@ record HistoryFile(Path file, Run run) implements History {
   /** "LKDH" in ASCII. */
   static final int MAGIC = 0x4c4b4448;
 
-  static final int VERSION = 1;
+  /** The feature level at which its entries are written. */
+  static final int VERSION = Level.NEWEST;
+
   static final Codec<Run> RUN = Codec.of(Run.class);
   static final Codec<Entry> ENTRY = Codec.of(Entry.class);
 
   private interface Reader {
-    Run read(DataInputStream in) throws IOException;
+    Run read(DataInputStream in, int version) throws IOException;
   }
 
   static HistoryFile open(Path file) {
-    return new HistoryFile(file, read(file, in -> RUN.decode(frame(in))));
+    return new HistoryFile(file, read(file, (in, version) -> RUN.decode(frame(in), version)));
   }
 
   @Override
   public void forEach(Consumer<? super Entry> action) {
     read(
         file,
-        in -> {
+        (in, version) -> {
           frame(in);
           for (byte[] bytes = frame(in); bytes.length > 0; bytes = frame(in)) {
-            action.accept(ENTRY.decode(bytes));
+            action.accept(ENTRY.decode(bytes, version));
           }
           return run;
         });
@@ -51,11 +54,11 @@ record HistoryFile(Path file, Run run) implements History {
         throw new IllegalArgumentException(file + " is not a drill's history");
       }
       int version = in.readInt();
-      if (version != VERSION) {
+      if (version < Level.FIRST || version > VERSION) {
         throw new IllegalArgumentException(
-            file + " is a history of version " + version + "; this release reads " + VERSION);
+            file + " is a history of version " + version + "; this release reads up to " + VERSION);
       }
-      return reader.read(in);
+      return reader.read(in, version);
     } catch (EOFException | MalformedException e) {
       throw new IllegalArgumentException(
           file + " is damaged, or its load process did not finish", e);

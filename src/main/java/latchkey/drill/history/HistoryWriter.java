@@ -9,13 +9,19 @@ import java.nio.file.Path;
 
 /** Writes a file that {@link History#open} reads, but only once {@link #finish} has ended it. */
 public final class HistoryWriter implements Closeable {
+  private final Run run;
   private final DataOutputStream out;
 
   public HistoryWriter(Path file, Run run) throws IOException {
+    this.run = run;
     out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
     out.writeInt(HistoryFile.MAGIC);
     out.writeInt(HistoryFile.VERSION);
     frame(HistoryFile.RUN.encode(run));
+  }
+
+  public Run run() {
+    return run;
   }
 
   public void add(Entry entry) throws IOException {

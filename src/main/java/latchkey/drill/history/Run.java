@@ -1,6 +1,7 @@
 package latchkey.drill.history;
 
 import java.util.List;
+import latchkey.wire.Since;
 
 /**
  * The facts that every entry of a history refers to. All files of one run hold equal ones.
@@ -38,6 +39,10 @@ public record Run(
   /** An engineer or a job, and the lab role that it has on every device. */
   public record Principal(String name, boolean engineer, String role) {}
 
-  /** A device, its platform's name in the lab file, and the position of its home region. */
-  public record Device(String name, String platform, int region) {}
+  /**
+   * A device, its platform's name in the lab file, and the position of its home region.
+   *
+   * @param noFallback whether it runs a command only on a yes
+   */
+  public record Device(String name, String platform, int region, @Since(2) boolean noFallback) {}
 }

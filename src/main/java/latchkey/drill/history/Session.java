@@ -1,6 +1,7 @@
 package latchkey.drill.history;
 
 import java.util.List;
+import latchkey.wire.Since;
 
 /**
  * One token from its mint to its login's last record.
@@ -12,6 +13,8 @@ import java.util.List;
  *     of the device has it
  * @param mints every try in order; only the last can have succeeded, and its id is the token's
  * @param exchanges in the order in which they ended; none if no mint succeeded
+ * @param user the login name that the device sent; empty in a file from before numbered names
+ * @param ignoredName whether that is another of the principal's names than the mint gave
  */
 public record Session(
     boolean probing,
@@ -23,7 +26,9 @@ public record Session(
     String remoteAddress,
     String port,
     List<Call> mints,
-    List<Exchange> exchanges)
+    List<Exchange> exchanges,
+    @Since(2) String user,
+    @Since(2) boolean ignoredName)
     implements Entry {
 
   /** How the device redeemed the token. */

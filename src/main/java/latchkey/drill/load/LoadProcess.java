@@ -118,7 +118,8 @@ public final class LoadProcess implements AutoCloseable {
             new Admin(stage, api, adminCredential),
             new SignIns(stage, api, accounts, authenticators),
             accounts,
-            sites);
+            sites,
+            history.run().limits().loginLifetimeUs());
     stage.reactor().execute(() -> operations.start(revoked));
 
     writeUntilQuiet(clock, history);

@@ -16,7 +16,8 @@ import latchkey.drill.workload.Fault;
 import latchkey.drill.workload.RateCurve;
 
 /** Everything in a run that is not a session: sign-ins, marks and floods, all on one thread. */
-record Operations(Admin admin, SignIns signIns, Accounts accounts, List<Site> sites) {
+record Operations(
+    Admin admin, SignIns signIns, Accounts accounts, List<Site> sites, long loginLifetimeUs) {
   private static final long IN_A_CUT_EVERY_US = 2 * SECOND;
 
   void start(List<Holder> alreadyRevoked) {
@@ -26,7 +27,7 @@ record Operations(Admin admin, SignIns signIns, Accounts accounts, List<Site> si
     alreadyRevoked.forEach(ghosts::add);
     ghosts.start();
     signIns.start();
-    var revoker = new Revoker(admin, accounts, ghosts, sites);
+    var revoker = new Revoker(admin, accounts, ghosts, sites, loginLifetimeUs);
     stage.arrivals(
         plan.workload().revocationsPerS() / plan.part().count(),
         RateCurve.LEVEL,

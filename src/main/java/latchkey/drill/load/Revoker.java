@@ -22,6 +22,7 @@ import latchkey.drill.load.client.Accounts;
 import latchkey.drill.load.client.Accounts.Holder;
 import latchkey.drill.load.client.Admin;
 import latchkey.drill.load.client.Ghosts;
+import latchkey.drill.load.device.OldShell;
 import latchkey.drill.load.device.Site;
 import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Stage;
@@ -31,7 +32,8 @@ import latchkey.drill.workload.Workload;
 /** The operator who writes single marks, and has the sessions that they hit watched. */
 final class Revoker {
   private enum Aim {
-    LIVE_TOKEN(50),
+    LIVE_TOKEN(30),
+    EXPIRED_SHELL(20),
     UNSPENT_TOKEN(15),
     SIGN_IN(22),
     PRINCIPAL(6),
@@ -60,9 +62,11 @@ final class Revoker {
   private final Accounts accounts;
   private final Ghosts ghosts;
   private final List<Site> sites;
+  private final long loginLifetimeUs;
   private final Set<Mark> locks = new HashSet<>();
 
-  Revoker(Admin admin, Accounts accounts, Ghosts ghosts, List<Site> sites) {
+  Revoker(Admin admin, Accounts accounts, Ghosts ghosts, List<Site> sites, long loginLifetimeUs) {
+    this.loginLifetimeUs = loginLifetimeUs;
     this.stage = admin.stage();
     this.plan = stage.plan();
     this.admin = admin;
@@ -77,7 +81,8 @@ final class Revoker {
     int device = stage.random().nextInt(plan.lab().devices().size());
     switch (aim) {
       case UNSPENT_TOKEN ->
-          anySite().contest(id -> revokeToken(id, region, new CompletableFuture<>()));
+          anySite()
+              .contest(id -> revoke(Mark.revoke(TOKEN, id), region, new CompletableFuture<>()));
       case SIGN_IN, PRINCIPAL, PRINCIPAL_LOCK -> {
         if (holder != null) {
           markHolder(aim, holder, region);
@@ -88,13 +93,26 @@ final class Revoker {
         Mark mark = mark(lock, DEVICE, plan.lab().devices().get(device).name());
         submit(mark, session -> session.device() == device, region, () -> {});
       }
+      case EXPIRED_SHELL -> {
+        if (stage.nowUs() + loginLifetimeUs + OldShell.AFTERMATH_US < plan.durationUs()) {
+          anySite()
+              .outlive(loginLifetimeUs, mark -> revoke(mark, region, new CompletableFuture<>()));
+        } else {
+          revokeLiveToken(region, _ -> true);
+        }
+      }
       case LIVE_TOKEN -> revokeLiveToken(region, _ -> true);
     }
   }
 
   void revokeLiveToken(int region, Predicate<Session> among) {
     var saved = new CompletableFuture<Boolean>();
-    anySite().watch(1, among, saved, ids -> ids.forEach(id -> revokeToken(id, region, saved)));
+    anySite()
+        .watch(
+            1,
+            among,
+            saved,
+            ids -> ids.forEach(id -> revoke(Mark.revoke(TOKEN, id), region, saved)));
   }
 
   private void markHolder(Aim aim, Holder holder, int region) {
@@ -117,13 +135,10 @@ final class Revoker {
   }
 
   /** Any thread may call this. */
-  private CompletableFuture<Boolean> revokeToken(
-      String id, int region, CompletableFuture<Boolean> saved) {
+  private CompletableFuture<Boolean> revoke(
+      Mark mark, int region, CompletableFuture<Boolean> saved) {
     Consumer<Call> settle = last -> saved.complete(last.answer() == Answer.YES);
-    stage
-        .reactor()
-        .execute(
-            () -> admin.submit(Origin.STEADY, List.of(Mark.revoke(TOKEN, id)), region, settle));
+    stage.reactor().execute(() -> admin.submit(Origin.STEADY, List.of(mark), region, settle));
     return saved;
   }
 

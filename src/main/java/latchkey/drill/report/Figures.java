@@ -28,10 +28,12 @@ record Figures(
     double durationS,
     double warmupS,
     boolean passed,
+    String verdict,
     List<String> failures,
     Map<String, Long> violations,
     Map<String, Long> checked,
     long barred,
+    Logins logins,
     Map<String, Long> explainedDenials,
     Map<String, Served> operations,
     Denying timeToDenyMs,
@@ -42,6 +44,7 @@ record Figures(
     Map<String, Double> cpuS,
     Map<String, Double> peakPssMb,
     double loadLatenessP99Ms,
+    double loadLatenessMaxMs,
     List<Symptom> symptoms) {
 
   private static final int VERSION = 1;
@@ -77,6 +80,9 @@ record Figures(
           unexplained);
     }
   }
+
+  /** The offered load's logins, and the probes of shells that outlived theirs. */
+  record Logins(long opened, long numbered, long revokedAndExpiredCases) {}
 
   /** The time to deny, and how much evidence each maximum rests on. */
   record Denying(
@@ -117,10 +123,9 @@ record Figures(
     }
   }
 
-  static Figures of(Measurements measured, Outcome outcome) {
+  static Figures of(Measurements measured, Outcome outcome, Verdict verdict) {
     var run = measured.run;
     var findings = outcome.findings();
-    var failures = Verdict.failures(findings);
     var operations = new LinkedHashMap<String, Served>();
     measured.operations.forEach(
         (operation, timeline) ->
@@ -142,11 +147,13 @@ record Figures(
         run.scale(),
         run.durationUs() / 1e6,
         run.warmupUs() / 1e6,
-        failures.isEmpty(),
-        failures,
+        verdict.result() == Verdict.Result.PASSED,
+        verdict.result().key(),
+        verdict.failures(),
         byName(Check.values(), Check::key, findings::violations),
         byName(Check.values(), Check::key, findings::checked),
         findings.denials(Cause.BAR),
+        new Logins(measured.logins, measured.numberedLogins, findings.revokedAndExpired()),
         byName(Cause.values(), cause -> cause.name().toLowerCase(Locale.ROOT), findings::denials),
         operations,
         Denying.of(outcome.timeToDeny()),
@@ -157,6 +164,7 @@ record Figures(
         byRole(measured.usage, Usage::cpuSeconds),
         byRole(measured.usage, Usage::peakPssMb),
         measured.lateness.stream().mapToInt(Lateness::p99Us).max().orElse(0) / 1e3,
+        measured.lateness.stream().mapToInt(Lateness::maxUs).max().orElse(0) / 1e3,
         findings.symptoms());
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.drill.check.Answers;
 import latchkey.drill.check.Operation;
+import latchkey.drill.history.Answer;
 import latchkey.drill.history.Call;
 import latchkey.drill.history.Change;
 import latchkey.drill.history.Entry;
@@ -33,6 +34,9 @@ final class Measurements {
 
   /** By the device's region. */
   final List<Timeline> redemptions;
+
+  long logins;
+  long numberedLogins;
 
   private final List<Gaps> redemptionGaps;
   private final List<Gaps> authorizationGaps;
@@ -104,10 +108,19 @@ final class Measurements {
       if (operation == Operation.REDEEM) {
         redemptions.get(home).add(exchange, last);
         redemptionGaps.get(home).add(exchange);
+        if (exchange.answer() == Answer.YES) {
+          countLogin(session);
+        }
       } else if (operation == Operation.AUTHORIZE) {
         authorizationGaps.get(home).add(exchange);
       }
     }
+  }
+
+  private void countLogin(Session session) {
+    logins++;
+    String plain = run.principals().get(session.principal()).name();
+    numberedLogins += session.user().isEmpty() || session.user().equals(plain) ? 0 : 1;
   }
 
   private void addCalls(Operation operation, List<Call> calls) {

@@ -44,8 +44,9 @@ final class Page {
     try (var style = Objects.requireNonNull(Page.class.getResourceAsStream("page.css"))) {
       out.add(new String(style.readAllBytes(), StandardCharsets.UTF_8));
     }
-    var verdict = figures.passed() ? "passed" : "failed";
-    out.add("</style>\n<h1>{}: <span class=\"{}\">{}</span></h1>\n", heading, verdict, verdict);
+    var look = figures.passed() ? "passed" : "failed";
+    out.add(
+        "</style>\n<h1>{}: <span class=\"{}\">{}</span></h1>\n", heading, look, figures.verdict());
     out.add(
         "<p class=\"note\">{} s on {} servers and {} devices. Every answer is checked. Rates and waits leave out the {} s of warm-up, which is grey in the charts.</p>\n",
         figures.durationS(),

@@ -12,11 +12,13 @@ import latchkey.drill.history.History;
 /** A drill's result: whether every answer was right, and how fast the answers came. */
 public final class Report {
   private final Measurements measured;
+  private final Verdict verdict;
   private final Figures figures;
 
   private Report(Measurements measured, Outcome outcome) {
     this.measured = measured;
-    figures = Figures.of(measured, outcome);
+    verdict = Verdict.of(outcome, measured.lateness);
+    figures = Figures.of(measured, outcome, verdict);
   }
 
   /** Checks and measures a history, which is read several times and from two threads at once. */
@@ -27,8 +29,8 @@ public final class Report {
   }
 
   /** Whether no answer was wrong and the cluster really served the load. */
-  public boolean passed() {
-    return figures.passed();
+  public Verdict verdict() {
+    return verdict;
   }
 
   /** Tables, the symptoms of any violations, and the verdict. */

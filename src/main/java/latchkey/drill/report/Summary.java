@@ -2,6 +2,7 @@ package latchkey.drill.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import latchkey.drill.check.Symptom;
 
@@ -21,7 +22,10 @@ final class Summary {
       lines.add("For example (the report has more):");
       symptoms.getFirst().examples().getFirst().forEach(line -> lines.add("  " + line));
     }
-    lines.add(heading(figures) + ": " + (figures.passed() ? "passed" : "FAILED"));
+    lines.add(
+        heading(figures)
+            + ": "
+            + (figures.passed() ? "passed" : figures.verdict().toUpperCase(Locale.ROOT)));
     figures.failures().forEach(failure -> lines.add("  " + failure));
     // Commands and servers' messages are users' text, and must not drive the terminal.
     return lines.stream()

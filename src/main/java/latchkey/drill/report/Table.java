@@ -12,7 +12,12 @@ record Table(String title, List<List<String>> rows) {
   static List<Table> of(Figures figures) {
     var tables =
         new ArrayList<>(
-            List.of(promises(figures), denials(figures), operations(figures), times(figures)));
+            List.of(
+                promises(figures),
+                denials(figures),
+                logins(figures),
+                operations(figures),
+                times(figures)));
     if (!figures.floods().isEmpty()) {
       tables.add(floods(figures));
     }
@@ -35,6 +40,15 @@ record Table(String title, List<List<String>> rows) {
         List.of(
             row("", figures.explainedDenials().keySet().toArray()),
             row("denials", figures.explainedDenials().values().toArray())));
+  }
+
+  private static Table logins(Figures figures) {
+    var logins = figures.logins();
+    return new Table(
+        "Logins",
+        List.of(
+            row("", "opened", "under a numbered name", "commands of revoked, expired shells"),
+            row("count", logins.opened(), logins.numbered(), logins.revokedAndExpiredCases())));
   }
 
   private static Table operations(Figures figures) {
@@ -94,7 +108,8 @@ record Table(String title, List<List<String>> rows) {
             row("gap in a region's answers", figures.longestGapMs(), "", ""),
             row("from restart to answer", figures.restartToAnswerMaxMs(), "", ""),
             row("from heal to reopening", figures.healToReopenMaxMs(), "", ""),
-            row("load generator's lateness, p99", figures.loadLatenessP99Ms(), "", "")));
+            row("load generator's lateness, p99", figures.loadLatenessP99Ms(), "", ""),
+            row("load generator's lateness, max", figures.loadLatenessMaxMs(), "", "")));
   }
 
   private static Table floods(Figures figures) {

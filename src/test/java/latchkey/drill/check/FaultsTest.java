@@ -79,20 +79,9 @@ class FaultsTest {
     drill.hit(action, "west-store-0-0", 5, 15);
     drill.hit(action, "west-store-1-0", 5, 15);
     drill.logIn(IOS, 1).command(5.5, NO);
-    assertThat(drill.violations()).containsExactly(P11, WRONG_DENIAL);
-
+    assertThat(drill.violations()).containsExactly(P11, Check.P12, WRONG_DENIAL);
     drill.hit(action, "west-store-0-1", 5, 15);
     assertThat(drill.violations()).isEmpty();
-  }
-
-  @Test
-  void oneStoreMembersLossExplainsErrorsOnlyForAnElection() {
-    drill.hit(KILL, "west-store-0-0", 5, 50);
-    drill.token(IOS, 6).send(REDEEM, 0, 6, WEST_0, UNAVAILABLE);
-    assertThat(drill.findings().unexplained(Operation.REDEEM)).isZero();
-
-    drill.token(IOS, 20).send(REDEEM, 0, 20, WEST_0, UNAVAILABLE);
-    assertThat(drill.findings().unexplained(Operation.REDEEM)).isEqualTo(1);
   }
 
   @Test

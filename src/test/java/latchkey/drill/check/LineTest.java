@@ -22,6 +22,10 @@ import static latchkey.drill.history.Exchange.Kind.LOOK_UP;
 import static latchkey.drill.history.Exchange.Kind.PROBE;
 import static latchkey.drill.history.Exchange.Kind.REDEEM;
 import static latchkey.drill.history.Exchange.Kind.REUSE;
+import static latchkey.drill.history.Exchange.Kind.START_RECORD;
+import static latchkey.drill.history.Mark.Subject.SIGN_IN;
+import static latchkey.drill.history.Mark.Subject.TOKEN;
+import static latchkey.drill.workload.Fault.Action.PAUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -69,7 +73,7 @@ class LineTest {
   void aBarLastsUntilTheLinesLastStopIsAcknowledged() {
     drill.revoke(drill.logIn(NXOS, 1).stop(4, YES), 5);
     drill.logIn(NXOS, 2).command(6, NO).stop(20, YES);
-    drill.token(NXOS, 19).send(REDEEM, 0, 19, WEST_0, NO);
+    drill.insistingOn("backup").token(NXOS, 19).send(REDEEM, 0, 19, WEST_0, NO);
     assertThat(drill.violations()).isEmpty();
     assertThat(drill.findings().denials(Cause.BAR)).isEqualTo(2);
 
@@ -129,6 +133,94 @@ class LineTest {
 
     drill.logIn(NXOS, 1);
     assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void aBarExplainsALoginThatRacedTheMarkAndNoLaterOne() {
+    drill.revoke(drill.logIn(NXOS, 1), 5);
+    drill.token(NXOS, 6.9).send(REDEEM, 0, 9, WEST_0, NO);
+    assertThat(drill.violations()).isEmpty();
+    drill.token(NXOS, 7.1).send(REDEEM, 0, 9, WEST_0, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void aNumberedNameHasLinesOfItsOwn() {
+    drill.revoke(drill.logIn(NXOS, 1), 5);
+    var fresh = drill.named("backup+1").logIn(NXOS, 6).command(20, YES);
+    assertThat(drill.violations()).isEmpty();
+    fresh.command(21, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 700})
+  void aRevokedShellGetsNoPermitLongAfterItsLoginExpired(double markedAt) {
+    var old = drill.logIn(NXOS, 1);
+    drill.revoke(old, markedAt);
+    drill.token(NXOS, 2000).send(REDEEM, 0, 2000, WEST_0, YES);
+    assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
+    old.command(2001, YES);
+    assertThat(drill.violations()).containsExactly(P6, P6, WRONG_PERMIT, WRONG_PERMIT);
+    assertThat(drill.findings().revokedAndExpired()).isEqualTo(1);
+  }
+
+  @Test
+  void anExpiredShellWorksOnlyWhileALiveOneMayShareItsLine() {
+    var old = drill.logIn(NXOS, 1).command(705, YES).command(714.9, YES);
+    drill.logIn(NXOS, 700).stop(710, YES);
+    assertThat(drill.violations()).isEmpty();
+    old.command(715.1, YES);
+    assertThat(drill.violations()).containsExactly(WRONG_PERMIT);
+  }
+
+  @Test
+  void aStopWhoseStartWasLostLeavesTheLineOpenToABar() {
+    drill.hit(PAUSE, "west-server-1", 0.5, 3);
+    var lost =
+        drill
+            .token(NXOS, 1)
+            .send(REDEEM, 0, 1, WEST_0, YES)
+            .send(START_RECORD, 0, 1.1, WEST_1, TIMEOUT)
+            .stop(2, YES);
+    drill.logIn(NXOS, 10).command(30, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+    drill.revoke(lost, 20);
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void anExecThatWasSentTwiceMayLeaveAShellBehind() {
+    drill.hit(PAUSE, "west-server-1", 0.5, 3);
+    var first = drill.logIn(NXOS, 1).send(EXEC, 0, 1.5, WEST_0, YES).stop(2, YES);
+    drill.revoke(first, 20);
+    drill.logIn(NXOS, 10).command(30, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+    first.send(EXEC, 0, 1.1, WEST_1, TIMEOUT);
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void onceAShellHasOutlivedItsLoginAnyMarkOfItsPrincipalMayBarThatDevicesOlderShells() {
+    drill.from("192.0.2.2").logIn(NXOS, 700).command(720, NO);
+    drill.revoke(SIGN_IN, "sign-in:unknown:backup", 710);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+    drill.from("192.0.2.1").logIn(NXOS, 1);
+    assertThat(drill.violations()).isEmpty();
+
+    drill.revoke(SIGN_IN, "sign-in:unknown:alice", 730);
+    drill.revoke(TOKEN, "token:unknown:backup:linux-0", 730);
+    drill.named("backup+1").logIn(NXOS, 713).command(740, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void aPortIsSharedWithALoginThatCameAfterTheTokensMint() {
+    drill.token(IOS, 1).send(REDEEM, 0, 4, WEST_0, YES).command(10, NO);
+    drill.revoke(drill.logIn(IOS, 2), 5);
+    assertThat(drill.violations()).isEmpty();
+    drill.logIn(IOS, 11).command(12, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
   }
 
   @Test

@@ -41,11 +41,18 @@ class RevocationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"YES", "UNAVAILABLE"})
-  void aLaterPermitOrErrorBreaksP6(Answer answer) {
+  @EnumSource(names = {"YES", "UNAVAILABLE", "TIMEOUT", "BROKEN"})
+  void aLaterPermitErrorOrSilenceBreaksP6(Answer answer) {
     drill.revoke(drill.logIn(IOS, 1).command(7.02, answer), 5);
 
     assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
+  }
+
+  @Test
+  void aServerThatIsAwayPermitsNothingByItsSilence() {
+    drill.hit(PAUSE, "west-server-0", 8, 12);
+    drill.revoke(drill.logIn(IOS, 1).command(9, Answer.TIMEOUT), 5);
+    assertThat(drill.violations()).isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Call;
@@ -41,6 +42,9 @@ public final class Script {
   public static final int LINUX = 2;
   public static final int JUNOS = 3;
 
+  /** An IOS device that runs a command only on a yes. */
+  public static final int NO_FALLBACK = 4;
+
   public static final int SHOW = 0;
   public static final int CONFIGURE = 1;
   public static final int HOSTILE = 2;
@@ -51,8 +55,18 @@ public final class Script {
   private static final double TOOK_S = 0.01;
   private static final List<String> REGIONS = List.of("west", "central", "east");
 
+  private static final List<Run.Device> DEVICES =
+      Stream.concat(
+              Stream.of("ios", "nxos", "linux", "junos")
+                  .map(platform -> new Run.Device(platform + "-0", platform, WEST, false)),
+              Stream.of(new Run.Device("ios-1", "ios", WEST, true)))
+          .toList();
+
   private final List<Entry> entries = new ArrayList<>();
   private double ceilingS = 4 * 3600;
+  private String user = "backup";
+  private boolean ignoredName;
+  private String address = "192.0.2.1";
   private int issued;
   private long index;
 
@@ -96,9 +110,29 @@ public final class Script {
     return this;
   }
 
+  /** From here on, mints give this login name. */
+  public Script named(String name) {
+    user = name;
+    ignoredName = false;
+    return this;
+  }
+
+  /** From here on, devices send this login name whatever the mint gave. */
+  Script insistingOn(String name) {
+    user = name;
+    ignoredName = true;
+    return this;
+  }
+
+  /** From here on, sessions come from this address. */
+  Script from(String remoteAddress) {
+    address = remoteAddress;
+    return this;
+  }
+
   /** Returns the id that a yes gives. */
   String signIn(int principal, long step, double at, int server, Answer answer) {
-    var id = "sign-in:" + issued++;
+    var id = "sign-in:" + issued++ + (principal == ALICE ? ":alice" : ":backup");
     entries.add(new SignIn(principal, step, false, List.of(call(at, server, answer, id, 0))));
     return id;
   }
@@ -112,7 +146,8 @@ public final class Script {
   }
 
   Shell mint(int principal, String signIn, int device, double at, Answer answer) {
-    var mint = call(at, WEST_0, answer, "token:" + issued++, 0);
+    var mint =
+        call(at, WEST_0, answer, "token:" + issued++ + ":backup:" + DEVICES.get(device).name(), 0);
     return new Shell(
         new Session(
             false,
@@ -121,10 +156,12 @@ public final class Script {
             device,
             Session.Protocol.TACACS_ASCII,
             WEST,
-            "192.0.2.1",
+            address,
             "tty1",
             List.of(mint),
-            new ArrayList<>()));
+            new ArrayList<>(),
+            user,
+            ignoredName));
   }
 
   /** The job signs in and mints, just before this time. */
@@ -133,7 +170,9 @@ public final class Script {
   }
 
   public Shell logIn(int device, double at) {
-    return token(device, at).send(Exchange.Kind.REDEEM, 0, at, WEST_0, Answer.YES);
+    return token(device, at)
+        .send(Exchange.Kind.REDEEM, 0, at, WEST_0, Answer.YES)
+        .send(Exchange.Kind.START_RECORD, 0, at + TOOK_S, WEST_0, Answer.YES);
   }
 
   /** A saved revocation, asked for in the east. */
@@ -173,6 +212,21 @@ public final class Script {
     fault(Fault.Action.CUT_LINK, region, peer, List.of(), from, to);
   }
 
+  void isolate(String process, Fault.Side side, double from, double to) {
+    entries.add(
+        new FaultSpan(
+            Fault.Action.ISOLATE,
+            WEST,
+            -1,
+            false,
+            List.of(process),
+            us(from),
+            us(from + TOOK_S),
+            us(to),
+            us(to + TOOK_S),
+            Optional.of(side)));
+  }
+
   public void hit(Fault.Action action, String process, double from, double to) {
     fault(
         action,
@@ -207,9 +261,7 @@ public final class Script {
             List.of(
                 new Run.Principal("alice", true, "operator"),
                 new Run.Principal("backup", false, "read-only")),
-            Stream.of("ios", "nxos", "linux", "junos")
-                .map(platform -> new Run.Device(platform + "-0", platform, WEST))
-                .toList(),
+            DEVICES,
             List.of(
                 "show version", "configure terminal", "</pre><script>alert(1)</script>\033[2J"));
     return History.of(run, entries);

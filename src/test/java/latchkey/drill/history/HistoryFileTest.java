@@ -8,7 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import latchkey.drill.workload.Fault;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +29,9 @@ class HistoryFileTest {
           "10.0.0.1",
           "7",
           List.of(CALL),
-          List.of(new Exchange(Exchange.Kind.REDEEM, 0, 1, 3, 100, 5, 60, Answer.NO, "revoked")));
+          List.of(new Exchange(Exchange.Kind.REDEEM, 0, 1, 3, 100, 5, 60, Answer.NO, "revoked")),
+          "alice+1",
+          true);
   private static final Entry CHANGE =
       new Change(
           Change.Origin.FLOOD, List.of(Mark.revoke(Mark.Subject.TOKEN, "token:1")), List.of(CALL));
@@ -62,10 +68,52 @@ class HistoryFileTest {
   void aLaterVersionIsRefused() throws IOException {
     Path file = write("a", 7, SESSION);
     byte[] bytes = Files.readAllBytes(file);
-    bytes[7] = 2;
+    bytes[7] = Level.NEWEST + 1;
     Files.write(file, bytes);
 
-    assertThatThrownBy(() -> History.open(List.of(file))).hasMessageContaining("version 2");
+    assertThatThrownBy(() -> History.open(List.of(file)))
+        .hasMessageContaining("version " + bytes[7]);
+  }
+
+  @Test
+  void aFileOfTheFirstReleaseOpens() throws IOException {
+    Path file =
+        Files.write(
+            dir.resolve("old"),
+            HexFormat.of()
+                .parseHex(
+                    "4c4b4448000000010000002508746573740280897a0e000202040608020877657374000002086c65"
+                        + "6166086e786f73000000000030000000127369676e2d696e3a310004041031302e302e302e310237"
+                        + "02028f4e28880e009003000e746f6b656e3a310000000000190604000100021c776573742d646972"
+                        + "6563746f72790204060800000000"));
+    var history = History.open(List.of(file));
+    assertThat(history.run().devices()).containsExactly(new Run.Device("leaf", "nxos", 0, false));
+    assertThat(entries(history))
+        .containsExactly(
+            new Session(
+                false,
+                0,
+                "sign-in:1",
+                0,
+                Session.Protocol.RADIUS,
+                2,
+                "10.0.0.1",
+                "7",
+                List.of(CALL),
+                List.of(),
+                "",
+                false),
+            new FaultSpan(
+                Fault.Action.KILL,
+                0,
+                -1,
+                false,
+                List.of("west-directory"),
+                1,
+                2,
+                3,
+                4,
+                Optional.empty()));
   }
 
   private Path write(String name, long startEpochUs, Entry entry) throws IOException {

@@ -12,6 +12,8 @@ import static latchkey.drill.history.Answer.UNAVAILABLE;
 import static latchkey.drill.history.Answer.YES;
 import static latchkey.drill.history.Exchange.Kind.COMMAND;
 import static latchkey.drill.history.Exchange.Kind.REDEEM;
+import static latchkey.drill.report.Verdict.Result.FAILED;
+import static latchkey.drill.report.Verdict.Result.PASSED;
 import static latchkey.drill.workload.Fault.Action.KILL;
 import static latchkey.drill.workload.Fault.Action.PAUSE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,10 +24,12 @@ import java.util.stream.IntStream;
 import latchkey.drill.check.Script;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
+import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Usage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -44,8 +48,8 @@ class ReportTest {
     assertThat(json.propertyNames())
         .contains("longest_gap_ms", "restart_to_answer_max_ms", "barred");
     assertThat(json.get("violations").propertyNames())
-        .contains("P1", "P11", "wrong_permit", "wrong_denial");
-    assertThat(json.get("checked").propertyNames()).contains("P1", "P11");
+        .contains("P1", "P12", "wrong_permit", "wrong_denial");
+    assertThat(json.get("checked").propertyNames()).contains("P1", "P12");
     assertThat(json.get("operations").propertyNames())
         .contains("authorize", "account", "mint", "redeem", "mint_remote", "sign_in", "revoke");
     assertThat(json.at("/operations/authorize").propertyNames())
@@ -132,7 +136,7 @@ class ReportTest {
   void aClusterThatPermitsNothingFails(Answer answer) {
     drill.logIn(IOS, 20).command(21, answer);
 
-    assertThat(Report.of(drill.history()).passed()).isFalse();
+    assertThat(result()).isEqualTo(FAILED);
   }
 
   @Test
@@ -152,6 +156,69 @@ class ReportTest {
         .contains("&lt;script&gt;", "class=\"fault\"", "cut_region east")
         .doesNotContain("<script", "NaN");
     assertThat(report.summary()).contains("alert(1)").doesNotContain("\033");
+  }
+
+  @Test
+  void oneUnansweredCommandAmongThousandsFails() {
+    var shell = drill.logIn(IOS, 20);
+    IntStream.range(0, 2000).forEach(i -> shell.command(21, YES));
+    assertThat(result()).isEqualTo(PASSED);
+    shell.command(22, TIMEOUT);
+    assertThat(result()).isEqualTo(FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "YES, 10, 2900, PASSED",
+    "YES, 10, 3000, UNJUDGED",
+    "YES, 500, 600, UNJUDGED",
+    "TIMEOUT, 10, 900, FAILED",
+    "TIMEOUT, 10, 1000, UNJUDGED",
+    "NO, 10, 1000, UNJUDGED",
+    "NOT_SENT, 1, 1, UNJUDGED"
+  })
+  void aLateLoadIsNoPassAndBlamesNobody(
+      Answer answer, int p99Ms, int maxMs, Verdict.Result result) {
+    drill.logIn(IOS, 20).command(21, answer);
+    drill.add(new Lateness(1000, 50, p99Ms * 1000, maxMs * 1000));
+    assertThat(result()).isEqualTo(result);
+  }
+
+  @Test
+  void aWrongPermitFailsHoweverLateTheLoad() {
+    drill.revoke(drill.logIn(IOS, 20).command(30, YES), 21);
+    drill.add(new Lateness(1000, 50, 4_000_000, 9_000_000));
+    assertThat(result()).isEqualTo(FAILED);
+  }
+
+  @Test
+  void aPromiseThatAFaultShouldHaveTestedNeedsACase() {
+    var shell = drill.logIn(IOS, 20);
+    drill.hit(KILL, "west-server-0", 30, 31);
+    assertThat(Report.of(drill.history()).verdict().failures())
+        .containsExactly(
+            "P9: the faults should have tested it, and it got no case",
+            "P11: the faults should have tested it, and it got no case");
+    drill.revoke(shell.command(35, Answer.NO), 21);
+    assertThat(result()).isEqualTo(PASSED);
+    drill.cut(EAST, 50, 70);
+    drill.flood(40);
+    drill.hit(PAUSE, "west-store-0-0", 80, 82);
+    assertThat(Report.of(drill.history()).verdict().failures())
+        .extracting(failure -> failure.split(":", 2)[0])
+        .containsExactly("P4", "P7", "P8", "P10", "P12");
+  }
+
+  @Test
+  void itCountsTheLoginsThatNeededANumberedName() {
+    drill.logIn(IOS, 20);
+    drill.named("backup+1").logIn(IOS, 21);
+    assertThat(json().at("/logins/opened").asInt()).isEqualTo(2);
+    assertThat(json().at("/logins/numbered").asInt()).isEqualTo(1);
+  }
+
+  private Verdict.Result result() {
+    return Report.of(drill.history()).verdict().result();
   }
 
   private JsonNode json() {

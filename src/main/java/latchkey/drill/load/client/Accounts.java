@@ -59,6 +59,11 @@ public final class Accounts {
         .orElse(null);
   }
 
+  /** The principal's present sign-in, if it has one. */
+  public @Nullable Holder holderOf(int principal) {
+    return held.get(principal);
+  }
+
   /** Drops a sign-in that a server refused, so that its principal gets another. */
   public void lose(Holder holder) {
     if (held.compareAndSet(holder.principal, holder, null)) {

@@ -70,6 +70,8 @@ public final class Ghosts {
                         "",
                         "",
                         result.calls(),
-                        List.of())));
+                        List.of(),
+                        "",
+                        false)));
   }
 }

@@ -6,6 +6,7 @@ import static latchkey.drill.history.Clock.SECOND;
 import java.net.InetAddress;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
+import latchkey.drill.history.Answer;
 import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Workload;
@@ -24,6 +25,7 @@ final class Device {
   final long timeoutUs;
   final boolean singleConnect;
   final boolean sendsStops;
+  final boolean noFallback;
 
   /** The connection that a single-connect device keeps. */
   @Nullable TacacsConnection connection;
@@ -38,6 +40,7 @@ final class Device {
     LabFile.Device facts = stage.plan().lab().devices().get(position);
     this.position = position;
     name = facts.name();
+    noFallback = facts.noFallback();
     profile = Profile.of(facts.platform());
     region = stage.plan().region(facts.region());
     address = InetAddress.ofLiteral(facts.address());
@@ -48,6 +51,11 @@ final class Device {
     singleConnect = stage.chance(workload.singleConnectShare()) && !spreads;
     sendsStops = !stage.chance(workload.noStopShare());
     server = stage.plan().firstServer(region, stage.random());
+  }
+
+  /** With no verdict from any server, a device runs a command unless it has no fallback. */
+  boolean runsOn(Answer answer) {
+    return noFallback ? answer == Answer.YES : answer != Answer.NO;
   }
 
   int chooseServer(RandomGenerator random) {

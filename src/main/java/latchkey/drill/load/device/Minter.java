@@ -2,6 +2,7 @@ package latchkey.drill.load.device;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import latchkey.api.TokenReply;
@@ -45,7 +46,7 @@ final class Minter {
                 .toArray());
   }
 
-  /** Hands over the shell if a token comes. Otherwise the session is recorded and over. */
+  /** Mints for whoever is next to open a session. See {@link #mint(Visit, long, Consumer)}. */
   void mint(Traffic.Target target, boolean probing, long dueUs, Consumer<Shell> then) {
     Holder holder = accounts.drawBusy(stage.random());
     if (holder == null) {
@@ -54,12 +55,20 @@ final class Minter {
     int home = target.device().region;
     boolean remote = !probing && stage.chance(plan.workload().crossRegionShare());
     int region = remote ? plan.otherRegion(home, stage.random()) : home;
+    String address = remoteAddress(holder.principal(), region);
+    mint(new Visit(target, probing, holder, region, address, Optional.empty()), dueUs, then);
+  }
+
+  /** Hands over the shell if a token comes. Otherwise the session is recorded and over. */
+  void mint(Visit visit, long dueUs, Consumer<Shell> then) {
+    Holder holder = visit.holder();
+    int region = visit.region();
     int principal = holder.principal();
     int server = servers[region][principal];
     stage.recorder().begin();
     api.mint(
         holder.signIn().credential(),
-        target.device().name,
+        visit.target().device().name,
         server,
         dueUs,
         result -> {
@@ -69,26 +78,23 @@ final class Minter {
           if (result.last().status() == UNAUTHORIZED) {
             accounts.lose(holder);
           }
-          minted(target, probing, holder, region, result, then);
+          minted(visit, result, then);
         });
   }
 
-  private void minted(
-      Traffic.Target target,
-      boolean probing,
-      Holder holder,
-      int region,
-      Api.Result<TokenReply> result,
-      Consumer<Shell> then) {
+  private void minted(Visit visit, Api.Result<TokenReply> result, Consumer<Shell> then) {
+    Traffic.Target target = visit.target();
+    Holder holder = visit.holder();
     Device device = target.device();
     TokenReply token = result.reply();
     Run.Principal user = plan.principal(holder.principal());
+    String given = token == null ? user.name() : token.user();
     var login =
         new Login(
             device,
-            user.name(),
+            visit.name().orElse(given),
             user.role().equals("operator") ? 15 : 1,
-            remoteAddress(holder.principal(), region),
+            visit.remoteAddress(),
             device.takeTerminal(),
             token == null ? "" : token.token());
     Dialect dialect =
@@ -97,16 +103,18 @@ final class Minter {
             : new TacacsDialect(network, phrasebook, stage.random(), login);
     var session =
         new Session(
-            probing,
+            visit.probing(),
             holder.principal(),
             holder.signIn().id(),
             device.position,
             target.protocol(),
-            region,
+            visit.region(),
             login.remoteAddress(),
             dialect.port(),
             result.calls(),
-            new ArrayList<>());
+            new ArrayList<>(),
+            login.user(),
+            !login.user().equals(given));
     var shell = new Shell(stage, network, login, dialect, session);
     if (token == null || !stage.isOpenAt(stage.nowUs())) {
       shell.release();
@@ -116,7 +124,7 @@ final class Minter {
   }
 
   /** A principal has one machine in each region, and each region one jump host. */
-  private String remoteAddress(int principal, int region) {
+  String remoteAddress(int principal, int region) {
     if (stage.chance(plan.workload().jumpHostShare())) {
       return "192.0.2." + (region + 1);
     }

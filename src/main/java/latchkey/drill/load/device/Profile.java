@@ -51,6 +51,11 @@ enum Profile {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** Whether it asks about commands, and cannot say which of a user's shells is asking. */
+  boolean sharesLines() {
+    return this != IOS && this != JUNOS;
+  }
+
   /** The port of everything after the login, on the terminal with this number. */
   String port(int terminal) {
     return portForm.replace("%d", Integer.toString(terminal));

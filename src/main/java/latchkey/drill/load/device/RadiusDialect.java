@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import latchkey.drill.history.Answer;
+import latchkey.drill.history.Clock;
 import latchkey.drill.history.Exchange.Kind;
 import latchkey.drill.load.net.Socket;
 import latchkey.linux.Sockets;
@@ -21,6 +22,7 @@ final class RadiusDialect implements Dialect {
   private final Login login;
   private final Secret secret;
   private final int task;
+  private long startS;
 
   RadiusDialect(Network network, RandomGenerator random, Login login) {
     this.network = network;
@@ -69,6 +71,13 @@ final class RadiusDialect implements Dialect {
     List<Attribute> attributes = line();
     attributes.add(Attribute.integer(Attribute.ACCT_STATUS_TYPE, status));
     attributes.add(Attribute.text(Attribute.ACCT_SESSION_ID, Integer.toHexString(task)));
+    long nowS = Clock.epochS();
+    attributes.add(Attribute.integer(Attribute.EVENT_TIMESTAMP, (int) nowS));
+    if (status == Attribute.STATUS_START) {
+      startS = nowS;
+    } else {
+      attributes.add(Attribute.integer(Attribute.ACCT_SESSION_TIME, (int) (nowS - startS)));
+    }
     return secret.accountingRequest(random.nextInt(256), attributes);
   }
 

@@ -3,7 +3,6 @@ package latchkey.drill.load.device;
 import static latchkey.drill.history.Clock.MILLISECOND;
 import static latchkey.drill.history.Clock.SECOND;
 
-import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange.Kind;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Weights;
@@ -121,14 +120,13 @@ final class Script {
                     Kind.COMMAND,
                     command,
                     dueUs,
-                    answer -> ran(command, answer != Answer.NO, dueUs));
+                    answer -> ran(command, shell.device.runsOn(answer), dueUs));
               } else {
                 ran(command, true, dueUs);
               }
             });
   }
 
-  /** Only a denial stops a command: with no verdict, a device runs it. */
   private void ran(int command, boolean allowed, long dueUs) {
     if (allowed
         && shell.dialect.sends(Kind.COMMAND_RECORD)

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.drill.history.Exchange.Kind;
+import latchkey.drill.history.Mark;
 import latchkey.drill.history.Session;
 import latchkey.drill.load.client.Accounts;
 import latchkey.drill.load.client.Api;
@@ -31,6 +32,7 @@ public final class Site {
   private final Stage stage;
   private final Traffic traffic;
   private final Minter minter;
+  private final Accounts accounts;
   private final Weights commands;
   private final Roster roster = new Roster();
   private final List<Watch> watches;
@@ -39,6 +41,7 @@ public final class Site {
   public Site(Stage stage, Part part, Api api, Accounts accounts, boolean proxied) {
     Workload workload = stage.plan().workload();
     this.stage = stage;
+    this.accounts = accounts;
     traffic = new Traffic(stage, part);
     minter = new Minter(stage, api, accounts, new Network(stage, proxied));
     commands =
@@ -75,6 +78,30 @@ public final class Site {
    */
   public void contest(Function<String, CompletableFuture<Boolean>> revoker) {
     stage.reactor().execute(() -> contestHere(revoker));
+  }
+
+  /**
+   * Opens a shell on a shared line, and has it revoked once its login has expired.
+   *
+   * @param revoker takes the mark, and tells when the change has its outcome
+   */
+  public void outlive(long lifetimeUs, Function<Mark, CompletableFuture<Boolean>> revoker) {
+    stage
+        .reactor()
+        .execute(
+            () ->
+                traffic
+                    .drawSharedLine()
+                    .ifPresent(
+                        target ->
+                            new OldShell(
+                                    stage,
+                                    minter,
+                                    accounts,
+                                    this::script,
+                                    watches.get(target.device().region),
+                                    revoker)
+                                .open(target, lifetimeUs)));
   }
 
   private void startHere() {

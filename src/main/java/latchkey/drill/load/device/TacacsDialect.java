@@ -1,9 +1,10 @@
 package latchkey.drill.load.device;
 
-import static latchkey.drill.history.Clock.SECOND;
 import static latchkey.tacacs.AccountingRequest.START;
 import static latchkey.tacacs.AccountingRequest.STOP;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Clock;
@@ -34,6 +35,8 @@ final class TacacsDialect implements Dialect {
 
   /** What tells this shell's records from others'. Junos numbers each shell's tasks from 1. */
   private final String task;
+
+  private long startS;
 
   TacacsDialect(Network network, Phrasebook phrasebook, RandomGenerator random, Login login) {
     this.network = network;
@@ -70,9 +73,10 @@ final class TacacsDialect implements Dialect {
           case EXEC -> new AuthorizationRequest(caller, profile.exec());
           case COMMAND, PROBE ->
               new AuthorizationRequest(caller, phrasebook.asked(profile, command));
-          case START_RECORD -> shellRecord(START, "start_time=", "cmd=login");
-          case STOP_RECORD -> shellRecord(STOP, "stop_time=", "cmd=logout");
-          case COMMAND_RECORD -> record(STOP, "stop_time=", phrasebook.recorded(command));
+          case START_RECORD -> startRecord();
+          case STOP_RECORD -> stopRecord();
+          case COMMAND_RECORD ->
+              record(STOP, List.of("stop_time=" + Clock.epochS()), phrasebook.recorded(command));
         };
     int sessionId = random.nextInt();
     boolean exec = kind == Kind.EXEC || kind == Kind.LOOK_UP;
@@ -97,25 +101,32 @@ final class TacacsDialect implements Dialect {
         quirk && profile == Profile.IOSXR ? login.token() : "");
   }
 
-  private Body shellRecord(int flag, String time, String junosCommand) {
-    return profile == Profile.JUNOS
-        ? record(flag, time, junosCommand)
-        : new AccountingRequest(flag, caller, Arguments.of(task, stamp(time), "service=shell"));
+  private Body startRecord() {
+    startS = Clock.epochS();
+    return record(
+        START, List.of("start_time=" + startS), profile == Profile.JUNOS ? "cmd=login" : "");
   }
 
-  private Body record(int flag, String time, String command) {
-    if (profile == Profile.JUNOS) {
-      return new AccountingRequest(
-          flag,
-          new Caller(login.user(), "", ""),
-          Arguments.of("task_id=1", task, stamp(time), "service=shell", command));
+  /** Cisco's IOS platforms say again when the shell began. */
+  private Body stopRecord() {
+    long stopS = Clock.epochS();
+    var times = new ArrayList<>(List.of("elapsed_time=" + (stopS - startS), "stop_time=" + stopS));
+    if (profile == Profile.IOS || profile == Profile.IOSXR) {
+      times.addFirst("start_time=" + startS);
+    }
+    return record(STOP, times, profile == Profile.JUNOS ? "cmd=logout" : "");
+  }
+
+  private Body record(int flag, List<String> times, String command) {
+    boolean junos = profile == Profile.JUNOS;
+    var arguments = new ArrayList<>(junos ? List.of("task_id=1", task) : List.of(task));
+    arguments.addAll(times);
+    arguments.add("service=shell");
+    if (!command.isEmpty()) {
+      arguments.add(command);
     }
     return new AccountingRequest(
-        flag, caller, Arguments.of(task, stamp(time), "service=shell", command));
-  }
-
-  private static String stamp(String name) {
-    return name + Clock.epochUs() / SECOND;
+        flag, junos ? new Caller(login.user(), "", "") : caller, new Arguments(arguments));
   }
 
   private @Nullable Body hear(Body body, boolean exec, Flight flight) {

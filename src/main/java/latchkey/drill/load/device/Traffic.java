@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.drill.history.Session.Protocol;
 import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Plan;
@@ -23,6 +25,8 @@ import latchkey.lab.LabFile;
 final class Traffic {
   /** Where a session goes. Every platform takes RADIUS. */
   record Target(Device device, Protocol protocol) {}
+
+  private static final int MOST_DRAWS = 32;
 
   private final Stage stage;
   private final Part owner;
@@ -71,6 +75,14 @@ final class Traffic {
 
   Target draw() {
     return targets.get(weights.draw(stage.random()));
+  }
+
+  /** A target whose shells share their lines, unless this thread has hardly any. */
+  Optional<Target> drawSharedLine() {
+    return Stream.generate(this::draw)
+        .limit(share() > 0 ? MOST_DRAWS : 0)
+        .filter(it -> it.protocol != Protocol.RADIUS && it.device.profile.sharesLines())
+        .findFirst();
   }
 
   /** Each region has one quiet IOS device for a {@link Pulse}. These are this thread's. */

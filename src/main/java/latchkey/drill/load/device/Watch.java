@@ -15,7 +15,7 @@ import latchkey.drill.load.plan.Stage;
  * no later fault may lift a mark (P5, P9) nor apply one that was refused (P8).
  */
 final class Watch {
-  private static final long PAST_DEADLINE_US = 2_200 * MILLISECOND;
+  static final long PAST_DEADLINE_US = 2_200 * MILLISECOND;
   private static final long BETWEEN_KEPT_US = SECOND;
   private static final int KEPT_PER_RUN = 24;
 
@@ -45,6 +45,14 @@ final class Watch {
     } else {
       rounds.until(slow, () -> !kept && stage.nowUs() > deadlineUs + SECOND, leave);
     }
+  }
+
+  /** Keeps a session open for so long, and probes it slowly meanwhile. */
+  void probeFor(Script script, long forUs) {
+    var rounds = new Rounds(script.shell);
+    long untilUs = stage.nowUs() + forUs;
+    script.stay();
+    rounds.until(slow, () -> stage.nowUs() > untilUs, () -> rounds.whenQuiet(script::leave));
   }
 
   /** Spreads those that are kept over the run, apart for saved and unsaved changes. */

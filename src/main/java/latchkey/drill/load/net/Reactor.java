@@ -37,6 +37,7 @@ public final class Reactor implements Executor {
   private final Histogram delaysUs = new Histogram(2);
   private final CompletableFuture<Lateness> ended = new CompletableFuture<>();
   private final long phaseUs = ThreadLocalRandom.current().nextLong(TICK_US);
+  private long maxDelayUs;
   private boolean stopping;
 
   private Reactor(Clock clock, long measureFromUs) {
@@ -97,7 +98,7 @@ public final class Reactor implements Executor {
               delaysUs.getTotalCount(),
               (int) delaysUs.getValueAtPercentile(50),
               (int) delaysUs.getValueAtPercentile(99),
-              (int) delaysUs.getMaxValue()));
+              (int) maxDelayUs));
     } catch (RuntimeException | Error e) {
       ended.completeExceptionally(e);
     } finally {
@@ -118,8 +119,12 @@ public final class Reactor implements Executor {
         return;
       }
       Timer timer = timers.remove();
+      long delayUs = nowUs - Math.max(timer.dueUs, timer.setUs);
+      if (timer.dueUs >= 0) {
+        maxDelayUs = Math.max(maxDelayUs, delayUs);
+      }
       if (timer.dueUs >= measureFromUs) {
-        delaysUs.recordValue(nowUs - Math.max(timer.dueUs, timer.setUs));
+        delaysUs.recordValue(delayUs);
       }
       timer.task.run();
     }

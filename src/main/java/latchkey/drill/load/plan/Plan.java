@@ -147,7 +147,9 @@ public final class Plan {
         servers,
         principals,
         lab.devices().stream()
-            .map(it -> new Run.Device(it.name(), it.platform(), region(it.region())))
+            .map(
+                it ->
+                    new Run.Device(it.name(), it.platform(), region(it.region()), it.noFallback()))
             .toList(),
         commands());
   }
