@@ -73,3 +73,30 @@ a share at a time, at two more passes a share. Synthetic history, a million mark
 | 300 million, generated in memory | 1.5 GB | 124 s (one run) |
 
 Half of the time from a file is decoding it three times. The judging is one thread; it was not worth making parallel.
+
+## Making it as strict as the promises
+
+At 2775af4 the checker passed the faults of shared lines, for three reasons. It excused a revoked shell's permit whenever
+another login might be on the line, and stopped demanding a bar once the revoked login had expired. It let a bar explain
+any later refusal, so a user who was locked out counted as rightly denied. And no session of the load outlived its login,
+so the first two were never even reached.
+
+| Option | Why, or why not |
+|---|---|
+| Copy the store's count of shells into the checker | It would share the store's mistakes, and needs the order in which records arrived |
+| Judge by the device's truth alone: a good shell is always permitted | A shared line cannot give that, so every bar would be a violation |
+| The device's truth for permits, and bounds for denials (chosen) | A revoked shell that is open has no excuse. A denial needs a bar that may stand, and a token minted before that mark's deadline |
+
+Coarse records are allowed for without knowing the store's budget, from the moment that a principal's shell on a device
+outlives its login. That is lax in small runs. What keeps it strict is the mint's time, since no mark explains the denial
+of a token that was minted after its deadline.
+
+A first version still passed a locked-out user: the line held a revoked shell, so the refusal was *owed*, and nobody asked
+why the mint had sent the user there. A test written for the race showed it. Such a refusal now counts as a wrong denial.
+
+The store of 2775af4 fails the new load and checker within 50 s (`calm.json` lengthened, `login_lifetime=10s`): 809
+wrong permits in 5,080 cases of P6, and 10 locked-out logins.
+
+The verdict used to pass a run with up to 1% of its commands unanswered. Now one is enough, which makes the load's own
+stalls matter, so a late load has a verdict of its own. Excusing single requests that overlap a stall was rejected: the
+burst after a stall overloads the servers too, and a pass would then prove little.

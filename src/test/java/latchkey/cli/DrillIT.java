@@ -48,12 +48,24 @@ class DrillIT {
   void promisesHoldThroughKillsPausesAndLostDisks() throws Exception {
     JsonNode report = drill(WORKLOADS + "lost-disks.json");
 
-    assertTested(report, "P1", "P2", "P3", "P5", "P6", "P9", "P11");
+    assertTested(report, "P1", "P2", "P3", "P5", "P6", "P9", "P11", "P12");
     for (String role : List.of("server", "store", "directory", "load")) {
       assertThat(report.at("/cpu_s/" + role).asDouble()).as(role).isPositive();
       assertThat(report.at("/peak_pss_mb/" + role).asDouble()).as(role).isPositive();
     }
     assertThat(Launcher.processesIn(dir)).isEmpty();
+  }
+
+  @Test
+  void noRevokedShellRunsAgainAfterItsLoginHasExpired() throws Exception {
+    JsonNode report =
+        drill(
+            WORKLOADS + "expired-shells.json",
+            "--servers=2,1,1",
+            "--set=login_lifetime=5s",
+            "--set=remembered_shells=40");
+    assertThat(report.at("/logins/revoked_and_expired_cases").asLong()).isPositive();
+    assertThat(report.at("/logins/numbered").asLong()).isPositive();
   }
 
   @Test

@@ -52,7 +52,10 @@ record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
 
   private void checkCopy(Request copy, Exchange first) {
     judge.findings().countRequest(copy.operation());
-    if (first.answer() == Answer.NO || copy.when().toUs() - copy.when().fromUs() <= Times.RECEIPT) {
+    // The order in which two answers were read is not always that in which they were decided.
+    boolean followsRefusal =
+        first.answer() == Answer.NO && first.answeredUs() < copy.timed().sentUs();
+    if (followsRefusal || copy.when().toUs() - copy.when().fromUs() <= Times.RECEIPT) {
       boolean same = copy.answer() == first.answer();
       var what = "two copies of one request got different answers";
       judge.test(Check.P2, copy, same, what);

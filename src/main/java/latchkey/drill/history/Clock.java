@@ -29,6 +29,11 @@ public final class Clock {
     return epochUs() / SECOND;
   }
 
+  /** How far the wall clock has been set, or run on through a suspension, since it was read. */
+  public static long stepUs() {
+    return measureOffset() - EPOCH_MINUS_MONOTONIC_US;
+  }
+
   public static long micros(double seconds) {
     return Math.round(seconds * SECOND);
   }

@@ -20,7 +20,7 @@ public record Verdict(Result result, List<String> failures) {
   public enum Result {
     PASSED,
     FAILED,
-    /** Nothing: the load itself was too late. */
+    /** Nothing: the load itself was too late, or its clock jumped. */
     UNJUDGED;
 
     /** Its name in the report. */
@@ -40,10 +40,20 @@ public record Verdict(Result result, List<String> failures) {
 
   private static final long LATEST_P99_US = Clock.SECOND / 2;
 
+  /** The checker allows the cluster's idea of an expiry to lie this far from its own. */
+  private static final long LONGEST_STEP_US = Clock.SECOND;
+
   /** A late load can cause silence and overload. It cannot make a server say yes. */
   static Verdict of(Outcome outcome, List<Lateness> threads) {
     var findings = outcome.findings();
     var failures = failures(outcome);
+    long stepUs = threads.stream().mapToLong(it -> Math.abs(it.clockStepUs())).max().orElse(0);
+    if (stepUs >= LONGEST_STEP_US) {
+      failures.addFirst(
+          "the load's wall clock jumped by %d ms, so the history's times are not the cluster's"
+              .formatted(stepUs / Clock.MILLISECOND));
+      return new Verdict(Result.UNJUDGED, failures);
+    }
     long maxUs = threads.stream().mapToLong(Lateness::maxUs).max().orElse(0);
     long p99Us = threads.stream().mapToLong(Lateness::p99Us).max().orElse(0);
     boolean late =

@@ -7,8 +7,10 @@ import static latchkey.drill.check.Check.WRONG_DENIAL;
 import static latchkey.drill.check.Check.WRONG_PERMIT;
 import static latchkey.drill.check.Script.EAST_0;
 import static latchkey.drill.check.Script.IOS;
+import static latchkey.drill.check.Script.NXOS;
 import static latchkey.drill.check.Script.WEST_0;
 import static latchkey.drill.check.Script.WEST_1;
+import static latchkey.drill.check.Script.us;
 import static latchkey.drill.history.Answer.NO;
 import static latchkey.drill.history.Answer.TIMEOUT;
 import static latchkey.drill.history.Answer.UNREACHED;
@@ -18,8 +20,14 @@ import static latchkey.drill.history.Exchange.Kind.RESEND;
 import static latchkey.drill.history.Exchange.Kind.REUSE;
 import static latchkey.drill.workload.Fault.Action.KILL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Exchange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RedemptionCheckTest {
   private final Script drill = new Script();
@@ -95,6 +103,51 @@ class RedemptionCheckTest {
     assertThat(drill.violations()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(
+      mode = EXCLUDE,
+      names = {"YES", "NO"})
+  void aCopyWithNoVerdictNeverBreaksP2(Answer answer) {
+    drill.logIn(IOS, 1).send(RESEND, 0, 2, WEST_1, answer);
+    drill.token(IOS, 3).send(REDEEM, 0, 3, WEST_0, answer).send(RESEND, 0, 4, WEST_1, YES);
+    assertThat(drill.findings().violations(P2)).isZero();
+  }
+
+  @Test
+  void theMinuteRunsFromACopyThatTimedOutUntilTheLastCopysAnswer() {
+    drill
+        .token(IOS, 1)
+        .add(slow(REDEEM, 1, 5, TIMEOUT))
+        .send(REDEEM, 0, 6, WEST_1, YES)
+        .send(RESEND, 0, 63, WEST_1, NO);
+    drill.logIn(NXOS, 1).add(slow(RESEND, 13, 53, NO));
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void aYesThatWasReadLateDoesNotFollowTheRefusalOfAForgottenReceipt() {
+    drill.token(IOS, 1).send(RESEND, 0, 67, WEST_1, NO).add(slow(REDEEM, 1, 67, YES));
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 30, 90})
+  void noCopyTurnsARefusalIntoALogin(double at) {
+    drill.revoke(
+        drill.token(IOS, 1).send(REDEEM, 0, 1, WEST_0, NO).send(RESEND, 0, at, WEST_1, YES), 0.99);
+    assertThat(drill.violations()).containsExactly(P2);
+  }
+
+  @Test
+  void aRaceIsNoRefusalOfTheWinnerHoweverLateItsAnswer() {
+    drill
+        .token(IOS, 1)
+        .send(REUSE, 1, 1, WEST_1, NO)
+        .add(slow(REDEEM, 1, 4, TIMEOUT))
+        .send(REDEEM, 0, 5, WEST_1, YES);
+    assertThat(drill.violations()).isEmpty();
+  }
+
   @Test
   void noLaterRequestTurnsARefusalIntoALogin() {
     var shell =
@@ -120,5 +173,9 @@ class RedemptionCheckTest {
     drill.token(IOS, 1).send(REDEEM, 0, 8, WEST_0, NO);
 
     assertThat(drill.violations()).containsExactly(P11, WRONG_DENIAL);
+  }
+
+  private static Exchange slow(Exchange.Kind kind, double at, double took, Answer answer) {
+    return new Exchange(kind, 0, 0, WEST_0, us(at), 0, (int) us(took), answer, "");
   }
 }

@@ -180,14 +180,22 @@ class ReportTest {
   void aLateLoadIsNoPassAndBlamesNobody(
       Answer answer, int p99Ms, int maxMs, Verdict.Result result) {
     drill.logIn(IOS, 20).command(21, answer);
-    drill.add(new Lateness(1000, 50, p99Ms * 1000, maxMs * 1000));
+    drill.add(new Lateness(1000, 50, p99Ms * 1000, maxMs * 1000, 0));
     assertThat(result()).isEqualTo(result);
+  }
+
+  @Test
+  void aReceiptThatSeemsLostAcrossAJumpOfTheClockBlamesNobody() {
+    drill.logIn(IOS, 20).send(Exchange.Kind.RESEND, 0, 74, WEST_1, Answer.NO);
+    assertThat(result()).isEqualTo(FAILED);
+    drill.add(new Lateness(1000, 50, 100, 200, us(15)));
+    assertThat(result()).isEqualTo(Verdict.Result.UNJUDGED);
   }
 
   @Test
   void aWrongPermitFailsHoweverLateTheLoad() {
     drill.revoke(drill.logIn(IOS, 20).command(30, YES), 21);
-    drill.add(new Lateness(1000, 50, 4_000_000, 9_000_000));
+    drill.add(new Lateness(1000, 50, 4_000_000, 9_000_000, 0));
     assertThat(result()).isEqualTo(FAILED);
   }
 

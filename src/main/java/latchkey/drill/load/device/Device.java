@@ -40,7 +40,7 @@ final class Device {
     LabFile.Device facts = stage.plan().lab().devices().get(position);
     this.position = position;
     name = facts.name();
-    noFallback = facts.noFallback();
+    noFallback = Boolean.TRUE.equals(facts.noFallback());
     profile = Profile.of(facts.platform());
     region = stage.plan().region(facts.region());
     address = InetAddress.ofLiteral(facts.address());

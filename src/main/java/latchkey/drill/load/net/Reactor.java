@@ -98,7 +98,8 @@ public final class Reactor implements Executor {
               delaysUs.getTotalCount(),
               (int) delaysUs.getValueAtPercentile(50),
               (int) delaysUs.getValueAtPercentile(99),
-              (int) maxDelayUs));
+              (int) maxDelayUs,
+              Clock.stepUs()));
     } catch (RuntimeException | Error e) {
       ended.completeExceptionally(e);
     } finally {

@@ -149,7 +149,11 @@ public final class Plan {
         lab.devices().stream()
             .map(
                 it ->
-                    new Run.Device(it.name(), it.platform(), region(it.region()), it.noFallback()))
+                    new Run.Device(
+                        it.name(),
+                        it.platform(),
+                        region(it.region()),
+                        Boolean.TRUE.equals(it.noFallback())))
             .toList(),
         commands());
   }
