@@ -1,11 +1,13 @@
 # Ansible evaluates the lookup again for each task, so each connection has a token of its own.
 # It needs sshpass, and a sign-in: run `latchkey login`, or set LATCHKEY_SERVERS, _CA and _KEY.
 #
-#   ansible-playbook -i core-1, -u config-backup playbook.yaml
+#   ansible-playbook -i core-1, playbook.yaml
 - name: Read from devices
   hosts: all
   gather_facts: false
   vars:
+    # The name has a number while a revoked shell may be open under the plain one.
+    ansible_user: "{{ (lookup('pipe', 'latchkey token --json ' ~ (inventory_hostname | quote)) | from_json).user }}"
     ansible_password: "{{ lookup('pipe', 'latchkey token ' ~ (inventory_hostname | quote)) }}"
     ansible_ssh_args: -o ControlPath=none -o PubkeyAuthentication=no
   tasks:

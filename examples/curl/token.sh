@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # Prints a token for one connection to a device, with only curl and jq.
 #
-#   LATCHKEY_SERVERS=https://lk1.example:8443 LATCHKEY_CA=ca.pem LATCHKEY_KEY=... token.sh core-1
+#   LATCHKEY_SERVERS=https://lk1.example:8443 LATCHKEY_CA=ca.pem LATCHKEY_KEY=... token.sh core-1 [--json]
+#
+# Log in under the name that --json gives as "user". It is the job's own, unless a revoked shell may
+# still be open under that one. Without --json, a numbered name is told on standard error.
 #
 # No secret is an argument of any program, where other users could read it.
 set -euo pipefail
@@ -19,5 +22,16 @@ field() {
 # A long-running job keeps this credential, and mints a token for each connection.
 credential=$(jq --null-input '{key: env.LATCHKEY_KEY}' | post /v1/sign-ins | field credential)
 
-jq --null-input --arg device "$1" '{device: $device}' |
-  post /v1/tokens --header @<(echo "Authorization: Bearer $credential") | field token
+minted=$(jq --null-input --arg device "$1" '{device: $device}' |
+  post /v1/tokens --header @<(echo "Authorization: Bearer $credential")) || {
+  echo "$minted" | field token
+  exit 1
+}
+
+if [[ ${2:-} == --json ]]; then
+  echo "$minted"
+else
+  user=$(echo "$minted" | field user)
+  [[ $user != *+* ]] || echo "Log in as $user." >&2
+  echo "$minted" | field token
+fi

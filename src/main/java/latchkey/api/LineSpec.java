@@ -35,4 +35,9 @@ public record LineSpec(
       @Nullable String port) {
     this(device, user, protocol, remoteAddress, port, null, null, null);
   }
+
+  /** The same line, whenever it was listed. */
+  public LineSpec unseen() {
+    return new LineSpec(device, user, protocol, remoteAddress, port, loginName, box, null);
+  }
 }

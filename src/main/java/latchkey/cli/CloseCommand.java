@@ -3,14 +3,21 @@ package latchkey.cli;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import latchkey.api.CloseRequest;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
 import latchkey.api.LoginsReply;
 import latchkey.client.Client;
+import latchkey.client.ProblemException;
+import latchkey.model.LoginName;
+import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,17 +28,32 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "close",
     description = {
-      "End the logins on a line, and lift its bar.",
+      "End the logins on a line, or on all lines of a user or of a device, and lift their bars.",
       "First check on the device that no revoked shell is left: the next login would revive it."
-    })
+    },
+    footer = "%nExits 0, or 4 if a line changed meanwhile or a region did not answer.")
 final class CloseCommand implements Callable<Integer> {
-  private record Report(List<LineSpec> closed) {}
+  private static final int INCOMPLETE = 4;
+  private static final int AT_ONCE = 16;
 
-  @Parameters(index = "0", paramLabel = "USER")
-  private String user = "";
+  /** {@code changed} are the lines that were left open, because they were no longer as listed. */
+  private record Report(List<LineSpec> closed, List<LineSpec> changed, List<String> unanswered) {}
 
-  @Parameters(index = "1", paramLabel = "DEVICE")
-  private String device = "";
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "USER",
+      description = "A principal, or one of its numbered names.")
+  private @Nullable String user;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "DEVICE")
+  private @Nullable String device;
+
+  @Option(names = "--user", paramLabel = "NAME", description = "By itself, all this user's lines.")
+  private @Nullable String userOption;
+
+  @Option(names = "--device", paramLabel = "NAME", description = "By itself, all its lines.")
+  private @Nullable String deviceOption;
 
   @Option(names = "--from", paramLabel = "ADDRESS", description = "The line's remote address.")
   private @Nullable String from;
@@ -50,42 +72,101 @@ final class CloseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    String who = either(user, userOption, "user");
+    String where = either(device, deviceOption, "device");
+    if (who == null && where == null) {
+      throw new IllegalArgumentException("name a user and a device, or --user or --device alone");
+    }
+    LoginName name = who == null ? null : LoginName.parse(who);
     try (Connection connection = cluster.connect()) {
       Client client = connection.client();
       String credential = connection.credential();
-      var query = new LoginsQuery(user, device, false, 0);
-      List<LineSpec> lines =
-          chosen(new LoginPages(client, credential, query).read(null, Integer.MAX_VALUE));
-      for (LineSpec line : lines) {
-        Connection.await(client.closeLine(credential, new CloseRequest(line, reason)));
-      }
-      output.report(new Report(lines), listed("Closed the line of ", lines));
+      var query = new LoginsQuery(name == null ? null : name.principal(), where, false, 0);
+      LoginsReply found = new LoginPages(client, credential, query).readAll();
+      boolean whole = userOption != null ? where == null : who == null;
+      Report report = close(client, credential, chosen(found, name, whole), found.unanswered());
+      output.report(report, describe(report));
+      return report.changed().isEmpty() && report.unanswered().isEmpty() ? 0 : INCOMPLETE;
     }
-    return 0;
   }
 
-  private List<LineSpec> chosen(LoginsReply found) {
-    if (!found.unanswered().isEmpty()) {
+  private List<LineSpec> chosen(LoginsReply found, @Nullable LoginName name, boolean whole) {
+    var distinct = new HashSet<LineSpec>();
+    List<LineSpec> lines =
+        Stream.concat(
+                found.logins().stream().map(LoginsReply.Login::line),
+                found.unnamed().stream().map(LoginsReply.Unnamed::line))
+            .filter(line -> name == null || isUnder(name, line))
+            .filter(line -> from == null || from.equals(line.remoteAddress()))
+            .filter(line -> port == null || port.equals(line.port()))
+            .filter(line -> distinct.add(line.unseen()))
+            .toList();
+    if (lines.isEmpty() && !found.unanswered().isEmpty()) {
       throw new IllegalStateException(
           String.join(" and ", found.unanswered()) + " did not answer. Ask a server there.");
     }
-    List<LineSpec> lines =
-        Stream.concat(found.logins().stream().map(LoginsReply.Login::line), found.bars().stream())
-            .filter(line -> from == null || from.equals(line.remoteAddress()))
-            .filter(line -> port == null || port.equals(line.port()))
-            .distinct()
-            .toList();
     if (lines.isEmpty()) {
       throw new IllegalArgumentException("no open line matches. See: latchkey logins");
     }
-    if (lines.size() > 1 && !all) {
+    if (lines.size() > 1 && !all && !whole) {
       throw new IllegalArgumentException(
-          "several lines match. Add --from, --port or --all.\n" + listed("  ", lines));
+          "several lines match. Add --from, --port or --all.\n"
+              + lines.stream().map(it -> "  " + LoginTable.describe(it)).collect(joining("\n")));
     }
     return lines;
   }
 
-  private static String listed(String prefix, List<LineSpec> lines) {
-    return lines.stream().map(line -> prefix + LoginTable.describe(line)).collect(joining("\n"));
+  /** A record of anybody's shells is closed only with its whole device. */
+  private static boolean isUnder(LoginName name, LineSpec line) {
+    return line.user().equals(name.principal())
+        && (name.number() == 0 || name.text().equals(line.loginName()));
+  }
+
+  private Report close(
+      Client client, String credential, List<LineSpec> lines, List<String> unanswered) {
+    var report = new Report(new ArrayList<>(), new ArrayList<>(), unanswered);
+    for (List<LineSpec> some : lines.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+      List<CompletableFuture<LineSpec>> sent =
+          some.stream()
+              .map(it -> client.closeLine(credential, new CloseRequest(it, reason)))
+              .toList();
+      for (int at = 0; at < some.size(); at++) {
+        (isClosed(sent.get(at)) ? report.closed() : report.changed()).add(some.get(at));
+      }
+    }
+    return report;
+  }
+
+  private static boolean isClosed(CompletableFuture<LineSpec> reply) {
+    try {
+      Connection.await(reply);
+      return true;
+    } catch (ProblemException e) {
+      if (e.problem().code().equals(Refusal.CONFLICT.code())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static String describe(Report report) {
+    return Stream.of(
+            report.closed().stream().map(it -> "Closed the line of " + LoginTable.describe(it)),
+            report.changed().stream()
+                .map(
+                    it ->
+                        "Left open, since it has just gained a shell or a bar: "
+                            + LoginTable.describe(it)),
+            report.unanswered().stream().map(it -> it + " did not answer. Ask a server there."))
+        .flatMap(lines -> lines)
+        .collect(joining("\n"));
+  }
+
+  private static @Nullable String either(
+      @Nullable String given, @Nullable String option, String what) {
+    if (given != null && option != null) {
+      throw new IllegalArgumentException("name the " + what + " once");
+    }
+    return given != null ? given : option;
   }
 }

@@ -1,21 +1,26 @@
 package latchkey.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import latchkey.api.ClusterReply;
+import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
 import latchkey.api.LoginsReply;
 import latchkey.api.MarkSpec;
+import latchkey.api.SubjectKind;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
 import latchkey.model.Names;
+import latchkey.model.Subject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,13 +69,16 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
   private static final long PATIENCE_NS = SECONDS.toNanos(3);
 
   private static final long POLL_NS = MILLISECONDS.toNanos(100);
-  private static final int MAX_LOGINS = 200;
+
+  /** Said of every mark, since no server can know which devices will send their stop records. */
+  static final String NAMES_NOTE =
+      "A shell that was left open keeps its login name out of use on that device until its stop record comes."
+          + " Where none comes, an admin frees the name with: latchkey logins close";
 
   static Enforcement of(Client client, String credential, List<MarkSpec> marks, long index) {
     long startNs = System.nanoTime();
     BooleanSupplier patient = () -> System.nanoTime() - startNs < PATIENCE_NS;
-    var logins =
-        CompletableFuture.supplyAsync(() -> unstoppable(client, credential, marks, index, patient));
+    var logins = CompletableFuture.supplyAsync(() -> unstoppable(client, credential, marks, index));
     List<Reach> regions = reach(client, credential, index);
     while (regions.stream().anyMatch(reach -> reach.state().equals("pending"))
         && patient.getAsBoolean()) {
@@ -84,17 +92,15 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
     var lines = new ArrayList<String>();
     regions.forEach(reach -> lines.add(reach.region() + ": " + reach.describe() + "."));
     if (unstoppable != null) {
-      if (!unstoppable.logins().isEmpty()) {
+      if (!unstoppable.logins().isEmpty() || !unstoppable.unnamed().isEmpty()) {
         lines.add("These devices never ask about a command. End the shells there:");
-        lines.addAll(LoginTable.of(unstoppable.logins(), List.of()));
+        lines.addAll(LoginTable.of(unstoppable.logins(), unstoppable.unnamed()));
       }
       if (!unstoppable.unanswered().isEmpty()) {
         lines.add("Logins in " + String.join(" and ", unstoppable.unanswered()) + " are unknown.");
       }
-      if (unstoppable.next() != null) {
-        lines.add("There may be more. See: latchkey logins --unstoppable");
-      }
     }
+    lines.add(NAMES_NOTE);
     return String.join("\n", lines);
   }
 
@@ -105,19 +111,25 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
   }
 
   private static Optional<LoginsReply> unstoppable(
-      Client client, String credential, List<MarkSpec> marks, long index, BooleanSupplier patient) {
-    LoginsQuery query =
-        marks.size() == 1
-            ? new LoginsQuery(marks.getFirst().principal(), marks.getFirst().device(), true, index)
-            : new LoginsQuery(null, null, true, index);
+      Client client, String credential, List<MarkSpec> marks, long index) {
+    Subject only = marks.size() == 1 ? subjectOf(marks.getFirst()) : null;
+    var query =
+        only == null
+            ? new LoginsQuery(null, null, true, index)
+            : new LoginsQuery(orAny(only.principal()), orAny(only.device()), true, index);
     try {
+      LoginsReply all = new LoginPages(client, credential, query).readAll();
       return Optional.of(
-          new LoginPages(client, credential, query)
-              .read(
-                  null,
-                  MAX_LOGINS,
-                  login -> marks.stream().anyMatch(it -> hits(it, login)),
-                  patient));
+          new LoginsReply(
+              all.logins().stream()
+                  .filter(row -> marks.stream().anyMatch(it -> hits(it, row)))
+                  .toList(),
+              List.of(),
+              all.unanswered(),
+              null,
+              all.unnamed().stream()
+                  .filter(row -> marks.stream().anyMatch(it -> mayHit(subjectOf(it), row.line())))
+                  .toList()));
     } catch (ProblemException e) {
       if (e.problem().code().equals("not_admin")) {
         return Optional.empty();
@@ -136,5 +148,25 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
 
   private static boolean same(@Nullable String typed, @Nullable String listed) {
     return typed != null && Names.fold(typed).equals(listed);
+  }
+
+  /** Shells whose logins are not known may be of any of their user's credentials. */
+  private static boolean mayHit(Subject subject, LineSpec line) {
+    boolean anybody = subject.principal().isEmpty() || line.user().equals(LineSpec.ANY_USER);
+    return (anybody || subject.principal().equals(line.user()))
+        && (subject.device().isEmpty() || subject.device().equals(line.device()));
+  }
+
+  private static Subject subjectOf(MarkSpec mark) {
+    SubjectKind kind =
+        Arrays.stream(SubjectKind.values())
+            .filter(it -> mark.named(it) != null)
+            .findFirst()
+            .orElseThrow();
+    return Subject.parse(Subject.Kind.valueOf(kind.name()), requireNonNull(mark.named(kind)));
+  }
+
+  private static @Nullable String orAny(String name) {
+    return name.isEmpty() ? null : name;
   }
 }

@@ -17,7 +17,7 @@ final class LoginTable {
 
   private LoginTable() {}
 
-  static List<String> of(List<LoginsReply.Login> logins, List<LineSpec> bars) {
+  static List<String> of(List<LoginsReply.Login> logins, List<LoginsReply.Unnamed> unnamed) {
     var rows = new ArrayList<List<String>>(List.of(HEADINGS));
     for (LoginsReply.Login login : logins) {
       boolean disconnecting = login.disconnect() && login.state().equals("unstoppable");
@@ -25,11 +25,15 @@ final class LoginTable {
       String state = disconnecting ? "unstoppable*" : login.state();
       rows.add(row(login.line(), state, opened.toString(), login.token()));
     }
-    bars.forEach(line -> rows.add(row(line, "barred", "-", "-")));
+    unnamed.forEach(it -> rows.add(row(it.line(), it.state(), "-", "-")));
     var lines = new ArrayList<>(aligned(rows));
     if (rows.stream().anyMatch(row -> row.get(HEADINGS.indexOf("STATE")).endsWith("*"))) {
       lines.add(
           "* The device is sent a Disconnect-Request. The login goes once the shell has ended.");
+    }
+    if (!unnamed.isEmpty()) {
+      lines.add(
+          "A row with no token stands for shells whose logins are no longer known one by one.");
     }
     return lines;
   }
@@ -37,8 +41,8 @@ final class LoginTable {
   static String describe(LineSpec line) {
     return "%s on %s over %s%s%s"
         .formatted(
-            line.user(),
-            line.device(),
+            nameOf(line),
+            deviceOf(line),
             line.protocol(),
             line.remoteAddress() == null ? "" : " from " + printable(line.remoteAddress()),
             line.port() == null ? "" : " at port " + printable(line.port()));
@@ -46,14 +50,22 @@ final class LoginTable {
 
   private static List<String> row(LineSpec line, String state, String opened, String token) {
     return List.of(
-        line.user(),
-        line.device(),
+        nameOf(line),
+        deviceOf(line),
         line.protocol(),
         printable(line.remoteAddress()),
         printable(line.port()),
         state,
         opened,
         token);
+  }
+
+  private static String nameOf(LineSpec line) {
+    return requireNonNullElse(line.loginName(), line.user());
+  }
+
+  private static String deviceOf(LineSpec line) {
+    return line.box() == null ? line.device() : line.device() + "@" + line.box();
   }
 
   /** A device sends any text that it likes, and none of it may steer the terminal. */

@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 
 /** {@code latchkey logins}. */
 @Command(
-    description = "List logins on devices, or close a line to lift its bar.",
+    description =
+        "List every shell that may be open on devices, or close lines to lift their bars.",
     footer = "%nExits 0, or 4 if a region did not answer.",
     subcommands = CloseCommand.class)
 final class LoginsCommand implements Callable<Integer> {
@@ -55,10 +56,10 @@ final class LoginsCommand implements Callable<Integer> {
 
   private static String describe(LoginsReply reply) {
     var lines = new ArrayList<String>();
-    if (reply.logins().isEmpty() && reply.bars().isEmpty()) {
+    if (reply.logins().isEmpty() && reply.unnamed().isEmpty()) {
       lines.add("No logins found.");
     } else {
-      lines.addAll(LoginTable.of(reply.logins(), reply.bars()));
+      lines.addAll(LoginTable.of(reply.logins(), reply.unnamed()));
     }
     for (String region : reply.unanswered()) {
       lines.add(region + " did not answer. Ask one of its own servers for its logins.");

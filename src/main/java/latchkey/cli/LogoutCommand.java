@@ -47,6 +47,9 @@ final class LogoutCommand implements Callable<Integer> {
     if (reply.outcome() == Outcome.SAVED) {
       Files.deleteIfExists(SavedSignIn.file());
       output.report(reply, "Signed out.");
+      if (reply.index() != null && !output.isJson()) {
+        output.warn(Enforcement.NAMES_NOTE);
+      }
     } else {
       output.report(reply, "Not signed out: " + reply.detail());
     }

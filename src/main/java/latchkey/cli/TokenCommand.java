@@ -1,9 +1,11 @@
 package latchkey.cli;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import latchkey.api.TokenReply;
 import latchkey.lab.LabFile;
+import latchkey.model.LoginName;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -23,6 +25,7 @@ final class TokenCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Connection connection = cluster.connect(TokenCommand::firstJobKey)) {
       TokenReply token = connection.mint(device);
+      noteOnTheName(token).ifPresent(output::warn);
       output.report(token, token.token());
     }
     return 0;
@@ -31,9 +34,23 @@ final class TokenCommand implements Callable<Integer> {
   /** The command with no options. */
   static int printFor(String device) throws IOException {
     try (Connection connection = new ClusterOptions().connect()) {
-      System.out.println(connection.mint(device).token());
+      TokenReply token = connection.mint(device);
+      noteOnTheName(token).ifPresent(System.err::println);
+      System.out.println(token.token());
     }
     return 0;
+  }
+
+  private static Optional<String> noteOnTheName(TokenReply token) {
+    LoginName name = LoginName.parse(token.user());
+    return name.number() == 0
+        ? Optional.empty()
+        : Optional.of(
+            "Log in as "
+                + name.text()
+                + ". A revoked shell may still be open there under the name "
+                + name.principal()
+                + ".");
   }
 
   static String firstJobKey(LabFile lab) {

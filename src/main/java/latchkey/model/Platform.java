@@ -38,6 +38,15 @@ public enum Platform {
     return lineKind;
   }
 
+  /** The most characters that a user name may have there, as far as is known. */
+  public int longestUserName() {
+    return switch (this) {
+      case NXOS -> 28;
+      case LINUX -> 32;
+      case IOS, IOSXR, EOS, JUNOS -> Integer.MAX_VALUE;
+    };
+  }
+
   /** Whether the device ends a shell at the time-out in a TACACS+ exec reply. */
   public boolean enforcesSessionTime() {
     return enforcesSessionTime;

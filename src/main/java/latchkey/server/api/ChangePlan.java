@@ -97,8 +97,9 @@ final class ChangePlan {
       }
     }
     List<String> dead = given.stream().filter(marks::isRevokedForGood).map(Subject::id).toList();
-    return Differences.between(
-        before, after, kind -> names(kind).keySet(), warnings.in(after, dead));
+    var all = new ArrayList<>(warnings.in(after, dead));
+    all.addAll(NameWarnings.in(after, edits));
+    return Differences.between(before, after, kind -> names(kind).keySet(), all);
   }
 
   /** Each record that is given, removed or pruned counts, whether or not it changes anything. */

@@ -72,7 +72,7 @@ final class SecretWarnings {
     return device.sealedSecrets().stream().distinct();
   }
 
-  private static Stream<String> warning(String subject, List<String> found) {
+  static Stream<String> warning(String subject, List<String> found) {
     List<String> names = found.stream().limit(MOST_NAMED).toList();
     String rest =
         found.size() > names.size() ? " and " + (found.size() - names.size()) + " more" : "";

@@ -46,6 +46,9 @@ public record Shell(
 
   private static final long ROUNDING_S = 2;
 
+  /** A device may count a shell's time from before its password was typed. */
+  private static final long LONGEST_PROMPT_S = 120;
+
   public static Shell opened(long id, long nowMs, long untilMs) {
     return new Shell(id, State.OPEN, nowMs, untilMs, 0, false, "", 0);
   }
@@ -65,12 +68,16 @@ public record Shell(
 
   /** A task id may be used again, by a shell that ended before this one began or began after it. */
   boolean mayEndBy(Report stop) {
-    DeviceTimes times = stop.times();
-    boolean inTime =
-        startedAtS == 0
-            || times.madeS() == 0
-            || (startedAtS <= times.madeS() && times.beganS() <= startedAtS + ROUNDING_S);
-    return started && inTime && RadiusSession.isSame(task, stop.task());
+    return started && fits(stop.times()) && RadiusSession.isSame(task, stop.task());
+  }
+
+  private boolean fits(DeviceTimes stop) {
+    if (startedAtS == 0 || stop.madeS() == 0) {
+      return true;
+    }
+    long sinceBeganS = startedAtS - stop.beganS();
+    return startedAtS <= stop.madeS()
+        && (stop.beganS() == 0 || (sinceBeganS >= -ROUNDING_S && sinceBeganS <= LONGEST_PROMPT_S));
   }
 
   public Shell withExec(long permit) {

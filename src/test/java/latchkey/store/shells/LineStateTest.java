@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Explores every order of events for a few shells, and checks each state that is reached. */
 class LineStateTest {
-  private static final int SHELLS = Integer.getInteger("latchkey.shells", 3);
+  /** Three shells and the rare events together take minutes, and several gigabytes. */
+  private static final boolean THOROUGH = Boolean.getBoolean("latchkey.thorough");
 
   private enum Property {
     A_REVOKED_SHELL_IS_DENIED,
@@ -32,9 +33,10 @@ class LineStateTest {
   static List<Rules> rules() {
     var all = new ArrayList<Rules>();
     for (Tasks tasks : Tasks.values()) {
-      all.add(new Rules(LineKind.SHARED, tasks, SHELLS));
+      all.add(new Rules(LineKind.SHARED, tasks, 3, THOROUGH));
+      all.add(new Rules(LineKind.SHARED, tasks, 2, true));
     }
-    all.add(new Rules(LineKind.OWN_PORT, Tasks.UNIQUE, SHELLS));
+    all.add(new Rules(LineKind.OWN_PORT, Tasks.UNIQUE, 3, true));
     return all;
   }
 

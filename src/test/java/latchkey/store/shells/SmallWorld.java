@@ -33,7 +33,8 @@ record SmallWorld(
     REUSED_WITHOUT_TIMES
   }
 
-  record Rules(LineKind kind, Tasks tasks, int mostShells) {}
+  /** The {@code rare} events are a resent exec, a coarsening and an admin's close. */
+  record Rules(LineKind kind, Tasks tasks, int mostShells, boolean rare) {}
 
   /** {@code pending} until its first exec has been asked for. */
   record Login(int name, long expiresAtMs, boolean pending, boolean marked) {}
@@ -103,7 +104,7 @@ record SmallWorld(
       if (login.pending() || (room && connected && pending == 0 && isCounting())) {
         next.add(exec(at));
       }
-      if (connected && !doubtful && isCounting() && permits(login)) {
+      if (connected && mayBeRare() && isCounting() && permits(login)) {
         next.add(on(login.name(), line -> line.exec(RESENT_EXEC, nowMs())).inDoubt());
       }
       if (!login.marked()) {
@@ -117,13 +118,17 @@ record SmallWorld(
     if (expiries == 0 && pending == 0 && !logins.isEmpty()) {
       next.add(new SmallWorld(rules, lines, logins, shells, delivered, 1, doubtful));
     }
-    if (!doubtful && expiries > 0 && isCounting()) {
+    if (mayBeRare() && expiries > 0 && isCounting()) {
       next.add(on(0, line -> line.coarsened(nowMs() + 1)).inDoubt());
     }
-    if (!doubtful && idle && line(0).hasShells()) {
+    if (mayBeRare() && idle && line(0).hasShells()) {
       next.add(on(0, line -> line.closed(nowMs())).inDoubt());
     }
     return next;
+  }
+
+  private boolean mayBeRare() {
+    return rules.rare() && !doubtful;
   }
 
   private boolean isCounting() {
@@ -191,14 +196,14 @@ record SmallWorld(
   /** Without times, all starts of a reused task are alike. Its stops differ in some other field. */
   private Report startOf(int shell) {
     int id = rules.tasks() == Tasks.REUSED_WITHOUT_TIMES ? 10 : 10 + shell;
-    return record(id, shell, new DeviceTimes(10L * (shell + 1), 0));
+    return record(id, shell, new DeviceTimes(1000L * (shell + 1), 0));
   }
 
   private Report stopOf(int shell) {
     return record(
         20 + shell,
         shell,
-        new DeviceTimes(10L * shells.get(shell).endedAfter() + 5, 10L * (shell + 1)));
+        new DeviceTimes(1000L * shells.get(shell).endedAfter() + 5, 1000L * (shell + 1)));
   }
 
   private Report record(int id, int shell, DeviceTimes times) {

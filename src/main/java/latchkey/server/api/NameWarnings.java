@@ -1,0 +1,63 @@
+package latchkey.server.api;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import latchkey.model.Account;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.LoginName;
+import latchkey.model.Platform;
+import latchkey.model.Policy;
+import latchkey.model.Principal;
+
+/** Finds the principals who could not get past a bar, because a numbered name would be too long. */
+final class NameWarnings {
+  private static final int ROOM = new LoginName("", 999).text().length();
+
+  private NameWarnings() {}
+
+  /** Any change to the policy or the inventory may bring a principal to a new platform. */
+  static List<String> in(Estate after, List<Edit> edits) {
+    var warnings = new ArrayList<String>();
+    for (Platform platform : edits.isEmpty() ? List.<Platform>of() : List.of(Platform.values())) {
+      List<Principal> tooLong =
+          after
+              .accounts()
+              .values()
+              .map(Account::principal)
+              .filter(it -> it.name().length() > platform.longestUserName() - ROOM)
+              .toList();
+      Collection<Device> devices = tooLong.isEmpty() ? List.of() : oneOfEachKind(after, platform);
+      List<String> names =
+          tooLong.stream()
+              .map(Principal::name)
+              .filter(
+                  name ->
+                      devices.stream()
+                          .anyMatch(it -> after.privilege(name, it.name()) != Policy.NO_ROLE))
+              .sorted()
+              .toList();
+      String subject =
+          "Principals whose names leave no room for a number on %s, which takes %d characters"
+              .formatted(platform.label(), platform.longestUserName());
+      SecretWarnings.warning(subject, names).forEach(warnings::add);
+    }
+    return warnings;
+  }
+
+  /** Grants go by groups, so devices with the same groups have the same users. */
+  private static Collection<Device> oneOfEachKind(Estate estate, Platform platform) {
+    Map<List<String>, Device> byGroups =
+        estate
+            .devices()
+            .values()
+            .filter(device -> device.platform() == platform)
+            .collect(toMap(Device::groups, device -> device, (first, _) -> first));
+    return byGroups.values();
+  }
+}

@@ -1,0 +1,111 @@
+package latchkey.store;
+
+import static latchkey.store.Shard.JUMP_HOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Refusal;
+import latchkey.store.Shard.Session;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** A shell stays open on its box, whatever becomes of the box's record. */
+class InheritanceTest {
+  private final Shard shard = new Shard(Level.NEWEST);
+  private final Device leaf = shard.put("leaf-1", "192.0.2.1", Platform.NXOS);
+
+  @Test
+  void untilTheHandOverOnlyNumbersThatTheOldRecordCannotHaveUsedWork() {
+    shard.logIn("alice", leaf);
+    Device renamed = rename();
+
+    Session meanwhile = shard.logIn("bob", renamed);
+
+    assertThat(meanwhile.given).isEqualTo(100_000);
+    assertThat(shard.mint("bob", renamed).redeem(0, JUMP_HOST).refusal()).contains(Refusal.BARRED);
+    shard.handOverTo(renamed);
+    assertThat(meanwhile.command()).isEmpty();
+    assertThat(shard.mint("bob", renamed).given).isZero();
+    assertThat(shard.mint("alice", renamed).given).isEqualTo(1);
+  }
+
+  @Test
+  void aCopyOfAnEarlierShellsRecordsEndsNoInheritedShell() {
+    Session earlier = shard.logIn("alice", leaf).start();
+    earlier.stop();
+    shard.logIn("alice", leaf);
+    Device renamed = rename();
+    shard.handOverTo(renamed);
+
+    earlier.movedTo(renamed).start().stop();
+
+    assertThat(shard.mint("alice", renamed).given).isEqualTo(1);
+  }
+
+  @Test
+  void manyInheritedShellsEndByTheirOwnStopsAndAreListedOnce() {
+    var sessions = new ArrayList<Session>();
+    for (int i = 0; i < 4500; i++) {
+      sessions.add(shard.logIn(shard.signIn("alice"), leaf, "host " + i).start());
+    }
+    Device renamed = rename();
+    shard.handOverTo(renamed);
+    shard.restart();
+
+    assertThat(shard.page(new LoginQuery("", "", false), 0, 10_000).logins())
+        .hasSameSizeAs(sessions)
+        .allMatch(it -> it.login().line().device().equals(renamed.name()) && it.revoked());
+    sessions.forEach(session -> session.movedTo(renamed).stop());
+    assertThat(shard.mint("alice", renamed).given).isZero();
+  }
+
+  @Test
+  void aShellThatCannotBeNamedUnderAnotherPlatformTakesItsNameOutOfUse() {
+    Device mislabelled = shard.put("leaf-2", "192.0.2.2", Platform.IOS);
+    shard.logIn("alice", mislabelled);
+
+    Device corrected = shard.put("leaf-2", "192.0.2.2", Platform.NXOS);
+    shard.handOverTo(corrected);
+
+    assertThat(shard.mint("alice", corrected).given).isEqualTo(1);
+    assertThat(shard.mint("bob", corrected).given).isZero();
+  }
+
+  @Test
+  void aBoxThatIsRenumberedKeepsItsShellsAndItsOldAddressOnlyThoseThatWereOpenThen() {
+    Session before = shard.logIn("alice", leaf);
+    Device renumbered = shard.put("leaf-1", "192.0.2.9", Platform.NXOS);
+    shard.logIn("bob", renumbered);
+
+    Device successor = shard.put("leaf-2", "192.0.2.1", Platform.NXOS);
+    shard.handOverTo(successor);
+
+    assertThat(before.command()).isEmpty();
+    assertThat(shard.mint("alice", successor).given).isEqualTo(1);
+    assertThat(shard.mint("bob", successor).given).isZero();
+  }
+
+  @Test
+  void aNetworkInheritsFromABoxThatWasRemovedFromInsideItEarlierOrLater() {
+    shard.logIn("alice", leaf);
+    shard.edit(new Edit.RemoveDevice(leaf.name()));
+    Device other = shard.put("leaf-2", "192.0.2.2", Platform.NXOS);
+    shard.logIn("bob", other);
+
+    Device network = shard.put("ring", "192.0.2.0/24", Platform.NXOS);
+    shard.handOverTo(network);
+    assertThat(List.of(shard.mint("alice", network).given, shard.mint("bob", network).given))
+        .containsExactly(1L, 0L);
+
+    shard.edit(new Edit.RemoveDevice(other.name()));
+    assertThat(shard.mint("bob", network).given).isEqualTo(200_000);
+  }
+
+  private Device rename() {
+    return shard.put("renamed", "192.0.2.1", Platform.NXOS, new Edit.RemoveDevice(leaf.name()));
+  }
+}

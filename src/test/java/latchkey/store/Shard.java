@@ -1,0 +1,234 @@
+package latchkey.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import latchkey.feed.Delta;
+import latchkey.feed.Page;
+import latchkey.model.Device;
+import latchkey.model.DeviceTimes;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Grant;
+import latchkey.model.Line;
+import latchkey.model.Lineage;
+import latchkey.model.LoginName;
+import latchkey.model.Mark;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Principal;
+import latchkey.model.Refusal;
+import latchkey.model.Role;
+import latchkey.model.SignIn;
+import latchkey.model.Standing;
+import latchkey.model.Subject;
+import latchkey.store.shells.Bequest;
+import latchkey.wire.Bytes;
+import latchkey.wire.Level;
+
+/** One shard's state machine, with commands as a server and a device would cause them. */
+final class Shard {
+  static final long LIFETIME_MS = 60_000;
+  static final String JUMP_HOST = "jump-host";
+
+  /** A token, and the shell that it opens. */
+  final class Session {
+    final long serial = ++serials;
+    final SignIn signIn;
+    final long given;
+    Device device;
+    Line line;
+
+    private Session(SignIn signIn, Device device) {
+      this.signIn = signIn;
+      this.device = device;
+      var mint = new StoreCommand.Mint(hash(), serial, signIn, device.name(), LIFETIME_MS);
+      given = ((Issued) state.apply(mint)).number();
+      line = lineUnder(given, JUMP_HOST);
+    }
+
+    Line lineUnder(long number, String from) {
+      var name = new LoginName(signIn.principal(), number);
+      return Line.of(device.name(), device.platform().lineKind(), "", name, from, "tty2");
+    }
+
+    Redemption redeem(long number, String from) {
+      line = lineUnder(number, from);
+      var sender = new StoreCommand.Sender(device.prefix(), hash(), new Bytes(new byte[0]), budget);
+      return (Redemption)
+          state.apply(
+              new StoreCommand.Redeem(
+                  hash(), hash(), line, Standing.CURRENT, LIFETIME_MS, Optional.of(sender)));
+    }
+
+    /** Its box's requests are from now on those of this record. */
+    Session movedTo(Device record) {
+      device = record;
+      line = lineUnder(line.number(), line.remoteAddress());
+      return this;
+    }
+
+    Session start() {
+      state.apply(new StoreCommand.Start(line, "task " + serial, stamp("start")));
+      return this;
+    }
+
+    void stop() {
+      var stop = new StoreCommand.Stop(line, "task " + serial, hash(), 0);
+      state.apply(new StoreCommand.End(stop, false, stamp("stop")));
+    }
+
+    /** Empty for a permit. */
+    Optional<Refusal> command() {
+      return state.lines().summary(line, nowMs).refusal();
+    }
+
+    Subject token() {
+      return new Subject(Subject.Kind.TOKEN, signIn.principal(), device.name(), serial);
+    }
+
+    private Digest hash() {
+      return Digest.of("token " + serial);
+    }
+
+    private StoreCommand.Stamp stamp(String kind) {
+      var times = new DeviceTimes(nowMs / 1000, 0);
+      return new StoreCommand.Stamp(Digest.of(kind + serial).high(), times, device.prefix());
+    }
+  }
+
+  StoreState state = new StoreState(_ -> true);
+  long nowMs = 1_800_000_000_000L;
+  int budget = 1_000_000;
+  private long serials;
+
+  Shard(int level) {
+    state.advance(nowMs);
+    edit(
+        new Edit.PutPrincipal(new Principal("alice", Principal.Kind.JOB, List.of(), false)),
+        new Edit.PutPrincipal(new Principal("bob", Principal.Kind.JOB, List.of(), false)),
+        new Edit.PutRole(new Role("operator", 15, List.of())),
+        new Edit.PutGrant(new Grant("all", List.of("*"), List.of("*"), "operator")));
+    if (level > Level.FIRST) {
+      take(new Delta.Raised(level));
+    }
+  }
+
+  Device put(String name, String address, Platform platform, Edit... with) {
+    var device =
+        new Device(
+            name,
+            Prefix.parse(address),
+            platform,
+            "west",
+            List.of(),
+            List.of(new Bytes(new byte[1])),
+            true,
+            0,
+            false);
+    var edits = new ArrayList<>(List.of(with));
+    edits.add(new Edit.PutDevice(device));
+    edit(edits.toArray(Edit[]::new));
+    return device;
+  }
+
+  void edit(Edit... edits) {
+    take(new Delta.Edited(List.of(edits)));
+  }
+
+  void revoke(Subject subject) {
+    take(new Delta.Marked(List.of(Mark.revoke(subject))));
+  }
+
+  void take(Delta delta) {
+    byte[] encoded = Delta.CODEC.encode(delta);
+    state.apply(new StoreCommand.Accept(new Page.Deltas(state.mirror.index(), List.of(encoded))));
+  }
+
+  void pruneEveryMark() {
+    take(new Delta.HorizonMoved(state.mirror.index()));
+  }
+
+  SignIn signIn(String principal) {
+    return new SignIn(principal, ++serials, 0, state.mirror.index(), Long.MAX_VALUE);
+  }
+
+  Session mint(String principal, Device device) {
+    return new Session(signIn(principal), device);
+  }
+
+  /** Under the name that the mint gives. */
+  Session logIn(SignIn signIn, Device device, String from) {
+    var session = new Session(signIn, device);
+    session
+        .redeem(session.given, from)
+        .refusal()
+        .ifPresent(
+            refusal -> {
+              throw new AssertionError("a fresh login was refused: " + refusal);
+            });
+    return session;
+  }
+
+  Session logIn(String principal, Device device) {
+    return logIn(signIn(principal), device, JUMP_HOST);
+  }
+
+  /** With an entry every quarter of a second, as an idle leader makes them. */
+  void runFor(long durationMs) {
+    for (long endMs = nowMs + durationMs; nowMs < endMs; ) {
+      nowMs += Math.min(250, endMs - nowMs);
+      state.advance(nowMs);
+    }
+  }
+
+  /** Fetches what the device inherits from its direct origins, as the leader would. */
+  void handOverTo(Device device) {
+    Lineage heir = requireNonNull(state.mirror.view().estate().lineages().of(device.name()));
+    var pages = new ArrayList<StoreCommand.Inherited>();
+    for (Lineage.Origin origin : heir.origins()) {
+      long after = 0;
+      do {
+        Bequest page = requireNonNull(state.inheritance()).bequest(origin, after);
+        pages.add(new StoreCommand.Inherited(origin.from().place(), page));
+        after = page.next();
+      } while (after != 0);
+    }
+    state.apply(new StoreCommand.Inherit(device.name(), heir.generation(), pages, true));
+  }
+
+  LoginPage page(LoginQuery query, long after, int limit) {
+    return state.page(new StoreRequest.ListLogins(0, query, after, limit));
+  }
+
+  byte[] snapshot() {
+    try {
+      var bytes = new ByteArrayOutputStream();
+      state.freeze().writeTo(new DataOutputStream(bytes), state.level());
+      return bytes.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void restart() {
+    var restored = new StoreState(_ -> true);
+    try {
+      restored.restore(
+          new DataInputStream(new ByteArrayInputStream(snapshot())),
+          state.snapshotVersion(state.level()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    state = restored;
+    state.advance(nowMs);
+  }
+}
