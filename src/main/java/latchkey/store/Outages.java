@@ -12,7 +12,8 @@ import latchkey.wire.FrozenPart;
  * The latest spans of group time in which a shard's log has no entry.
  *
  * <p>A power loss and a restore both leave such a span. But if anyone saw the shard commit an entry
- * inside one, that entry has been lost since, which no power loss can do.
+ * inside one, that entry has been lost since, which no power loss can do. The first span covers all
+ * time before the second feature level, since no shard reports an entry until then.
  */
 final class Outages {
   /** The times of two entries that follow each other in the log. */
@@ -33,7 +34,7 @@ final class Outages {
   }
 
   void noteEntry(long timeMs) {
-    if (lastEntryMs != 0 && timeMs - lastEntryMs >= SHORTEST_MS) {
+    if (timeMs - lastEntryMs >= SHORTEST_MS) {
       if (outages.size() == MAX_KEPT) {
         outages.removeFirst();
       }

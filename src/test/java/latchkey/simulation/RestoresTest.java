@@ -3,7 +3,9 @@ package latchkey.simulation;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
+import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.NO_LEASE;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.NO_MAJORITY;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -15,6 +17,7 @@ import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.CENTRAL;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
@@ -185,6 +188,58 @@ class RestoresTest {
     assertThat(central.server().status().markIndex()).isEqualTo(index);
     assertThat(shell.run("show version")).isEqualTo(NO_LEASE);
     assertThat(world.region(EAST).server().status().standing()).isEqualTo(Standing.CURRENT);
+
+    rebuildFromNothing(world, CENTRAL);
+    assertThat(central.server().view().chain())
+        .isEqualTo(world.region(EAST).server().view().chain());
+    assertThat(central.logIn(BACKUP, shell.mint().device()).run("show version"))
+        .isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aShellThatARestoreForgotIsNotRevivedByItsUsersNextLogin(long seed) {
+    var world = World.threeRegions(seed);
+    backUp(world, WEST);
+
+    assertForgottenShellStaysDead(
+        world,
+        () -> {
+          restore(world, WEST);
+          world.nodes(WEST).forEach(Node::start);
+          world.runFor(ofSeconds(10));
+        });
+  }
+
+  @InWorlds
+  void norIsOneOnAShardThatStartedAgainFromEmptyDisks(long seed) {
+    var world = World.threeRegions(seed);
+    assertForgottenShellStaysDead(world, () -> rebuildFromNothing(world, WEST));
+  }
+
+  private static void assertForgottenShellStaysDead(World world, Runnable loss) {
+    var west = world.region(WEST);
+    var forgotten = west.logIn(BACKUP, SWITCH);
+    world.runFor(ofSeconds(1));
+    loss.run();
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+  }
+
+  /** As the runbook says for a region whose marks have diverged. */
+  private static void rebuildFromNothing(World world, Region region) {
+    cutPower(world, region);
+    world.servers(region).forEach(server -> server.snapshots().files.clear());
+    membersOf(world, region).forEach(Member::wipe);
+    for (List<Member> group : world.groups()) {
+      if (group != world.directory() && group.getFirst().region() == region) {
+        group.getFirst().startWithOverride();
+      }
+    }
+    world.nodes(region).forEach(Node::start);
+    world.runFor(ofSeconds(20));
   }
 
   /** Only central and west get the write. West then forgets it, and can reach only east. */
