@@ -44,6 +44,10 @@ once the shard has checked the old one, so a lost reply loses no evidence. A tim
 produce one. We kept the notes in memory, since logging them would add several directory entries a second for good. The price is that a restore
 is missed if both other members have restarted since.
 
+Two holes showed only once a test asked whether a forgotten shell could be revived. The shard first assumed that only marks *after it learnt* of the loss could have
+hit a lost shell, though it may have caught up on marks before learning. Each gap now keeps the mark index at its start. And a shard that was overridden on three empty disks
+began its era with an empty mirror, at the first feature level, where there is no record of lost shells. It now makes that record when it reaches the second.
+
 ## The chain
 
 A false word from an operator, or two restored regions, can still fork the feed. Each view now carries a hash of its deltas. A page of deltas

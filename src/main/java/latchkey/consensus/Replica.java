@@ -238,6 +238,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     applied = new Position(in.readLong(), in.readLong());
     timeMs = in.readLong();
     clock.logged(timeMs);
+    machine.resumeEra(applied.era());
     machine.restore(in, version);
     onProgress.run();
   }

@@ -18,6 +18,9 @@ public interface StateMachine<C> {
   /** An operator overrode a member's floor, so entries that were committed before may be gone. */
   void enterEra(long era);
 
+  /** Precedes each {@link #restore}, with the era that the snapshot was made in. */
+  default void resumeEra(long era) {}
+
   /**
    * The group went on from disks that nobody could show to be current. Most likely it only lost
    * power, but it may have been restored from backups. See {@link Position#stretch}.

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
 
@@ -16,8 +17,12 @@ import latchkey.wire.FrozenPart;
  * time before the second feature level, since no shard reports an entry until then.
  */
 final class Outages {
-  /** The times of two entries that follow each other in the log. */
-  private record Outage(long fromMs, long toMs) {}
+  /**
+   * The times of two entries that follow each other in the log.
+   *
+   * @param markIndex any mark after this may have hit what was lost between them
+   */
+  record Outage(long fromMs, long toMs, long markIndex) {}
 
   /** Longer than an idle log's ticks and most elections, and far shorter than any restore. */
   private static final long SHORTEST_MS = 1000;
@@ -33,19 +38,22 @@ final class Outages {
     return lastEntryMs;
   }
 
-  void noteEntry(long timeMs) {
+  /** {@code markIndex} is the mirror's before the entry. */
+  void noteEntry(long timeMs, long markIndex) {
     if (timeMs - lastEntryMs >= SHORTEST_MS) {
       if (outages.size() == MAX_KEPT) {
         outages.removeFirst();
       }
-      outages.addLast(new Outage(lastEntryMs, timeMs));
+      outages.addLast(new Outage(lastEntryMs, timeMs, lastEntryMs == 0 ? 0 : markIndex));
     }
     lastEntryMs = timeMs;
   }
 
-  /** Whether this log surely has no entry of this time. */
-  boolean cover(long timeMs) {
-    return outages.stream().anyMatch(outage -> outage.fromMs() < timeMs && timeMs < outage.toMs());
+  /** Present if this log surely has no entry of this time. */
+  Optional<Outage> around(long timeMs) {
+    return outages.stream()
+        .filter(outage -> outage.fromMs() < timeMs && timeMs < outage.toMs())
+        .findFirst();
   }
 
   /** For when the shard has allowed for whatever it may have lost so far. */

@@ -57,7 +57,7 @@ final class RestoreWatch {
   }
 
   private void check(String member, long entryMs) {
-    if (state.outages.cover(entryMs)) {
+    if (state.outages.around(entryMs).isPresent()) {
       replica
           .submit(new StoreCommand.Lost(entryMs))
           .thenRun(

@@ -26,6 +26,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   private Lines lines = new FirstLevelLines(mirror);
   private long nowMs;
   private long confirmedAtMs;
+  private boolean overridden;
 
   /** {@code isHome} says which devices this shard keeps. */
   StoreState(Predicate<Place> isHome) {
@@ -55,7 +56,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   public void advance(long nowMs) {
     this.nowMs = nowMs;
     if (level() >= 2) {
-      outages.noteEntry(nowMs);
+      outages.noteEntry(nowMs, mirror.index());
     }
     tokens.expire(nowMs, EXPIRY_BUDGET);
     lines.advance(nowMs, tokens.oldestUnspent());
@@ -75,13 +76,23 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Confirm(long sentAtMs) ->
           done(() -> confirmedAtMs = Math.max(confirmedAtMs, sentAtMs));
       case StoreCommand.Lost(long entryMs) ->
-          outages.cover(entryMs) ? done(this::allowForLostState) : Done.DONE;
+          done(
+              () ->
+                  outages
+                      .around(entryMs)
+                      .ifPresent(outage -> allowForLostState(outage.markIndex())));
     };
   }
 
   @Override
   public void enterEra(long era) {
-    allowForLostState();
+    overridden = true;
+    allowForLostState(mirror.index());
+  }
+
+  @Override
+  public void resumeEra(long era) {
+    overridden = era != 0;
   }
 
   /** The directory member's disk may have gone back together with this record of it. */
@@ -93,11 +104,11 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
-  private void allowForLostState() {
+  private void allowForLostState(long markIndexBefore) {
     outages.clear();
     tokens.dropUnspent();
     if (lines instanceof CountedLines counted) {
-      counted.shells.stateLost(nowMs);
+      counted.shells.stateLost(markIndexBefore, nowMs);
     }
     promises.forget();
     confirmedAtMs = 0;
@@ -152,6 +163,10 @@ final class StoreState implements StateMachine<StoreCommand> {
     if (mirror.level() > Level.FIRST && lines instanceof FirstLevelLines first) {
       var counted = new CountedLines(mirror, isHome);
       LinesMigration.copy(first, counted.shells, mirror, tokens.newestMint(), nowMs);
+      // The first level keeps no note of a loss, and a shard on empty disks starts at that level.
+      if (overridden) {
+        counted.shells.stateLost(0, nowMs);
+      }
       lines = counted;
     }
   }

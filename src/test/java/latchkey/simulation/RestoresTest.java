@@ -26,6 +26,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import latchkey.model.Platform;
 import latchkey.model.Standing;
+import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
@@ -213,18 +214,51 @@ class RestoresTest {
   @InWorlds
   void norIsOneOnAShardThatStartedAgainFromEmptyDisks(long seed) {
     var world = World.threeRegions(seed);
-    assertForgottenShellStaysDead(world, () -> rebuildFromNothing(world, WEST));
+    assertForgottenShellStaysDead(
+        world,
+        () -> {
+          // No member of the directory can then show what the shard has lost.
+          world.nodes(WEST).forEach(Node::kill);
+          WEST.others().forEach(other -> directoryMemberOf(world, other).restart());
+          rebuildFromNothing(world, WEST);
+        });
+  }
+
+  @InWorlds
+  void norIsOneWhoseMarkArrivedBeforeTheShardLearntOfTheRestore(long seed) {
+    var world = World.threeRegions(seed);
+    backUp(world, WEST);
+
+    assertForgottenShellStaysDead(
+        world,
+        () -> {
+          restore(world, WEST);
+          // West gets the mark from the other witnesses, while no directory member hears it.
+          List<Machine> shards = membersOf(world, WEST).stream().map(Node::machine).toList();
+          WEST.others()
+              .forEach(
+                  other ->
+                      directoryMemberOf(world, other)
+                          .machine()
+                          .isolate(shards::contains, true, true));
+          world.nodes(WEST).forEach(Node::start);
+          world.runFor(ofSeconds(15));
+          assertThat(world.region(WEST).server().view().index())
+              .isEqualTo(world.region(EAST).server().view().index());
+          world.directory().forEach(member -> member.machine().rejoin());
+          world.runFor(ofSeconds(10));
+        });
   }
 
   private static void assertForgottenShellStaysDead(World world, Runnable loss) {
     var west = world.region(WEST);
     var forgotten = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
     world.runFor(ofSeconds(1));
     loss.run();
-    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
-    world.runFor(ofSeconds(2));
 
-    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    // A client that takes the name from its mint gets a new line, and any other is refused.
+    assertThat(west.connect(west.signIn(BACKUP), SWITCH).redeem()).isIn(ACCEPTED, BARRED);
     assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
   }
 

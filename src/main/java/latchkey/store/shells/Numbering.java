@@ -45,8 +45,7 @@ final class Numbering {
   }
 
   /** Any principal may have a shell on any device, under any number that was given out so far. */
-  void stateLost(long nowMs) {
-    long index = table.mirror.index();
+  void stateLost(long index, long nowMs) {
     lostAtIndex = loss == 0 ? index : Math.min(lostAtIndex, index);
     long minute = Duration.ofMillis(nowMs - FIRST_MINUTE_MS).toMinutes();
     loss = Math.max(Math.max(loss + 1, minute), FIRST_LOSS_BLOCK);

@@ -175,8 +175,8 @@ public final class Shells {
   }
 
   /** Logins may have been opened that this state lacks. */
-  public void stateLost(long nowMs) {
-    numbering.stateLost(nowMs);
+  public void stateLost(long markIndexBefore, long nowMs) {
+    numbering.stateLost(markIndexBefore, nowMs);
     for (TrackedLine tracked : table.linesAfter(0, Integer.MAX_VALUE)) {
       if (tracked.line().kind() != LineKind.UNASKED) {
         LineState state = table.stateOf(tracked).besideUnknownShells();
