@@ -157,6 +157,23 @@ paths:
           description: This line is closed, whether or not it was open.
           content: {application/json: {schema: {$ref: "#/components/schemas/LineSpec"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      operationId: audit
+      summary: One page of the audit records of every region that answers, in time order. For admins.
+      parameters:
+        - {name: user, in: query, schema: {type: string}}
+        - {name: device, in: query, schema: {type: string}}
+        - {name: event, in: query, schema: {type: string}}
+        - {name: since, in: query, description: Records of this time are included., schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Records of this time are not., schema: {type: string, format: date-time}}
+        - {name: after, in: query, description: "The next of the page before, with the same filters.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/explanations:
     post:
       operationId: explain
@@ -503,6 +520,21 @@ components:
         pattern: {type: string}
         part: {type: string, description: What the rule was matched against. Absent if no rule could permit the command.}
         notes: {type: array, description: "For people: locks, and devices that never ask.", items: {type: string}}
+    AuditRecord:
+      type: object
+      description: As the audit files have it. The other fields depend on the event.
+      required: [v, time, server, event, run, seq]
+      properties:
+        v: {type: integer}
+        time: {type: string, format: date-time}
+      additionalProperties: {type: string}
+    AuditReply:
+      type: object
+      required: [records, unanswered]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
+        unanswered: {type: array, items: {type: string}, description: "Regions whose records are missing, in whole or in part."}
+        next: {type: string, description: "Present if there may be more, even on an empty page."}
     StatusReply:
       type: object
       required: [state, mark_index, confirmation_age_ms]
@@ -510,6 +542,7 @@ components:
         state: {type: string, enum: [current, cut, unsure, stale]}
         mark_index: {type: integer}
         confirmation_age_ms: {type: integer, description: The ceiling while this server knows of no confirmation.}
+        audit_room: {type: string, enum: [ok, low, full], description: "The room on the region's audit disks. When it is full, new sign-ins, mints and changes are refused."}
     ClusterReply:
       type: object
       required: [seen_from, regions]

@@ -36,6 +36,8 @@ class ArchitectureTest {
           "consensus",
           "directory",
           "store",
+          "audit",
+          "audit.disk",
           "server",
           "server.audit",
           "server.device",
@@ -59,6 +61,7 @@ class ArchitectureTest {
     "latchkey.consensus",
     "latchkey.directory",
     "latchkey.store..",
+    "latchkey.audit",
     "latchkey.server"
   };
 

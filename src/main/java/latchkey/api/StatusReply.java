@@ -1,8 +1,12 @@
 package latchkey.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * {@code GET /v1/status}: the server that answers.
  *
  * @param state "current", "cut", "unsure" or "stale"
+ * @param auditRoom "ok", "low" or "full"
  */
-public record StatusReply(String state, long markIndex, long confirmationAgeMs) {}
+public record StatusReply(
+    String state, long markIndex, long confirmationAgeMs, @Nullable String auditRoom) {}

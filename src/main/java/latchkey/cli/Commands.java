@@ -83,6 +83,7 @@ final class Commands {
     all.put("reseal", () -> new ResealCommand());
     all.put("upgrade", () -> new UpgradeCommand());
     all.put("logins", () -> new LoginsCommand());
+    all.put("audit", () -> new AuditCommand());
     all.put("policy", () -> new PolicyCommand());
     all.put("status", () -> new StatusCommand());
 

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import latchkey.api.AuditQuery;
+import latchkey.api.AuditReply;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.CloseRequest;
@@ -122,6 +124,21 @@ public final class Client {
             + parameter("device", query.device())
             + parameter("after", after);
     return call(get(path, credential), LoginsReply.class);
+  }
+
+  /** One page. {@code after} is null, or the {@code next} of the page before. */
+  public CompletableFuture<AuditReply> audit(
+      String credential, AuditQuery query, @Nullable String after, int limit) {
+    String path =
+        "/v1/audit?limit="
+            + limit
+            + parameter("user", query.user())
+            + parameter("device", query.device())
+            + parameter("event", query.event())
+            + parameter("since", query.since())
+            + parameter("until", query.until())
+            + parameter("after", after);
+    return call(get(path, credential), AuditReply.class);
   }
 
   public CompletableFuture<LineSpec> closeLine(String credential, CloseRequest request) {

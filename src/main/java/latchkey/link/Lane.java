@@ -7,5 +7,7 @@ public enum Lane {
   /** Pages of the feed, and chunks of a bulk change. */
   BULK,
   /** Raft and the floor, between the members of one group. */
-  CONSENSUS
+  CONSENSUS,
+  /** Copies of audit records, and searches of them. Store members serve it. */
+  AUDIT
 }

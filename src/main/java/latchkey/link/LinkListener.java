@@ -55,6 +55,11 @@ public final class LinkListener implements AutoCloseable {
     routes.put(Lane.CONSENSUS, new Route(loop, service, caller -> members.contains(caller.id())));
   }
 
+  /** Serves the audit lane. The service decides what each identity may ask for. */
+  public void serveAudit(NettyLoop loop, Service service) {
+    routes.put(Lane.AUDIT, new Route(loop, service, _ -> true));
+  }
+
   /** Starts to listen, and returns the address. A lane is refused until it is served. */
   public InetSocketAddress bind(InetSocketAddress address) throws IOException {
     var bound =

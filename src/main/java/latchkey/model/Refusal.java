@@ -1,6 +1,7 @@
 package latchkey.model;
 
 import java.util.Locale;
+import latchkey.wire.Since;
 
 /** Why the answer was no. {@link #code} is stable, and appears in the API and the audit log. */
 public enum Refusal {
@@ -34,7 +35,11 @@ public enum Refusal {
   UNKNOWN_OUTCOME(504, "The directory may or may not have this. Ask again with the same id."),
   OVERLOADED(503, "The server is busy. Try again."),
   INTERNAL(500, "The server failed. Its log says why."),
-  BAD_INVITATION(401, "This is not an invitation of this cluster. Check that you have all of it.");
+  BAD_INVITATION(401, "This is not an invitation of this cluster. Check that you have all of it."),
+  @Since(value = 2, standIn = "OVERLOADED")
+  NO_AUDIT(
+      503,
+      "This region cannot keep audit records, because its disks are full or failing. Ask an admin.");
 
   private final int httpStatus;
   private final String message;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The times and limits that an operator may change. Give every process the same ones. */
@@ -17,29 +18,21 @@ public record Settings(
     int wrongCodeLimit,
     int shortestDeviceSecret,
     int rememberedShells,
+    Optional<Duration> auditRetention,
     boolean auditCommands) {
   private static final Map<String, String> DEFAULTS =
-      Map.of(
-          "staleness_ceiling",
-          "4h",
-          "token_lifetime",
-          "60s",
-          "login_lifetime",
-          "8h",
-          "sign_in_lifetime",
-          "12h",
-          "snapshot_interval",
-          "30s",
-          "code_lock_time",
-          "15m",
-          "wrong_code_limit",
-          "5",
-          "shortest_device_secret",
-          "1",
-          "remembered_shells",
-          "250000",
-          "audit_commands",
-          "false");
+      Map.ofEntries(
+          Map.entry("staleness_ceiling", "4h"),
+          Map.entry("token_lifetime", "60s"),
+          Map.entry("login_lifetime", "8h"),
+          Map.entry("sign_in_lifetime", "12h"),
+          Map.entry("snapshot_interval", "30s"),
+          Map.entry("code_lock_time", "15m"),
+          Map.entry("wrong_code_limit", "5"),
+          Map.entry("shortest_device_secret", "1"),
+          Map.entry("remembered_shells", "250000"),
+          Map.entry("audit_retention", "forever"),
+          Map.entry("audit_commands", "false"));
 
   /** The defaults, with these changes. An unknown key or a bad value throws {@link Refused}. */
   public static Settings parse(Map<String, String> changes) {
@@ -62,6 +55,9 @@ public record Settings(
         Integer.parseInt(matching(all, "shortest_device_secret", "[1-9][0-9]?", "from 1 to 99")),
         Integer.parseInt(
             matching(all, "remembered_shells", "[1-9][0-9]{0,7}", "from 1 to 99999999")),
+        "forever".equals(all.get("audit_retention"))
+            ? Optional.empty()
+            : Optional.of(duration(all, "audit_retention", 1)),
         Boolean.parseBoolean(matching(all, "audit_commands", "true|false", "true or false")));
   }
 

@@ -1,7 +1,6 @@
 package latchkey.node;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -17,11 +16,11 @@ import latchkey.consensus.raft.MemberOptions;
 import latchkey.consensus.raft.RaftLog;
 import latchkey.consensus.raft.Timing;
 import latchkey.directory.DirectoryMember;
+import latchkey.link.Identity;
 import latchkey.link.LinkListener;
 import latchkey.link.Service;
 import latchkey.model.Account;
 import latchkey.model.Principal;
-import latchkey.server.audit.AuditFile;
 import latchkey.store.PromiseInWitness;
 import latchkey.store.StoreMember;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +74,7 @@ public final class MemberNode {
       PromiseRecord record,
       Function<ReplicatedLog, Service> logic)
       throws IOException, InterruptedException {
+    var audit = new MemberAudit(node);
     // The listener outlasts the log, which needs it to hand over a leadership.
     LinkListener listener = node.own(new LinkListener(node.credentials, node.around.level()::get));
     RaftLog log =
@@ -86,16 +86,19 @@ public final class MemberNode {
                 node.addresses,
                 listener,
                 record,
-                what -> audit(node, "floor_override", System.getProperty("user.name"), what)));
-    listenForVouching(node, log, new Vouching(options.dataDirectory()));
+                what -> audit.record("floor_override", System.getProperty("user.name"), what)));
+    listenForVouching(node, log, new Vouching(options.dataDirectory()), audit);
+    if (node.config.identity().kind() == Identity.Kind.STORE) {
+      audit.holdCopies(listener, () -> node.id().equals(log.leader()));
+    }
     listener.bind(listen.resolve());
     listener.serve(node.loop, logic.apply(log));
     node.loop.every(WAIT_REPORT_MS, () -> reportWait(node, log));
     node.runUntilStopped("link " + listen);
   }
 
-  private static void listenForVouching(Node node, RaftLog log, Vouching vouching)
-      throws IOException {
+  private static void listenForVouching(
+      Node node, RaftLog log, Vouching vouching, MemberAudit audit) throws IOException {
     vouching.clear();
     node.loop.every(
         VOUCHING_PERIOD_MS,
@@ -103,7 +106,8 @@ public final class MemberNode {
           if (log.waitingFor() != null) {
             vouching.look(
                 (operator, reason) ->
-                    log.vouchForDisk(what -> audit(node, "vouch", operator, what + ": " + reason)));
+                    log.vouchForDisk(
+                        what -> audit.record("vouch", operator, what + ": " + reason)));
           }
         });
   }
@@ -113,15 +117,6 @@ public final class MemberNode {
     String obstacle = log.waitingFor();
     if (obstacle != null) {
       LOG.warn("{} waits for {}", node.id(), obstacle);
-    }
-  }
-
-  /** Returns once the record is on disk. A step that cannot be audited does not happen. */
-  private static void audit(Node node, String event, String operator, String what) {
-    try (var audit = AuditFile.open(AuditFile.Options.in(node.config.auditDir()), node.id())) {
-      audit.record(event, "operator", operator, "detail", what).join();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

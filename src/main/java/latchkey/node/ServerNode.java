@@ -1,12 +1,7 @@
 package latchkey.node;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -24,7 +19,7 @@ import latchkey.model.Prefix;
 import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
 import latchkey.server.api.ApiServer;
-import latchkey.server.audit.AuditFile;
+import latchkey.server.audit.AuditWriter;
 import latchkey.server.device.DevicePorts;
 import latchkey.server.device.WarmUp;
 import latchkey.server.disconnect.Disconnector;
@@ -65,15 +60,22 @@ public final class ServerNode {
   }
 
   private void run() throws IOException, InterruptedException {
-    var audit = new CountingAudit(openAudit(), metrics);
+    var log = new ServerAudit(node, config.options(), metrics);
+    var audit = new CountingAudit(log.writer, metrics);
     Broker broker =
         Broker.start(
             node.around, keyring, audit, restoreMirror(), passwordPool(), () -> devicePortsOpen);
+    log.start();
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, node.loop, region);
     node.own(
         ApiServer.start(
-            config.api().resolve(), node.config.keys().api(), broker, node.id(), metrics));
+            config.api().resolve(),
+            node.config.keys().api(),
+            broker,
+            log.search,
+            node.id(),
+            metrics));
     broker.whenOpen().join();
     if (WARMS_UP) {
       warmUp(broker, region);
@@ -87,33 +89,11 @@ public final class ServerNode {
 
   /** A server that cannot finish this still serves, if slowly at first. */
   private void warmUp(Broker broker, String region) {
-    try (AuditFile log = AuditFile.discarding(node.id())) {
+    try (AuditWriter log = AuditWriter.discarding(node.id())) {
       WarmUp.run(broker.auditedTo(new CountingAudit(log, new Metrics())), region);
     } catch (IOException e) {
       LOG.info("The warm-up ended early: {}", e.getMessage());
     }
-  }
-
-  /**
-   * Opening the log cuts off a torn tail, which under a running server would be its last records.
-   */
-  private void claimAuditDir() throws IOException {
-    Path dir = Files.createDirectories(node.config.auditDir());
-    if (node.own(FileChannel.open(dir.resolve(".lock"), CREATE, WRITE)).tryLock() == null) {
-      throw new IOException(dir + " is in use by another running server");
-    }
-  }
-
-  private AuditFile openAudit() throws IOException {
-    claimAuditDir();
-    ServerOptions options = config.options();
-    var files =
-        new AuditFile.Options(
-            node.config.auditDir(),
-            (long) options.auditFileMib() << 20,
-            options.auditFiles() == 0 ? AuditFile.Options.KEEP_ALL : options.auditFiles() + 1,
-            options.syslog().map(Endpoint::resolve).orElse(null));
-    return node.own(AuditFile.open(files, node.id()));
   }
 
   /** What the snapshots prove. They may be old, so the broker serves it only under a lease (P9). */

@@ -1,6 +1,7 @@
 package latchkey.server;
 
 import java.util.concurrent.CompletableFuture;
+import latchkey.audit.Health;
 
 /** Where a server records what happened. Callable from any thread, and never blocks. */
 public interface Audit {
@@ -8,12 +9,26 @@ public interface Audit {
    * Adds one record.
    *
    * @param fields names and values in turn. Values are untrusted text, and empty ones are left out.
-   * @return completes once the record is on disk, and fails if it never will be
+   * @return completes once the record is kept (P13), and fails within seconds if it may not be
    */
   CompletableFuture<Void> record(String event, String... fields);
+
+  /** The same for one of the few records that may use the disks' reserve. */
+  default CompletableFuture<Void> recordVital(String event, String... fields) {
+    return record(event, fields);
+  }
 
   /** The same for a record that nobody waits for. It may reach the disk a moment later. */
   default void note(String event, String... fields) {
     record(event, fields);
+  }
+
+  /** A note on a caller that showed no live credential. Past a limit, these are only counted. */
+  default void noteStranger(String source, String event, String... fields) {
+    note(event, fields);
+  }
+
+  default Health.Room room() {
+    return Health.Room.OK;
   }
 }

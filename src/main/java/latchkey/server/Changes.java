@@ -25,6 +25,7 @@ import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.wire.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to the directory (P5, P8). Any thread may call it.
@@ -72,8 +73,11 @@ public final class Changes {
     Optional<SignIn> by =
         SignIn.verify(credential, core.keyring).map(signIn -> forLogout(signIn, marks));
     Digest content = Digest.of(MARKS.encode(new MarkList(marks)));
+    boolean unlocks = marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK);
+    Stake stake = unlocks ? Stake.CHANGE : Stake.RESCUE;
     CompletableFuture<Saved> result =
         change(
+            stake,
             by,
             requestId,
             content,
@@ -84,26 +88,42 @@ public final class Changes {
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
                   .thenApply(named -> new Proposal.WriteMarks(origin, named));
             });
-    return audited(result, by, requestId, "marks", marks.size(), source)
-        .whenComplete(
-            (saved, failure) -> {
-              boolean mayHold =
-                  failure == null || Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME;
-              for (int i = 0; mayHold && i < marks.size(); i++) {
-                core.audit.record(
-                    "mark",
-                    "kind",
-                    Names.fold(marks.get(i).kind().name()),
-                    "subject",
-                    marks.get(i).subject().id(),
-                    "reason",
-                    reasons.get(i),
-                    "request_id",
-                    requestId,
-                    "index",
-                    failure == null ? Long.toString(saved.index()) : "");
-              }
-            });
+    var marksKept =
+        result
+            .handle(
+                (saved, failure) ->
+                    failure == null || Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME
+                        ? auditEach(marks, reasons, requestId, saved, stake)
+                        : completedFuture(null))
+            .thenCompose(kept -> kept.thenAccept(_ -> {}));
+    return audited(result, stake, by, requestId, "marks", marks.size(), source)
+        .thenCombine(marksKept, (saved, _) -> saved);
+  }
+
+  private CompletableFuture<?> auditEach(
+      List<Mark> marks,
+      List<String> reasons,
+      String requestId,
+      @Nullable Saved saved,
+      Stake stake) {
+    var each = new CompletableFuture<?>[marks.size()];
+    for (int i = 0; i < each.length; i++) {
+      each[i] =
+          stake.record(
+              core,
+              "mark",
+              "kind",
+              Names.fold(marks.get(i).kind().name()),
+              "subject",
+              marks.get(i).subject().id(),
+              "reason",
+              reasons.get(i),
+              "request_id",
+              requestId,
+              "index",
+              saved == null ? "" : Long.toString(saved.index()));
+    }
+    return CompletableFuture.allOf(each);
   }
 
   /**
@@ -127,6 +147,7 @@ public final class Changes {
       List<List<Edit>> chunks = Chunks.of(edits, core.around.layout());
       result =
           change(
+              Stake.CHANGE,
               by,
               requestId,
               content,
@@ -135,7 +156,7 @@ public final class Changes {
     } catch (Refused invalid) {
       result = failedFuture(invalid);
     }
-    return audited(result, by, requestId, "edits", edits.size(), source);
+    return audited(result, Stake.CHANGE, by, requestId, "edits", edits.size(), source);
   }
 
   /** A view that has every change saved before this call, or {@link Refusal#NO_MAJORITY}. */
@@ -166,6 +187,7 @@ public final class Changes {
 
   /** Until {@code prepare} has completed, nothing that could take effect has left this server. */
   private CompletableFuture<Saved> change(
+      Stake stake,
       Optional<SignIn> by,
       String requestId,
       Digest content,
@@ -175,6 +197,9 @@ public final class Changes {
           SignIn signIn = by.orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));
           var origin =
               new Proposal.Origin(signIn, Digest.of(signIn.principal() + ' ' + requestId), content);
+          if (stake == Stake.CHANGE && !inDoubt.contains(origin.id())) {
+            core.requireRoom();
+          }
           Refusal ifUnsent =
               inDoubt.contains(origin.id()) ? Refusal.UNKNOWN_OUTCOME : Refusal.NO_MAJORITY;
           return Refused.ifUndecided(prepare.apply(origin), ifUnsent)
@@ -284,6 +309,7 @@ public final class Changes {
 
   private CompletableFuture<Saved> audited(
       CompletableFuture<Saved> result,
+      Stake stake,
       Optional<SignIn> by,
       String requestId,
       String what,
@@ -291,6 +317,7 @@ public final class Changes {
       String source) {
     return core.audited(
         result,
+        _ -> stake,
         "change",
         saved -> List.of("index", Long.toString(saved.index())),
         "sign_in",

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.audit.Copies;
+import latchkey.audit.Health;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
@@ -34,6 +36,7 @@ final class Core {
   /** How long a request waits for a lease, and a command for that and its line together. */
   static final long HOLD_MS = 1500;
 
+  private static final int UNAUTHORIZED = 401;
   private static final long OWN_WRITE_WAIT_MS = 400;
 
   final Surroundings around;
@@ -108,20 +111,75 @@ final class Core {
     return SignIn.verify(credential, keyring).orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));
   }
 
-  /** Writes one audit record when the result is known: its outcome, and then these fields. */
+  /** Whether two machines keep each record. Until then only accounting waits for its records. */
+  boolean keepsCopies() {
+    return mirror.level() >= Copies.LEVEL;
+  }
+
+  /** Throws {@link Refused} if the region has no room to record new work. */
+  void requireRoom() {
+    if (audit.room() == Health.Room.FULL) {
+      throw new Refused(Refusal.NO_AUDIT);
+    }
+  }
+
+  /** The same as below, for a {@link Stake#CHANGE}. */
   <T> CompletableFuture<T> audited(
       CompletableFuture<T> result,
       String event,
       Function<T, List<String>> onSuccess,
       String... fields) {
-    return result.whenComplete(
-        (value, failure) -> {
-          var all = new ArrayList<String>();
-          all.add("outcome");
-          all.add(failure == null ? "ok" : Refused.reasonOf(failure).code());
-          Collections.addAll(all, fields);
-          all.addAll(failure == null ? onSuccess.apply(value) : List.of());
-          audit.record(event, all.toArray(String[]::new));
-        });
+    return audited(result, _ -> Stake.CHANGE, event, onSuccess, fields);
+  }
+
+  /**
+   * Writes one audit record when the result is known: its outcome, and then these fields. A success
+   * is passed on only once its record is kept, and then perhaps not on the loop.
+   */
+  <T> CompletableFuture<T> audited(
+      CompletableFuture<T> result,
+      Function<T, Stake> stake,
+      String event,
+      Function<T, List<String>> onSuccess,
+      String... fields) {
+    return result
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                auditRefusal(Refused.reasonOf(failure), event, fields);
+              }
+            })
+        .thenCompose(
+            value ->
+                stake
+                    .apply(value)
+                    .record(this, event, withOutcome("ok", fields, onSuccess.apply(value)))
+                    .thenApply(_ -> value));
+  }
+
+  /** A caller is a stranger unless the fields name a sign-in that was not found to be dead. */
+  void auditRefusal(Refusal refusal, String event, String... fields) {
+    String[] all = withOutcome(refusal.code(), fields, List.of());
+    if (refusal.httpStatus() == UNAUTHORIZED || valueOf("sign_in", fields).isEmpty()) {
+      audit.noteStranger(valueOf("source", fields), event, all);
+    } else {
+      audit.note(event, all);
+    }
+  }
+
+  private static String[] withOutcome(String outcome, String[] fields, List<String> more) {
+    var all = new ArrayList<>(List.of("outcome", outcome));
+    Collections.addAll(all, fields);
+    all.addAll(more);
+    return all.toArray(String[]::new);
+  }
+
+  private static String valueOf(String name, String[] fields) {
+    for (int i = 0; i < fields.length; i += 2) {
+      if (fields[i].equals(name)) {
+        return fields[i + 1];
+      }
+    }
+    return "";
   }
 }

@@ -68,6 +68,7 @@ public final class Enrolments {
             });
     return core.audited(
         result,
+        _ -> Stake.GRANT,
         "invite",
         invitation -> List.of("invitation", invitation.invitee().subject().id()),
         "sign_in",
@@ -123,6 +124,7 @@ public final class Enrolments {
   }
 
   private CompletableFuture<Saved> enrol(Invitation invitation, Choice choice) {
+    core.requireRoom();
     Passwords.checkNew(choice.password());
     byte[] secret = Totp.parseSecret(choice.codeSecret());
     if (!Totp.isCode(choice.code())) {

@@ -1,7 +1,6 @@
 package latchkey.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -30,6 +29,8 @@ public final class Logins {
    */
   private static final long RECORD_TIMEOUT_MS = 30_000;
 
+  private static final long LAST_MOMENT_MS = Core.DEVICE_PATIENCE_MS + 80;
+
   private final Core core;
   private final LineCache cache;
 
@@ -47,6 +48,7 @@ public final class Logins {
    */
   public CompletableFuture<Redemption> redeem(
       Asker asker, String password, byte[] protocolId, byte[] attributes) {
+    long startMs = core.loop.monotonicMs();
     Token token = Token.parse(password).orElse(null);
     StoreClient shard = token == null ? null : core.shards.get(token.shard());
     CompletableFuture<Redemption> result;
@@ -63,7 +65,14 @@ public final class Logins {
               core.settings.rememberedShells());
       result = core.loop.call(() -> redeem(shard, hash, request, asker.line(), sender));
     }
-    return result.whenComplete((redemption, failure) -> audit(asker, redemption, failure));
+    return result
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                core.audit.note("redeem", fields(asker, Refused.reasonOf(failure).code(), null));
+              }
+            })
+        .thenCompose(redemption -> audited(asker, redemption, startMs));
   }
 
   /** Counts a shell's start record. Fails unless the shard has it within 2 s. */
@@ -126,17 +135,12 @@ public final class Logins {
    */
   private CompletableFuture<Done> tell(Asker asker, StoreCommand.FromServer command) {
     return core.loop.call(
-        () -> {
-          var result =
-              core.homeOf(asker.device())
-                  .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS)
-                  .copy();
-          Loop.Timer timer =
-              core.loop.schedule(
-                  Core.DEVICE_PATIENCE_MS,
-                  () -> result.completeExceptionally(new Refused(Refusal.NO_STORE)));
-          return result.whenComplete((_, _) -> timer.cancel());
-        });
+        () ->
+            failingAfter(
+                Core.DEVICE_PATIENCE_MS,
+                Refusal.NO_STORE,
+                core.homeOf(asker.device())
+                    .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS)));
   }
 
   private static String taskOf(Asker asker, ShellRecord record) {
@@ -156,23 +160,45 @@ public final class Logins {
     return address.high() + " " + address.low();
   }
 
-  private void audit(Asker asker, @Nullable Redemption redemption, @Nullable Throwable failure) {
-    Refusal refusal =
-        redemption != null
-            ? redemption.refusal().orElse(null)
-            : Refused.reasonOf(requireNonNull(failure));
-    core.audit.record(
-        "redeem",
-        asker.auditFields(
-            "outcome",
-            refusal == null ? "ok" : refusal.code(),
-            core.loggable(asker.user()),
-            "protocol",
-            asker.protocol(),
-            "token",
-            redemption == null ? "" : redemption.tokenId(),
-            "resend",
-            redemption != null && redemption.resend() ? "true" : ""));
+  /** A login opens only once its record is kept (P13). */
+  private CompletableFuture<Redemption> audited(Asker asker, Redemption redemption, long startMs) {
+    Refusal refusal = redemption.refusal().orElse(null);
+    String[] fields = fields(asker, refusal == null ? "ok" : refusal.code(), redemption);
+    if (refusal == Refusal.NOT_A_TOKEN || refusal == Refusal.UNKNOWN_TOKEN) {
+      core.audit.noteStranger(asker.device().name(), "redeem", fields);
+    } else if (refusal != null) {
+      core.audit.note("redeem", fields);
+    } else {
+      var kept = Stake.LOGIN.record(core, "redeem", fields).thenApply(_ -> redemption);
+      return failingAfter(
+          startMs + LAST_MOMENT_MS - core.loop.monotonicMs(), Refusal.NO_AUDIT, kept);
+    }
+    return completedFuture(redemption);
+  }
+
+  private <T> CompletableFuture<T> failingAfter(
+      long delayMs, Refusal why, CompletableFuture<T> work) {
+    if (work.isDone()) {
+      return work;
+    }
+    CompletableFuture<T> result = work.copy();
+    Loop.Timer timer =
+        core.loop.schedule(
+            Math.max(0, delayMs), () -> result.completeExceptionally(new Refused(why)));
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  private String[] fields(Asker asker, String outcome, @Nullable Redemption redemption) {
+    return asker.auditFields(
+        "outcome",
+        outcome,
+        core.loggable(asker.user()),
+        "protocol",
+        asker.protocol(),
+        "token",
+        redemption == null ? "" : redemption.tokenId(),
+        "resend",
+        redemption != null && redemption.resend() ? "true" : "");
   }
 
   private static Digest sameness(String device, Asker asker, byte[] rest) {

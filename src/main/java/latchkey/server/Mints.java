@@ -37,6 +37,7 @@ public final class Mints {
     return core.audited(
         core.loop.call(
             () -> mint(signIn.orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN)), name)),
+        _ -> Stake.GRANT,
         "mint",
         minted -> List.of("token", minted.id()),
         "sign_in",
@@ -48,6 +49,7 @@ public final class Mints {
   }
 
   private CompletableFuture<MintedToken> mint(SignIn signIn, String deviceName) {
+    core.requireRoom();
     return core.lease
         .require(Core.HOLD_MS)
         .thenCompose(_ -> core.reach(signIn.epoch()))

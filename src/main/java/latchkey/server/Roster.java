@@ -61,6 +61,7 @@ public final class Roster {
       String credential, LoginQuery query, long markIndex, String after, int limit, String source) {
     return asAdmin(
         credential,
+        Stake.RESCUE,
         "list_logins",
         () -> ask(query, markIndex, cursor(query, after), limit),
         "sign_in",
@@ -87,6 +88,7 @@ public final class Roster {
     Line line = closing.line();
     return asAdmin(
         credential,
+        Stake.CHANGE,
         "close_line",
         () ->
             close(
@@ -131,13 +133,17 @@ public final class Roster {
 
   /** The sign-in is judged under a lease, so that a revoked admin cannot lift its own bars. */
   private <T> CompletableFuture<T> asAdmin(
-      String credential, String event, Supplier<CompletableFuture<T>> work, String... fields) {
+      String credential,
+      Stake stake,
+      String event,
+      Supplier<CompletableFuture<T>> work,
+      String... fields) {
     CompletableFuture<T> result =
         core.loop
             .call(() -> core.lease.require(Core.HOLD_MS))
             .thenApply(_ -> signIns.authenticateAdmin(credential))
             .thenComposeAsync(_ -> work.get(), core.loop);
-    return core.audited(result, event, _ -> List.of(), fields);
+    return core.audited(result, _ -> stake, event, _ -> List.of(), fields);
   }
 
   /** A close that names no listing means the present state, but only while it is prompt. */

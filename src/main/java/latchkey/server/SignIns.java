@@ -175,14 +175,7 @@ public final class SignIns {
     SignIn.verify(credential, core.keyring)
         .ifPresent(
             by ->
-                core.audit.record(
-                    event,
-                    "outcome",
-                    refusal.code(),
-                    "sign_in",
-                    by.subject().id(),
-                    "source",
-                    source));
+                core.auditRefusal(refusal, event, "sign_in", by.subject().id(), "source", source));
   }
 
   private SignIn trade(Optional<JobKey> parsed) {
@@ -289,7 +282,16 @@ public final class SignIns {
 
   private CompletableFuture<SignedIn> issued(CompletableFuture<SignIn> result, String... fields) {
     return core.audited(
-            result, "sign_in", signIn -> List.of("sign_in", signIn.subject().id()), fields)
+            result,
+            this::stakeOf,
+            "sign_in",
+            signIn -> List.of("sign_in", signIn.subject().id()),
+            fields)
         .thenApply(signIn -> new SignedIn(signIn.credential(core.keyring), signIn));
+  }
+
+  /** An admin may need to revoke while nothing can be recorded. */
+  private Stake stakeOf(SignIn signIn) {
+    return core.view().estate().isAdmin(signIn.principal()) ? Stake.RESCUE : Stake.GRANT;
   }
 }

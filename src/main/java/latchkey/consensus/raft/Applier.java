@@ -44,7 +44,7 @@ final class Applier extends StateMachineAdapter {
   private long ledTerm;
 
   // These two belong to the loop, and change in step with what the listener is told.
-  private @Nullable String leader;
+  private volatile @Nullable String leader;
   private long leadingTerm;
 
   Applier(

@@ -3,6 +3,7 @@ package latchkey.server.api;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import latchkey.audit.ClusterSearch;
 import latchkey.link.CertifiedKey;
 import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
@@ -25,6 +26,7 @@ public final class ApiServer implements AutoCloseable {
       InetSocketAddress address,
       CertifiedKey certificate,
       Broker broker,
+      ClusterSearch auditSearch,
       String processId,
       Metrics metrics)
       throws IOException {
@@ -33,6 +35,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new EnrolmentEndpoints(broker).all());
     endpoints.addAll(new CredentialEndpoints(broker).all());
     endpoints.addAll(new LoginEndpoints(broker).all());
+    endpoints.addAll(new AuditEndpoints(broker, auditSearch).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());
     endpoints.addAll(new UpgradeEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());

@@ -32,6 +32,7 @@ record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
               json.writeStringProperty("state", status.standing().label());
               json.writeNumberProperty("mark_index", status.markIndex());
               json.writeNumberProperty("confirmation_age_ms", status.confirmationAgeMs());
+              json.writeStringProperty("audit_room", broker.audit().room().label());
             }));
   }
 

@@ -1,7 +1,7 @@
 package latchkey.server.audit;
 
 /** One record on its way to disk. The fields are names and values in turn, not yet redacted. */
-record Entry(long wallMs, String event, String[] fields) {
+record Entry(long wallMs, String event, String[] fields, boolean vital) {
   private static final int OVERHEAD_BYTES = 256;
 
   /** Roughly the memory that it holds. */

@@ -1,5 +1,6 @@
 package latchkey.server.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -9,17 +10,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Hands what many threads submit to one writer, in order and in groups, so that one sync serves
- * them all. A submitter never waits: when too much is queued, it is refused.
+ * them all. A submitter never waits: when too much is not yet stored, it is refused.
  */
 final class GroupCommit<T> implements AutoCloseable {
-  /** Stores a group, and returns only once it is on disk. */
+  /** Starts to store a group. Later groups are handed over while it is still under way. */
   interface Writer<T> {
-    void write(List<T> group) throws IOException;
+    CompletableFuture<Void> write(List<T> group);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
@@ -36,25 +38,26 @@ final class GroupCommit<T> implements AutoCloseable {
     final List<T> items = new ArrayList<>();
     final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     long bytes;
-    long refused;
   }
 
   private final Writer<T> writer;
   private final long maxQueuedBytes;
-  private final Thread thread;
   private Group<T> queued = new Group<>();
   private boolean closed;
 
-  /** Records lost since the last good write. The writer's thread alone uses it. */
+  /** Of the items that are queued, or with the writer. */
+  private long unstoredBytes;
+
   private long lost;
+  private long lostAtLastSuccess;
 
   GroupCommit(Writer<T> writer, long maxQueuedBytes) {
     this.writer = writer;
     this.maxQueuedBytes = maxQueuedBytes;
-    this.thread = Thread.ofPlatform().name("audit").daemon().start(this::run);
+    Thread.ofPlatform().name("audit").daemon().start(this::run);
   }
 
-  /** Completes, on the writer's thread, once the item is on disk, and fails if it may not be. */
+  /** Completes, once the item is stored, and fails if it may not be. */
   synchronized CompletableFuture<Void> submit(T item, long bytes) {
     if (!add(item, bytes)) {
       return CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
@@ -69,29 +72,34 @@ final class GroupCommit<T> implements AutoCloseable {
 
   /** Queues an item that nobody waits for. False if it is refused. */
   synchronized boolean add(T item, long bytes) {
-    if (closed || queued.bytes >= maxQueuedBytes) {
-      if (queued.refused++ == 0 && !closed) {
-        LOG.error("The audit log's disk is too slow, so accounting is refused");
-      }
+    if (closed || unstoredBytes >= maxQueuedBytes) {
+      lose(1, closed ? "it is closed" : "its disks are too slow");
       return false;
     }
     queued.items.add(item);
     queued.bytes += bytes;
+    unstoredBytes += bytes;
     if (queued.items.size() == 1) {
       notifyAll();
     }
     return true;
   }
 
-  /** Waits for what is queued to be written, unless the disk hangs. */
+  /** How many items were refused, or may not have been stored. */
+  synchronized long lost() {
+    return lost;
+  }
+
+  /** Waits for what is queued to be stored, unless the disks hang. */
   @Override
-  public void close() {
-    synchronized (this) {
-      closed = true;
-      notifyAll();
-    }
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+    long endNs = System.nanoTime() + CLOSE_PATIENCE.toNanos();
     try {
-      thread.join(CLOSE_PATIENCE);
+      while (unstoredBytes > 0 && endNs - System.nanoTime() > 0) {
+        NANOSECONDS.timedWait(this, endNs - System.nanoTime());
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -122,21 +130,38 @@ final class GroupCommit<T> implements AutoCloseable {
   }
 
   private void commit(Group<T> group) {
-    try {
-      writer.write(group.items);
-    } catch (IOException | RuntimeException e) {
-      if (lost == 0) {
-        LOG.error("Cannot write the audit log, so accounting is refused: {}", e.toString());
-      }
-      lost += group.items.size() + group.refused;
-      group.waiters.forEach(waiter -> waiter.completeExceptionally(e));
-      return;
+    completedFuture(group.items)
+        .thenCompose(writer::write)
+        .whenComplete(
+            (_, failure) -> {
+              settle(group, failure);
+              for (CompletableFuture<Void> waiter : group.waiters) {
+                if (failure == null) {
+                  waiter.complete(null);
+                } else {
+                  waiter.completeExceptionally(failure);
+                }
+              }
+            });
+  }
+
+  private synchronized void settle(Group<T> group, @Nullable Throwable failure) {
+    unstoredBytes -= group.bytes;
+    if (failure != null) {
+      lose(group.items.size(), String.valueOf(failure.getMessage()));
+    } else if (lost > lostAtLastSuccess) {
+      LOG.warn("The audit log works again. It lacks up to {} records", lost - lostAtLastSuccess);
+      lostAtLastSuccess = lost;
     }
-    lost += group.refused;
-    if (lost > 0) {
-      LOG.warn("The audit log works again. It lacks up to {} records", lost);
-      lost = 0;
+    if (closed) {
+      notifyAll();
     }
-    group.waiters.forEach(waiter -> waiter.complete(null));
+  }
+
+  private void lose(int items, String why) {
+    if (lost == lostAtLastSuccess && !closed) {
+      LOG.error("The audit log cannot keep records: {}", why);
+    }
+    lost += items;
   }
 }

@@ -1,13 +1,19 @@
 package latchkey.server.audit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import latchkey.audit.Batch;
+import latchkey.audit.Extent;
+import latchkey.audit.Ranges;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -21,7 +27,12 @@ final class JsonLines {
   static final int FORMAT_VERSION = 1;
 
   /** Some records as they are stored, and where each one's line ends. */
-  record Block(ByteBuffer bytes, List<Integer> ends) {
+  record Block(ByteBuffer bytes, List<Integer> ends, Extent extent) {
+    Batch batch() {
+      return new Batch(
+          extent, new String(bytes.array(), bytes.arrayOffset(), bytes.limit(), ISO_8859_1));
+    }
+
     /** One record, without its newline. */
     ByteBuffer line(int index) {
       int start = index == 0 ? 0 : ends.get(index - 1);
@@ -47,6 +58,14 @@ final class JsonLines {
   }
 
   private final String server;
+
+  /** The time of the start, so that runs sort, and some chance, since clocks can go back. */
+  private final String run =
+      Long.toString(
+          System.currentTimeMillis() << 20 | new SecureRandom().nextInt(1 << 20),
+          Character.MAX_RADIX);
+
+  private long nextSeq = 1;
   private Buffer out = new Buffer();
   private long formattedMs = Long.MIN_VALUE;
   private String formatted = "";
@@ -62,13 +81,16 @@ final class JsonLines {
     }
     out.reset();
     var ends = new ArrayList<Integer>(entries.size());
+    long first = nextSeq;
     try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
       for (Entry entry : entries) {
         write(entry, json);
         ends.add(out.size() + json.streamWriteOutputBuffered());
       }
     }
-    return new Block(out.contents(), ends);
+    var times = entries.stream().mapToLong(Entry::wallMs).summaryStatistics();
+    var extent = new Extent(Ranges.of(server, run, first, nextSeq), times.getMin(), times.getMax());
+    return new Block(out.contents(), ends, extent);
   }
 
   /** RFC 3339, in UTC. */
@@ -92,6 +114,7 @@ final class JsonLines {
         json.writeStringProperty(fields[i - 1], Redaction.apply(fields[i]));
       }
     }
+    json.writeStringProperty("run", run).writeStringProperty("seq", Long.toString(nextSeq++));
     json.writeEndObject().writeRaw('\n');
   }
 }

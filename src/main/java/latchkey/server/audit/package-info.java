@@ -1,4 +1,4 @@
-/** The audit log: JSON lines, synced in groups, rotated, and copied to syslog. */
+/** How a server's events become audit records: masked, numbered, and handed over in batches. */
 @NullMarked
 package latchkey.server.audit;
 

@@ -46,9 +46,9 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
         .formatted(new LoginName(asker.line().user(), redemption.freeNumber()).text());
   }
 
-  /** Completes once the record is on disk and, if it counts shells, the device's shard has it. */
+  /** Completes once the record is kept and, if it counts shells, the device's shard has it. */
   CompletableFuture<?> keep(Asker asker, Activity activity) {
-    CompletableFuture<?> onDisk =
+    CompletableFuture<?> kept =
         broker
             .audit()
             .record(
@@ -67,10 +67,10 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
                     activity.attributes()));
     Logins logins = broker.logins();
     return switch (activity.kind()) {
-      case START -> allOf(onDisk, logins.shellStarted(asker, activity.shellRecord()));
-      case STOP -> allOf(onDisk, logins.shellStopped(asker, activity.shellRecord()));
-      case RESTART -> allOf(onDisk, logins.deviceRestarted(asker, activity.shellRecord()));
-      case COMMAND, OTHER -> onDisk;
+      case START -> allOf(kept, logins.shellStarted(asker, activity.shellRecord()));
+      case STOP -> allOf(kept, logins.shellStopped(asker, activity.shellRecord()));
+      case RESTART -> allOf(kept, logins.deviceRestarted(asker, activity.shellRecord()));
+      case COMMAND, OTHER -> kept;
     };
   }
 
@@ -79,7 +79,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     String user = broker.loggable(asker.user());
     broker
         .audit()
-        .record(
+        .noteStranger(
+            device.name(),
             event,
             asker.auditFields(
                 "outcome", "unsupported", user, "protocol", asker.protocol(), "details", details));

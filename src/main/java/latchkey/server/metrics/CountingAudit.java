@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import latchkey.audit.Health;
 import latchkey.model.Refusal;
 import latchkey.runtime.Metrics;
 import latchkey.server.Audit;
@@ -92,6 +93,23 @@ public final class CountingAudit implements Audit {
   public void note(String event, String... fields) {
     count(event, fields);
     log.note(event, fields);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordVital(String event, String... fields) {
+    count(event, fields);
+    return log.recordVital(event, fields);
+  }
+
+  @Override
+  public void noteStranger(String source, String event, String... fields) {
+    count(event, fields);
+    log.noteStranger(source, event, fields);
+  }
+
+  @Override
+  public Health.Room room() {
+    return log.room();
   }
 
   private void count(String event, String[] fields) {

@@ -102,6 +102,7 @@ class ApiIT {
     }
     JsonNode line = call(200, "/v1/logins?principal=job-0", admin, null).at("/logins/0/line");
     assertThat(call(200, "/v1/closed-lines", admin, "{'line': " + line + "}")).isEqualTo(line);
+    assertThat(call(200, "/v1/audit?user=job-0", admin, null).get("records")).isNotEmpty();
     String question = "{'user': 'job-0', 'device': '" + device() + "', 'command': 'reload'}";
     assertThat(call(200, "/v1/explanations", admin, question).get("rule").asInt()).isEqualTo(1);
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {

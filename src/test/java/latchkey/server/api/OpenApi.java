@@ -48,8 +48,7 @@ final class OpenApi {
         assertThat(value.isObject()).as(where).isTrue();
         schema.path("required").forEach(name -> value.required(name.asString()));
         value.forEachEntry(
-            (name, field) ->
-                check(field, schema.get("properties").required(name), where + " " + name));
+            (name, field) -> check(field, property(schema, name), where + " " + name));
       }
       case "array" -> {
         assertThat(value.isArray()).as(where).isTrue();
@@ -65,6 +64,12 @@ final class OpenApi {
     if (schema.path("format").asString("").equals("date-time")) {
       assertThat(Instant.parse(value.asString())).isAfter(Instant.EPOCH);
     }
+  }
+
+  private static JsonNode property(JsonNode schema, String name) {
+    JsonNode others = schema.path("additionalProperties");
+    JsonNode named = schema.get("properties");
+    return others.isObject() && !named.has(name) ? others : named.required(name);
   }
 
   private static JsonNode resolve(JsonNode node) {

@@ -6,6 +6,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Locale;
+import latchkey.api.AuditReply;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.CloseRequest;
@@ -50,6 +51,7 @@ class OpenApiTest {
         CloseRequest.class,
         ExplainRequest.class,
         ExplainReply.class,
+        AuditReply.class,
         StatusReply.class,
         ClusterReply.class,
         Problem.class

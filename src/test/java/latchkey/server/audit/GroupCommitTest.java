@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class GroupCommitTest {
 
   @Test
   void whatArrivesDuringASyncSharesTheNextAndTheExcessIsRefusedAtOnce() throws Exception {
-    try (var commit = new GroupCommit<String>(this::write, 2)) {
+    try (var commit = new GroupCommit<String>(this::write, 3)) {
       var first = commit.submit("a", 1);
       assertThat(groups.take()).containsExactly("a");
       var second = commit.submit("b", 1);
@@ -38,7 +39,7 @@ class GroupCommitTest {
   @Test
   void anItemThatNobodyWaitsForIsWrittenByItselfAndInOrder() throws Exception {
     syncs.release(4);
-    try (var commit = new GroupCommit<String>(this::write, 2)) {
+    try (var commit = new GroupCommit<String>(this::write, 4)) {
       commit.add("alone", 1);
       assertThat(groups.take()).containsExactly("alone");
 
@@ -55,14 +56,15 @@ class GroupCommitTest {
     try (var commit = new GroupCommit<String>(this::write, 2)) {
       assertThatThrownBy(commit.submit("too much", 1)::join).hasMessageContaining("No space");
       assertThat(commit.submit("fits", 1).join()).isNull();
+      assertThat(commit.lost()).isEqualTo(1);
     }
   }
 
-  private void write(List<String> group) throws IOException {
+  private CompletableFuture<Void> write(List<String> group) {
     groups.add(group);
     syncs.acquireUninterruptibly();
-    if (group.contains("too much")) {
-      throw new IOException("No space left on device");
-    }
+    return group.contains("too much")
+        ? CompletableFuture.failedFuture(new IOException("No space left on device"))
+        : CompletableFuture.completedFuture(null);
   }
 }

@@ -1,0 +1,19 @@
+package latchkey.api;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The filters of {@code GET /v1/audit}.
+ *
+ * @param since records of this time are included
+ * @param until records of this time are not
+ */
+public record AuditQuery(
+    @Nullable String user,
+    @Nullable String device,
+    @Nullable String event,
+    @Nullable Instant since,
+    @Nullable Instant until) {
+  public static final int MAX_LIMIT = 10_000;
+}

@@ -1,0 +1,27 @@
+package latchkey.audit;
+
+import java.util.Optional;
+import latchkey.wire.Codec;
+
+/** What a store member is asked on the audit lane, which is used from feature level 2 on. */
+sealed interface AuditRequest {
+  Codec<AuditRequest> CODEC = Codec.of(AuditRequest.class);
+  Codec<Stock> STOCK = Codec.of(Stock.class);
+  Codec<Batch> BATCH = Codec.of(Batch.class);
+  Codec<Found> FOUND = Codec.of(Found.class);
+
+  /** The reply is empty. */
+  record Keep(Batch batch, boolean vital) implements AuditRequest {}
+
+  /** The reply is a {@link Stock}. */
+  record TakeStock() implements AuditRequest {}
+
+  /** The reply is a {@link Batch}. */
+  record Read(Ranges wanted) implements AuditRequest {}
+
+  /** The reply is a {@link Found}. */
+  record Find(Search search) implements AuditRequest {}
+
+  /** What the caller's exporters have all delivered, if it has any. The reply is empty. */
+  record HoldBack(Optional<Ranges> delivered) implements AuditRequest {}
+}

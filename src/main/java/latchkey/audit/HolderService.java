@@ -1,0 +1,48 @@
+package latchkey.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import latchkey.link.Identity;
+import latchkey.link.Service;
+
+/**
+ * A store member's side of the audit lane. Any server may search. All else is for its own region.
+ *
+ * @param holds is told what each server's exporters have delivered
+ */
+public record HolderService(
+    String region, Holder copies, BooleanSupplier leads, BiConsumer<String, Optional<Ranges>> holds)
+    implements Service {
+  @Override
+  public CompletableFuture<byte[]> handle(Identity caller, byte[] bytes) {
+    AuditRequest request = AuditRequest.CODEC.decode(bytes);
+    if (request instanceof AuditRequest.Find
+        ? caller.kind() != Identity.Kind.SERVER
+        : !caller.region().equals(region)) {
+      return failedFuture(new IllegalArgumentException(caller.id() + " may not ask for that"));
+    }
+    return switch (request) {
+      case AuditRequest.Keep(Batch batch, boolean vital) ->
+          copies.keep(batch, vital).thenApply(_ -> new byte[0]);
+      case AuditRequest.TakeStock() ->
+          copies
+              .stock()
+              .thenApply(
+                  it -> new Stock(it.held(), it.roomBytes(), it.diskBytes(), leads.getAsBoolean()))
+              .thenApply(AuditRequest.STOCK::encode);
+      case AuditRequest.Read(Ranges wanted) ->
+          copies.read(wanted).thenApply(AuditRequest.BATCH::encode);
+      case AuditRequest.Find(Search search) ->
+          copies.search(search).thenApply(AuditRequest.FOUND::encode);
+      case AuditRequest.HoldBack(Optional<Ranges> delivered) -> {
+        holds.accept(caller.id(), delivered);
+        yield completedFuture(new byte[0]);
+      }
+    };
+  }
+}

@@ -1,0 +1,159 @@
+package latchkey.audit;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import latchkey.link.Identity;
+import latchkey.link.Link;
+import latchkey.model.Layout;
+import latchkey.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** The other store members of a process's region, as places for copies. For the loop alone. */
+final class Members {
+  /** A member that has been silent for this long no longer counts as holding anything. */
+  static final long LOST_AFTER_MS = 60_000;
+
+  /** How long a member that was slow, or failed, is the last to be chosen. */
+  private static final long SHUNNED_MS = 60_000;
+
+  /** One member, and what it said last. */
+  final class Member {
+    final RemoteHolder holder;
+    @Nullable Stock stock;
+    private long heardAtMs = loop.monotonicMs();
+    private long shunnedUntilMs = Long.MIN_VALUE;
+    private long unreadableUntilMs = Long.MIN_VALUE;
+    private boolean silent;
+    private boolean asking;
+
+    private Member(RemoteHolder holder) {
+      this.holder = holder;
+    }
+
+    void shun() {
+      shunnedUntilMs = loop.monotonicMs() + SHUNNED_MS;
+    }
+
+    boolean isFull() {
+      return stock != null && stock.isFull();
+    }
+
+    boolean isSilent() {
+      return silent;
+    }
+
+    boolean isUnreadable() {
+      return silent || loop.monotonicMs() < unreadableUntilMs;
+    }
+
+    /** Nothing, if it fails. It is then left alone for a while, so that others are asked. */
+    CompletableFuture<Batch> read(Ranges wanted) {
+      return holder
+          .read(wanted)
+          .exceptionally(
+              _ -> {
+                unreadableUntilMs = loop.monotonicMs() + SHUNNED_MS;
+                return Batch.EMPTY;
+              });
+    }
+
+    boolean answers() {
+      return !silent;
+    }
+
+    Ranges held() {
+      return stock == null || isLost() ? Ranges.NONE : stock.held();
+    }
+
+    private boolean isLost() {
+      return silent && loop.monotonicMs() - heardAtMs > LOST_AFTER_MS;
+    }
+
+    private CompletableFuture<?> ask() {
+      asking = true;
+      return holder
+          .stock()
+          .whenComplete(
+              (answer, failure) -> {
+                asking = false;
+                silent = failure != null;
+                if (failure == null) {
+                  stock = answer;
+                  heardAtMs = loop.monotonicMs();
+                }
+              });
+    }
+  }
+
+  private final Loop loop;
+  final List<Member> all = new ArrayList<>();
+
+  /**
+   * Processes start from different shards, to spread the load. Within a shard they all prefer the
+   * same member, so that the two others can commit without waiting behind its syncs.
+   */
+  Members(Identity self, Layout layout, Loop loop, Link link) {
+    this.loop = loop;
+    var shards = new ArrayList<>(layout.shards());
+    shards.removeIf(shard -> shard.region() != layout.indexOf(self.region()));
+    Collections.rotate(shards, self.id().hashCode());
+    shards.stream()
+        .flatMap(shard -> layout.members(shard).stream())
+        .filter(id -> !id.equals(self.id()))
+        .forEach(id -> all.add(new Member(new RemoteHolder(link, id))));
+  }
+
+  /** Asks each for its stock. Waits only for those that answered last time, and never fails. */
+  CompletableFuture<?> poll() {
+    var awaited = new ArrayList<CompletableFuture<?>>();
+    for (Member member : all) {
+      if (!member.silent) {
+        awaited.add(member.ask());
+      } else if (!member.asking) {
+        member.ask();
+      }
+    }
+    return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
+  }
+
+  /** The best place for a copy, but for these. */
+  Optional<Member> choose(Collection<Member> tried) {
+    long nowMs = loop.monotonicMs();
+    return all.stream()
+        .filter(member -> !tried.contains(member))
+        .min(
+            Comparator.comparing(Member::isFull)
+                .thenComparing(Member::isSilent)
+                .thenComparingLong(member -> Math.max(nowMs, member.shunnedUntilMs))
+                .thenComparing(member -> member.stock != null && member.stock.leads()));
+  }
+
+  /** How many have not spoken since this process started, and may yet turn up with copies. */
+  long unheard() {
+    return all.stream().filter(member -> member.stock == null && !member.isLost()).count();
+  }
+
+  /** What at least one of these members holds. */
+  Ranges heldByOne(Predicate<Member> counted) {
+    return Ranges.union(all.stream().filter(counted).map(Member::held).toList());
+  }
+
+  Ranges heldByTwo(Predicate<Member> counted) {
+    Ranges once = Ranges.NONE;
+    Ranges twice = Ranges.NONE;
+    for (Member member : all) {
+      if (counted.test(member)) {
+        twice = twice.plus(member.held().within(once));
+        once = once.plus(member.held());
+      }
+    }
+    return twice;
+  }
+}

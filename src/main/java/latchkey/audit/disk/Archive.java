@@ -1,0 +1,224 @@
+package latchkey.audit.disk;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.audit.Extent;
+import latchkey.audit.Key;
+import latchkey.audit.Ranges;
+import latchkey.audit.Stored;
+import latchkey.wire.Codec;
+import latchkey.wire.MalformedException;
+
+/**
+ * A closed file, compressed. {@code zstdcat} prints its lines.
+ *
+ * <p>Each page is one Zstandard frame (RFC 8878), with a checksum. A skippable frame (§3.1.2) ends
+ * the file. It holds sections, each a frame too: the parts of the {@link KeyIndex}, the pages'
+ * ranges, the table, and the summary. Its last 8 bytes are the summary's length and a magic number.
+ */
+final class Archive implements Pages {
+  /** The file's content is not what was written. Reading it again would not help. */
+  static final class DamagedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DamagedException(String why) {
+      super(why);
+    }
+  }
+
+  /**
+   * {@code starts} has where each page and each earlier section starts, and where the last ends.
+   */
+  private record Table(long[] starts, long[] oldestMs, long[] newestMs) {}
+
+  private record PageRanges(List<Ranges> list) {}
+
+  private record Summary(Extent extent, int tableLength) {}
+
+  private static final Codec<Table> TABLE = Codec.of(Table.class);
+  private static final Codec<PageRanges> PAGE_RANGES = Codec.of(PageRanges.class);
+  private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
+  private static final int SKIPPABLE_FRAME = 0x184D2A50;
+  private static final int MAGIC = 0x3141_4b4c; // "LKA1"
+  private static final int HEAD_BYTES = 8;
+  private static final int TAIL_BYTES = 8;
+  private static final int MAX_FRAME_BYTES = 256 << 20;
+
+  /** journal/audit-files.md has what other levels give. */
+  private static final int LEVEL = 9;
+
+  private final FileChannel file;
+  private final Table table;
+  private final int pages;
+
+  private Archive(FileChannel file) throws IOException {
+    this.file = file;
+    int summaryLength = summaryLength(file);
+    long summaryAt = file.size() - TAIL_BYTES - summaryLength;
+    int tableLength = decode(SUMMARY, frame(file, summaryAt, summaryLength)).tableLength();
+    table = decode(TABLE, frame(file, summaryAt - tableLength, tableLength));
+    pages = table.oldestMs().length;
+  }
+
+  static Archive open(Path path) throws IOException {
+    FileChannel file = FileChannel.open(path);
+    try {
+      return new Archive(file);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  static Extent extentOf(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      int length = summaryLength(file);
+      return decode(SUMMARY, frame(file, file.size() - TAIL_BYTES - length, length)).extent();
+    }
+  }
+
+  @Override
+  public List<Page> with(List<Key> keys) throws IOException {
+    var found = new BitSet();
+    found.set(0, pages);
+    for (Key key : keys) {
+      found.and(KeyIndex.lookUp(key, section(KeyIndex.partOf(key)), pages));
+    }
+    return found.stream().mapToObj(this::page).toList();
+  }
+
+  @Override
+  public List<Page> holding(Ranges wanted) throws IOException {
+    List<Ranges> ranges = decode(PAGE_RANGES, section(KeyIndex.PARTS)).list();
+    return IntStream.range(0, pages)
+        .filter(number -> ranges.get(number).overlaps(wanted))
+        .mapToObj(this::page)
+        .toList();
+  }
+
+  @Override
+  public byte[] read(Page page) throws IOException {
+    return frame(file, page.offset(), page.length());
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private Page page(int number) {
+    var times = new Extent(Ranges.NONE, table.oldestMs()[number], table.newestMs()[number]);
+    long start = table.starts()[number];
+    return new Page(start, (int) (table.starts()[number + 1] - start), times);
+  }
+
+  /** The skippable frame's head lies between the last page and the first section. */
+  private byte[] section(int number) throws IOException {
+    long start = table.starts()[pages + 1 + number];
+    return frame(file, start, (int) (table.starts()[pages + 2 + number] - start));
+  }
+
+  private static int summaryLength(FileChannel file) throws IOException {
+    long tailAt = file.size() - TAIL_BYTES;
+    if (tailAt >= 0) {
+      var tail = ByteBuffer.wrap(Pages.readAt(file, tailAt, TAIL_BYTES)).order(LITTLE_ENDIAN);
+      int length = tail.getInt();
+      if (tail.getInt() == MAGIC && length > 0 && length <= tailAt) {
+        return length;
+      }
+    }
+    throw new DamagedException("it does not end with an index");
+  }
+
+  private static byte[] frame(FileChannel file, long offset, int length) throws IOException {
+    byte[] frame = Pages.readAt(file, offset, length);
+    try {
+      long size = Zstd.getFrameContentSize(frame);
+      if (size < 0 || size > MAX_FRAME_BYTES) {
+        throw new DamagedException("no frame starts at " + offset);
+      }
+      return Zstd.decompress(frame, (int) size);
+    } catch (ZstdException e) {
+      throw new DamagedException("the frame at " + offset + " is bad: " + e.getMessage());
+    }
+  }
+
+  private static <T> T decode(Codec<T> codec, byte[] bytes) throws DamagedException {
+    try {
+      return codec.decode(bytes);
+    } catch (MalformedException e) {
+      throw new DamagedException("its index is malformed");
+    }
+  }
+
+  /** Writes an archive, page by page. */
+  static final class Writer implements AutoCloseable {
+    private final OutputStream out;
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true);
+    private final KeyIndex index = new KeyIndex();
+    private final List<Extent> extents = new ArrayList<>();
+    private final List<Long> starts = new ArrayList<>(List.of(0L));
+
+    Writer(OutputStream out) {
+      this.out = out;
+    }
+
+    void addPage(String lines) throws IOException {
+      List<Stored> records = Stored.parseAll(lines);
+      index.add(records);
+      extents.add(Extent.of(records));
+      append(lines.getBytes(ISO_8859_1), out);
+    }
+
+    void finish() throws IOException {
+      var sections = new ByteArrayOutputStream();
+      starts.add(starts.getLast() + HEAD_BYTES);
+      for (byte[] part : index.parts()) {
+        append(part, sections);
+      }
+      var ranges = new PageRanges(extents.stream().map(Extent::ranges).toList());
+      append(PAGE_RANGES.encode(ranges), sections);
+      var table =
+          new Table(
+              starts.stream().mapToLong(start -> start).toArray(),
+              extents.stream().mapToLong(Extent::oldestMs).toArray(),
+              extents.stream().mapToLong(Extent::newestMs).toArray());
+      int tableLength = append(TABLE.encode(table), sections);
+      Extent all = extents.stream().reduce(Extent.EMPTY, Extent::plus);
+      int summaryLength = append(SUMMARY.encode(new Summary(all, tableLength)), sections);
+      sections.write(twoInts(summaryLength, MAGIC));
+      out.write(twoInts(SKIPPABLE_FRAME, sections.size()));
+      sections.writeTo(out);
+    }
+
+    @Override
+    public void close() {
+      zstd.close();
+    }
+
+    private int append(byte[] content, OutputStream to) throws IOException {
+      byte[] frame = zstd.compress(content);
+      to.write(frame);
+      starts.add(starts.getLast() + frame.length);
+      return frame.length;
+    }
+
+    private static byte[] twoInts(int first, int second) {
+      return ByteBuffer.allocate(8).order(LITTLE_ENDIAN).putInt(first).putInt(second).array();
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package latchkey.audit.disk;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import latchkey.audit.Key;
+import latchkey.audit.Ranges;
+
+/** A file of records that is open for reading. Several threads may read pages at once. */
+interface Pages extends Closeable {
+  /** Every page that has all these keys, and perhaps others. Their ranges may be left out. */
+  List<Page> with(List<Key> keys) throws IOException;
+
+  /** The pages that hold any of these records. */
+  List<Page> holding(Ranges wanted) throws IOException;
+
+  /** The page's lines. */
+  byte[] read(Page page) throws IOException;
+
+  static byte[] readAt(FileChannel file, long offset, int length) throws IOException {
+    var bytes = ByteBuffer.allocate(length);
+    while (bytes.hasRemaining()) {
+      if (file.read(bytes, offset + bytes.position()) < 0) {
+        throw new EOFException("the file has been cut short");
+      }
+    }
+    return bytes.array();
+  }
+}

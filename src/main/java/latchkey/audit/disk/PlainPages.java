@@ -1,0 +1,52 @@
+package latchkey.audit.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import latchkey.audit.Key;
+import latchkey.audit.Ranges;
+
+/** A file that is not compressed, and so has no index of keys. */
+record PlainPages(FileChannel file, List<Page> pages) implements Pages {
+  /** Takes the lines of one page, and where they start. */
+  interface Visitor {
+    void visit(long offset, String lines) throws IOException;
+  }
+
+  /** Cuts the start of a file into pages. Each byte is one character, so none is changed. */
+  static void cut(FileChannel file, long end, Visitor visitor) throws IOException {
+    int size = Page.BYTES;
+    for (long offset = 0; offset < end; ) {
+      int length = (int) Math.min(size, end - offset);
+      String text = new String(Pages.readAt(file, offset, length), ISO_8859_1);
+      int whole = offset + length == end ? length : text.lastIndexOf('\n') + 1;
+      if (whole > 0) {
+        visitor.visit(offset, text.substring(0, whole));
+      }
+      offset += whole;
+      size = whole > 0 ? Page.BYTES : 2 * size;
+    }
+  }
+
+  @Override
+  public List<Page> with(List<Key> keys) {
+    return pages;
+  }
+
+  @Override
+  public List<Page> holding(Ranges wanted) {
+    return pages.stream().filter(page -> page.extent().ranges().overlaps(wanted)).toList();
+  }
+
+  @Override
+  public byte[] read(Page page) throws IOException {
+    return Pages.readAt(file, page.offset(), page.length());
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,19 @@
+package latchkey.audit.disk;
+
+import java.io.IOException;
+import latchkey.audit.Extent;
+
+/** What a shelf may do with its closed files. Asked on the shelf's own thread. */
+public interface Retention {
+  default boolean compresses() {
+    return true;
+  }
+
+  /** Called before each pass through the files. */
+  default void prepare() throws IOException {}
+
+  /** {@code newerFiles} counts the closed ones only. */
+  default boolean mayDelete(Extent file, int newerFiles) {
+    return false;
+  }
+}

@@ -1,0 +1,139 @@
+package latchkey.audit.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import latchkey.audit.Batch;
+import latchkey.linux.DurableFile;
+import latchkey.linux.Syncs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live file, {@code audit.jsonl}, which is closed and given a number when it is full. For one
+ * thread.
+ *
+ * <p>A file holds whole lines only. What a crash leaves of a line, or a failed write of its lines,
+ * was never acknowledged from here, and is cut off before the next one is written.
+ */
+final class RotatingFile implements Closeable {
+  static final FileAttribute<?> PERMISSIONS =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
+
+  private static final int SCAN_BYTES = 8192;
+
+  /** The live file as this process found it. */
+  record Inherited(Volume volume, long length) {}
+
+  private final Catalogue catalogue;
+  private final long maxFileBytes;
+  private @Nullable FileChannel current;
+  private @Nullable Inherited inherited;
+
+  /** Where the lines that are known to be synced end, once the file has been opened. */
+  private long end = Long.MAX_VALUE;
+
+  RotatingFile(Catalogue catalogue, long maxFileBytes) {
+    this.catalogue = catalogue;
+    this.maxFileBytes = maxFileBytes;
+  }
+
+  /** Opens the file if need be, and gives its length. */
+  long open() throws IOException {
+    current();
+    return end;
+  }
+
+  Inherited inherited() throws IOException {
+    current();
+    return requireNonNull(inherited);
+  }
+
+  /** Returns once the batches are on disk. After a failure, the next call starts afresh. */
+  void append(List<Batch> batches) throws IOException {
+    try {
+      if (open() > 0
+          && end + batches.stream().mapToLong(it -> it.lines().length()).sum() > maxFileBytes) {
+        rotate();
+      }
+      FileChannel file = current();
+      var added = new ArrayList<Page>();
+      long at = end;
+      for (Batch batch : batches) {
+        var lines = ByteBuffer.wrap(batch.lines().getBytes(ISO_8859_1));
+        added.add(new Page(at, lines.remaining(), batch.extent()));
+        while (lines.hasRemaining()) {
+          at += file.write(lines, at);
+        }
+      }
+      Syncs.force(file, false);
+      end = at;
+      added.forEach(catalogue.live()::appended);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  void rotate() throws IOException {
+    close();
+    catalogue.closeLive();
+    current();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (FileChannel _ = current) {
+      current = null;
+    }
+  }
+
+  private FileChannel current() throws IOException {
+    if (current != null) {
+      return current;
+    }
+    Path path = catalogue.live().path();
+    DurableFile.createFolder(catalogue.folder());
+    FileChannel file = FileChannel.open(path, Set.of(CREATE, READ, WRITE), PERMISSIONS);
+    try {
+      end = Math.min(end, endOfLastLine(file));
+      file.truncate(end);
+      if (end > 0) {
+        Syncs.force(file, false); // a process that was killed may have left lines unsynced
+      }
+      DurableFile.syncName(path);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+    current = file;
+    inherited = inherited == null ? new Inherited(catalogue.live(), end) : inherited;
+    return file;
+  }
+
+  private static long endOfLastLine(FileChannel file) throws IOException {
+    var block = ByteBuffer.allocate(SCAN_BYTES);
+    for (long end = file.size(); end > 0; end -= SCAN_BYTES) {
+      long start = Math.max(0, end - SCAN_BYTES);
+      int read = file.read(block.clear().limit((int) (end - start)), start);
+      for (int i = read - 1; i >= 0; i--) {
+        if (block.get(i) == '\n') {
+          return start + i + 1;
+        }
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,188 @@
+package latchkey.audit.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import latchkey.audit.Batch;
+import latchkey.audit.Found;
+import latchkey.audit.Holder;
+import latchkey.audit.Ranges;
+import latchkey.audit.Search;
+import latchkey.audit.Stock;
+import latchkey.audit.Stored;
+import latchkey.linux.Priority;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One folder of records: a server's own, or a member's copies. Writing has a thread to itself.
+ * Searches and compression yield the CPU to everything else.
+ */
+public final class Shelf implements Holder, Closeable {
+  public static final String LIVE_FILE = "audit.jsonl";
+
+  private static final int READ_BYTES = 1 << 20;
+  private static final long SEARCH_NS = SECONDS.toNanos(1);
+  private static final int WAITING_READS = 16;
+  private static final int SCANNERS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final long TIDY_GAP_MS = 500;
+  private static final long CLOSE_PATIENCE_MS = 3000;
+
+  private final Catalogue catalogue;
+  private final RotatingFile file;
+  private final Space.Gauge gauge;
+  private final Appender appender;
+  private final ExecutorService writer = Executors.newSingleThreadExecutor(threads("writer"));
+  private final ExecutorService reader = bounded(1, threads("reader"));
+  private final ExecutorService searchers = bounded(2, Priority.lowered(threads("search")));
+  private final ExecutorService scanners =
+      Executors.newFixedThreadPool(SCANNERS, Priority.lowered(threads("scan")));
+  private final ScheduledExecutorService tidier =
+      Executors.newSingleThreadScheduledExecutor(Priority.lowered(threads("tidy")));
+  private volatile @Nullable Tidying tidying;
+
+  /** Touches no file yet. The folder must be this shelf's alone. */
+  public Shelf(Path folder, long maxFileBytes, Space.Gauge gauge) {
+    this.gauge = gauge;
+    catalogue = new Catalogue(folder);
+    file = new RotatingFile(catalogue, maxFileBytes);
+    appender = new Appender(catalogue, file, gauge, writer);
+  }
+
+  /** Opens the live file now, for a caller that must know that the folder can be used. */
+  public void open() throws IOException {
+    file.open();
+  }
+
+  /** Reads what the folder holds, in the background, and from then on keeps it tidy. */
+  public void start(Retention retention) {
+    var started = new Tidying(catalogue, file, writer, retention);
+    tidying = started;
+    tidier.scheduleWithFixedDelay(started, 0, TIDY_GAP_MS, MILLISECONDS);
+  }
+
+  @Override
+  public CompletableFuture<Void> keep(Batch batch, boolean vital) {
+    try {
+      return appender.add(batch, vital);
+    } catch (RejectedExecutionException closed) {
+      return failedFuture(closed);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Stock> stock() {
+    return onceLoaded(
+        reader,
+        () -> {
+          Space space = gauge.of(catalogue.folder());
+          return new Stock(catalogue.held(), space.roomBytes(), space.diskBytes(), false);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Batch> read(Ranges wanted) {
+    return onceLoaded(reader, () -> Batch.of(first(wanted)));
+  }
+
+  @Override
+  public CompletableFuture<Found> search(Search search) {
+    long endNs = System.nanoTime() + SEARCH_NS;
+    return onceLoaded(
+        searchers,
+        () -> {
+          try (var scan = new Scan(catalogue, search, scanners)) {
+            return scan.run(endNs);
+          }
+        });
+  }
+
+  /** Waits for what is queued to be written, unless the disk hangs. */
+  @Override
+  public void close() throws IOException {
+    List.of(tidier, reader, searchers, scanners, writer).forEach(ExecutorService::shutdown);
+    try {
+      if (writer.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)) {
+        file.close();
+      }
+      tidier.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private List<Stored> first(Ranges wanted) throws IOException {
+    for (Volume volume : catalogue.mayHold(wanted)) {
+      if (volume.extent().ranges().overlaps(wanted)) {
+        try (Pages pages = volume.open()) {
+          return first(wanted, pages);
+        } catch (IOException e) {
+          catalogue.unreadable(volume, e);
+          throw e;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  private static List<Stored> first(Ranges wanted, Pages pages) throws IOException {
+    var records = new ArrayList<Stored>();
+    long bytes = 0;
+    for (Page page : pages.holding(wanted)) {
+      String lines = new String(pages.read(page), ISO_8859_1);
+      Stored.parseAll(lines).stream().filter(wanted::contains).forEach(records::add);
+      bytes += lines.length();
+      if (bytes >= READ_BYTES) {
+        break;
+      }
+    }
+    return records;
+  }
+
+  /** Until the files have been read, an answer would make records look lost. */
+  private <T> CompletableFuture<T> onceLoaded(ExecutorService threads, Callable<T> work) {
+    Tidying started = tidying;
+    if (started == null || !started.hasLoaded()) {
+      return failedFuture(new IOException("the audit files have not been read yet"));
+    }
+    var result = new CompletableFuture<T>();
+    try {
+      threads.execute(
+          () -> {
+            try {
+              result.complete(work.call());
+            } catch (Exception | LinkageError e) {
+              result.completeExceptionally(e);
+            }
+          });
+    } catch (RejectedExecutionException busy) {
+      result.completeExceptionally(new IOException("too many reads of audit files wait"));
+    }
+    return result;
+  }
+
+  private static ExecutorService bounded(int threads, ThreadFactory factory) {
+    return new ThreadPoolExecutor(
+        threads, threads, 0, SECONDS, new LinkedBlockingQueue<>(WAITING_READS * threads), factory);
+  }
+
+  private static ThreadFactory threads(String job) {
+    return Thread.ofPlatform().daemon().name("audit-" + job).factory();
+  }
+}

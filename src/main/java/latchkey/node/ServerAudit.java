@@ -1,0 +1,104 @@
+package latchkey.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import latchkey.audit.Batch;
+import latchkey.audit.ClusterSearch;
+import latchkey.audit.Copies;
+import latchkey.audit.Extent;
+import latchkey.audit.Ranges;
+import latchkey.audit.Trail;
+import latchkey.audit.disk.Retention;
+import latchkey.audit.disk.Shelf;
+import latchkey.audit.disk.Space;
+import latchkey.config.Endpoint;
+import latchkey.config.ServerOptions;
+import latchkey.linux.DurableFile;
+import latchkey.runtime.Metrics;
+import latchkey.server.audit.AuditWriter;
+import latchkey.server.metrics.AuditMetrics;
+
+/** A server's audit log, wired to its own disk and to its region's store members. */
+final class ServerAudit implements Trail, Retention {
+  final AuditWriter writer;
+  final ClusterSearch search;
+
+  private final AuditLane lane;
+  private final Shelf shelf;
+  private final Copies copies;
+  private final int mostFiles;
+
+  ServerAudit(Node node, ServerOptions options, Metrics metrics) throws IOException {
+    Path dir = node.config.auditDir();
+    mostFiles = options.auditFiles() == 0 ? Integer.MAX_VALUE : options.auditFiles();
+    claim(node, dir);
+    lane = AuditLane.open(node, "audit-copies");
+    shelf = node.own(new Shelf(dir, (long) options.auditFileMib() << 20, Space::of));
+    try {
+      shelf.open();
+    } catch (IOException e) {
+      throw new IOException("cannot open the audit log in " + dir + ": " + e, e);
+    }
+    copies = lane.copiesOf(shelf);
+    var syslog = options.syslog().map(Endpoint::resolve).orElse(null);
+    writer =
+        node.own(new AuditWriter(node.id(), copies::keep, () -> copies.health().room(), syslog));
+    AuditLane searching = AuditLane.open(node, "audit-search");
+    search = new ClusterSearch(node.config.layout(), searching.loop(), searching.link());
+    var processes = node.config.layout().membersIn(node.config.identity().region());
+    AuditMetrics.register(metrics, writer, copies::health, node.id(), processes);
+  }
+
+  /** Call it once the level is known from the snapshots, and every exporter has held back. */
+  void start() {
+    shelf.start(this);
+    copies.start();
+    writer.reportStrangers(lane.loop());
+  }
+
+  @Override
+  public Batch next(Ranges delivered) throws IOException {
+    try {
+      return copies.undelivered(delivered).get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot read the audit log: " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public void holdBack(Supplier<Ranges> delivered) {
+    copies.holdBack(delivered);
+  }
+
+  @Override
+  public boolean compresses() {
+    return lane.hasCopies();
+  }
+
+  @Override
+  public boolean mayDelete(Extent file, int newerFiles) {
+    boolean due =
+        copies.isExpired(file) || (newerFiles >= mostFiles && copies.areSpare(file.ranges()));
+    return due && copies.delivered().map(all -> all.containsAll(file.ranges())).orElse(true);
+  }
+
+  /**
+   * Opening the log cuts off a torn tail, which under a running server would be its last records.
+   */
+  private static void claim(Node node, Path dir) throws IOException {
+    Path lock = DurableFile.createFolder(dir).resolve(".lock");
+    if (node.own(FileChannel.open(lock, CREATE, WRITE)).tryLock() == null) {
+      throw new IOException(dir + " is in use by another running server");
+    }
+  }
+}

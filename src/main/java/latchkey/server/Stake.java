@@ -1,0 +1,35 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+
+/** What becomes of a request that succeeded, if its record cannot be kept (P13). */
+enum Stake {
+  /** It gives access, by a reply that can still be held back. So it is refused. */
+  GRANT,
+  /** The same, but its token was granted while there was room, so it may use the reserve. */
+  LOGIN,
+  /** It has taken effect. Its outcome is reported as unknown, and a retry is recorded anew. */
+  CHANGE,
+  /** It takes access away, or lets an admin do so. It stands, recorded or not. */
+  RESCUE;
+
+  /** Completes once the caller may be told of the success. */
+  CompletableFuture<?> record(Core core, String event, String... fields) {
+    var kept =
+        this == GRANT ? core.audit.record(event, fields) : core.audit.recordVital(event, fields);
+    if (!core.keepsCopies()) {
+      return completedFuture(null);
+    }
+    return kept.exceptionally(
+        _ ->
+            switch (this) {
+              case GRANT, LOGIN -> throw new Refused(Refusal.NO_AUDIT);
+              case CHANGE -> throw new Refused(Refusal.UNKNOWN_OUTCOME);
+              case RESCUE -> null;
+            });
+  }
+}

@@ -1,0 +1,132 @@
+package latchkey.server.api;
+
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import latchkey.api.AuditQuery;
+import latchkey.audit.ClusterSearch;
+import latchkey.audit.Copies;
+import latchkey.audit.Key;
+import latchkey.audit.Place;
+import latchkey.audit.Search;
+import latchkey.model.Names;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Reply;
+import latchkey.server.api.http.StreamedJson;
+import latchkey.wire.Codec;
+import latchkey.wire.MalformedException;
+
+/** Searches the whole cluster's audit log, for admins. */
+record AuditEndpoints(Broker broker, ClusterSearch cluster) {
+  private static final String EVENT = "search_audit";
+  private static final int DEFAULT_LIMIT = 1000;
+
+  /** Where a page ended. Members that were silent are not waited for again. */
+  private record Cursor(Place after, List<String> silent) {
+    static final Codec<Cursor> CODEC = Codec.of(Cursor.class);
+
+    static Cursor parse(String text) {
+      try {
+        return CODEC.decode(Base64.getUrlDecoder().decode(text));
+      } catch (IllegalArgumentException | MalformedException e) {
+        throw Refused.invalid("'after' must be the 'next' of an earlier page.");
+      }
+    }
+
+    String text() {
+      return Base64.getUrlEncoder().withoutPadding().encodeToString(CODEC.encode(this));
+    }
+  }
+
+  List<Endpoint> all() {
+    return List.of(
+        Endpoint.get(
+            "/v1/audit",
+            call ->
+                broker
+                    .signIns()
+                    .judgeAdmin(call.bearer(), EVENT, call.source())
+                    .thenComposeAsync(admin -> search(admin, call))));
+  }
+
+  private CompletableFuture<Reply> search(SignIn by, Call call) {
+    var given = Parameters.of(call, "user", "device", "event", "since", "until", "after", "limit");
+    Optional<Cursor> cursor = given.find("after").map(Cursor::parse);
+    Place since = Place.before(timeMs(given, "since").orElse(0L));
+    var search =
+        new Search(
+            keys(given),
+            cursor.map(Cursor::after).filter(place -> place.compareTo(since) > 0).orElse(since),
+            timeMs(given, "until").orElse(Long.MAX_VALUE),
+            (int) given.number("limit", DEFAULT_LIMIT, 1, AuditQuery.MAX_LIMIT));
+    if (broker.view().level() < Copies.LEVEL) {
+      throw new Refused(
+          Refusal.CONFLICT, "Searching needs feature level 2. Run 'latchkey upgrade' first.");
+    }
+    String filters =
+        String.join(
+            " ",
+            search.keys().stream().map(it -> Names.fold(it.kind() + "=") + it.name()).toList());
+    broker
+        .audit()
+        .note(
+            EVENT,
+            "outcome",
+            "ok",
+            "sign_in",
+            by.subject().id(),
+            "filters",
+            filters,
+            "source",
+            call.source());
+    return cluster
+        .search(search, Set.copyOf(cursor.map(Cursor::silent).orElse(List.of())))
+        .thenApply(AuditEndpoints::reply);
+  }
+
+  private static List<Key> keys(Parameters given) {
+    var keys = new ArrayList<Key>();
+    given.find("user").ifPresent(it -> keys.add(new Key(Key.Kind.USER, Names.principal(it))));
+    given.find("device").ifPresent(it -> keys.add(new Key(Key.Kind.DEVICE, Names.device(it))));
+    given
+        .find("event")
+        .ifPresent(it -> keys.add(new Key(Key.Kind.EVENT, Names.label("event", it))));
+    return keys;
+  }
+
+  private static Optional<Long> timeMs(Parameters given, String name) {
+    try {
+      return given.find(name).map(text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    } catch (DateTimeException | ArithmeticException e) {
+      throw Refused.invalid("'" + name + "' is a time such as 2027-01-05T22:00:00Z.");
+    }
+  }
+
+  /** The records are JSON already, and go out as they are stored. */
+  private static Reply reply(ClusterSearch.Answer answer) {
+    return Reply.json(
+        StreamedJson.object(
+            json -> {
+              json.writeArrayPropertyStart("records");
+              answer.found().lines().lines().forEach(json::writeRawValue);
+              json.writeEndArray().writeArrayPropertyStart("unanswered");
+              answer.unanswered().forEach(json::writeString);
+              json.writeEndArray();
+              answer
+                  .found()
+                  .through()
+                  .map(place -> new Cursor(place, List.copyOf(answer.silent())).text())
+                  .ifPresent(next -> json.writeStringProperty("next", next));
+            }));
+  }
+}

@@ -1,0 +1,180 @@
+package latchkey.audit;
+
+import static latchkey.audit.SimulatedRegion.HUNG_MS;
+import static latchkey.audit.SimulatedRegion.copiesOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import latchkey.audit.SimulatedRegion.Host;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** P13, and P12 as far as the audit log bears on it. */
+class CopiesTest {
+  private SimulatedRegion region = new SimulatedRegion(1, Map.of());
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void oneBadMachineAtATimeLosesNoRecordAndHoldsUpNoneForLong(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    for (int fault = 0; fault < 8; fault++) {
+      region.load(region.scheduler.between(1, 1500));
+      Host host = region.scheduler.oneOf(region.hosts());
+      switch (region.scheduler.random().nextInt(5)) {
+        case 0 -> host.syncMs = HUNG_MS;
+        case 1 -> host.syncMs = region.scheduler.between(20, 3000);
+        case 2 -> host.roomBytes = 0;
+        case 3 -> host.machine.process().kill();
+        default -> host.destroy();
+      }
+      assertThat(region.acknowledged).allMatch(it -> copiesOf(it, region.hosts()) > 0);
+      region.load(region.scheduler.between(20, 6000));
+      host.syncMs = 2;
+      host.roomBytes = 500;
+      if (host.machine.process().isDead()) {
+        host.start();
+      }
+      region.scheduler.runFor(15_000);
+      assertThat(region.acknowledged).allMatch(it -> copiesOf(it, region.members) >= 2);
+    }
+    assertThat(region.acknowledged).isNotEmpty();
+    assertThat(region.refused).isZero();
+    assertThat(region.longestWaitMs).isLessThan(2 * Keeper.PATIENCE_MS + 50);
+  }
+
+  @Test
+  void whatADeadMemberHeldIsCopiedAgainThoughTheServerIsGoneToo() {
+    region.load(2000);
+    region.scheduler.runFor(3000);
+    region.server.destroy();
+    region.members.getFirst().destroy();
+    region.scheduler.runFor(Members.LOST_AFTER_MS + 5000);
+    assertThat(region.acknowledged).hasSize(100).allMatch(it -> copiesOf(it, region.members) == 2);
+  }
+
+  @Test
+  void theLeaderIsSparedAndNoRecordIsCopiedMoreThanItNeeds() {
+    region.members.getFirst().leads = true;
+    region.scheduler.runFor(1000);
+    region.load(3000);
+    region.scheduler.runFor(3000);
+    assertThat(region.members.stream().map(it -> it.disk.size())).containsExactly(0, 150, 150);
+    assertThat(region.server.copies.areSpare(Extent.of(region.acknowledged).ranges())).isTrue();
+  }
+
+  @Test
+  void oneCopyIsNeverAcknowledged() {
+    region.members.forEach(member -> member.syncMs = HUNG_MS);
+    assertThat(settle(region.write(false))).isCompletedExceptionally();
+    region.scheduler.runFor(5000);
+    assertThat(region.server.disk).hasSize(1);
+    assertThat(region.server.copies.health().owed()).isEqualTo(1);
+    assertThat(region.server.copies.areSpare(Ranges.of(region.server.id, "run", 1, 2))).isFalse();
+  }
+
+  @Test
+  void aRegionSaysThatItsRoomIsLowThenThatItIsFullAndRecoversByItself() {
+    assertThat(roomAfter(500, 500, 500, 500)).isEqualTo(Health.Room.OK);
+    assertThat(roomAfter(500, 500, 90, 500)).isEqualTo(Health.Room.LOW);
+    assertThat(roomAfter(0, 0, 500, 500)).isEqualTo(Health.Room.LOW);
+    assertThat(settle(region.write(false))).isCompleted();
+    assertThat(roomAfter(0, 0, 0, 500)).isEqualTo(Health.Room.FULL);
+    assertThat(settle(region.write(false))).isCompletedExceptionally();
+    assertThat(settle(region.write(true))).isCompleted();
+    assertThat(roomAfter(500, 500, 500, 500)).isEqualTo(Health.Room.OK);
+  }
+
+  @Test
+  void belowTheLevelNothingIsSentAndAfterwardsAllIsCopied() {
+    region.withMembers = false;
+    region.load(2000);
+    region.scheduler.runFor(3000);
+    assertThat(region.acknowledged).hasSize(100).allMatch(it -> copiesOf(it, region.members) == 0);
+    region.withMembers = true;
+    region.scheduler.runFor(4000);
+    assertThat(region.acknowledged).allMatch(it -> copiesOf(it, region.members) == 2);
+  }
+
+  @Test
+  void whatIsPastTheRetentionIsNotCopiedBack() {
+    region = new SimulatedRegion(1, Map.of("audit_retention", "1m"));
+    region.load(1000);
+    region.scheduler.runFor(70_000);
+    region.load(1000);
+    region.members.forEach(Host::wipe);
+    region.scheduler.runFor(5000);
+    assertThat(region.members.getFirst().disk.values())
+        .containsExactlyElementsOf(
+            region.acknowledged.stream()
+                .filter(it -> it.seq() > 50)
+                .sorted(Comparator.comparing(Stored::place))
+                .toList());
+    assertThat(region.server.copies.health().owed()).isZero();
+  }
+
+  @Test
+  void anExporterGetsEachRecordOnceThoughTheServersDiskLacksSome() {
+    region.load(3000);
+    region.scheduler.runFor(100);
+    region.server.destroy();
+    region.server.start();
+    region.load(3000);
+    region.scheduler.runFor(100);
+
+    var exported = new ArrayList<Stored>();
+    Ranges delivered = Ranges.NONE;
+    Batch next;
+    do {
+      next = settle(region.server.copies.undelivered(delivered)).join();
+      exported.addAll(next.records());
+      delivered = delivered.plus(next.ranges());
+    } while (!next.isEmpty());
+    assertThat(exported).hasSize(300).containsExactlyInAnyOrderElementsOf(region.acknowledged);
+  }
+
+  @Test
+  void aSearchGivesEachRecordOnceInOrderAndNamesTheRegionsThatDidNotAnswer() {
+    region.load(1000);
+    region.members.getFirst().machine.process().kill();
+    region.load(1000);
+    region.scheduler.runFor(8000);
+
+    var cluster =
+        new ClusterSearch(SimulatedRegion.LAYOUT, region.server.machine.process(), region.server);
+    var found = new ArrayList<Stored>();
+    for (var after = Optional.of(Place.before(0)); after.isPresent(); ) {
+      var search = new Search(List.of(), after.get(), Long.MAX_VALUE, 7);
+      ClusterSearch.Answer answer = settle(cluster.search(search, Set.of())).join();
+      assertThat(answer.unanswered()).containsExactly("central", "east");
+      found.addAll(Stored.parseAll(answer.found().lines()));
+      after = answer.found().through();
+    }
+    assertThat(found.stream().map(Stored::seq))
+        .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
+  }
+
+  private Health.Room roomAfter(long... roomBytes) {
+    for (int i = 0; i < roomBytes.length; i++) {
+      region.hosts().get(i).roomBytes = roomBytes[i];
+    }
+    region.scheduler.runFor(1500);
+    return region.server.copies.health().room();
+  }
+
+  private <T> CompletableFuture<T> settle(CompletableFuture<T> result) {
+    assertThat(region.scheduler.runUntil(result::isDone, 5000)).isTrue();
+    return result;
+  }
+}

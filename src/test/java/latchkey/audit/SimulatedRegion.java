@@ -1,0 +1,197 @@
+package latchkey.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import latchkey.link.Identity;
+import latchkey.link.Lane;
+import latchkey.link.Link;
+import latchkey.link.LinkException;
+import latchkey.link.Service;
+import latchkey.model.Layout;
+import latchkey.model.Settings;
+import latchkey.simulation.machine.Machine;
+import latchkey.simulation.machine.Network;
+import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.machine.SimulatedProcess;
+
+/** One server and three store members, whose real audit logic runs on simulated disks and links. */
+final class SimulatedRegion {
+  static final Layout LAYOUT =
+      new Layout(Stream.of("west", "central", "east").map(it -> new Layout.Region(it, 1)).toList());
+  static final long HUNG_MS = 1_000_000_000;
+
+  final Scheduler scheduler;
+  final Host server;
+  final List<Host> members = new ArrayList<>();
+  final List<Stored> acknowledged = new ArrayList<>();
+  long longestWaitMs;
+  int refused;
+  boolean withMembers = true;
+
+  private final Settings settings;
+  private final Network network;
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private long nextSeq = 1;
+
+  SimulatedRegion(long seed, Map<String, String> settings) {
+    this.settings = Settings.parse(settings);
+    scheduler = new Scheduler(seed);
+    network = new Network(scheduler, 80);
+    server = new Host("west-server-0", Identity.Kind.SERVER);
+    LAYOUT
+        .members(LAYOUT.witnessOf("west"))
+        .forEach(id -> members.add(new Host(id, Identity.Kind.STORE)));
+    hosts().forEach(Host::start);
+  }
+
+  List<Host> hosts() {
+    return List.copyOf(hosts.values());
+  }
+
+  /** Has the server write a record every 20 ms. */
+  void load(long forMs) {
+    for (long ms = 0; ms < forMs; ms += 20) {
+      write(false);
+      scheduler.runFor(20);
+    }
+  }
+
+  CompletableFuture<Void> write(boolean vital) {
+    long startMs = scheduler.nowMs();
+    String fields = Records.command("alice", "r1");
+    Stored record = Records.of(server.id, "run", nextSeq++, scheduler.wallMs(), fields);
+    return server
+        .copies
+        .keep(Batch.of(List.of(record)), vital)
+        .whenComplete(
+            (_, failure) -> {
+              longestWaitMs = Math.max(longestWaitMs, scheduler.nowMs() - startMs);
+              refused += failure == null ? 0 : 1;
+              if (failure == null) {
+                acknowledged.add(record);
+                if (withMembers && copiesOf(record, hosts()) < 2 && !anyWasJustDestroyed()) {
+                  scheduler.fail(new AssertionError("acknowledged with one copy: " + record));
+                }
+              }
+            });
+  }
+
+  static long copiesOf(Stored record, List<Host> among) {
+    return among.stream().filter(host -> host.disk.containsKey(record.place())).count();
+  }
+
+  private boolean anyWasJustDestroyed() {
+    return hosts().stream().anyMatch(host -> scheduler.nowMs() < host.destroyedAtMs + 1000);
+  }
+
+  /** A machine, its disk, and its link. */
+  final class Host implements Holder, Link {
+    final String id;
+    final Machine machine;
+    final TreeMap<Place, Stored> disk = new TreeMap<>();
+    Copies copies;
+    long syncMs = 2;
+    long roomBytes = 500;
+    boolean leads;
+    private long destroyedAtMs = Long.MIN_VALUE;
+    private Ranges held = Ranges.NONE;
+    private Service service;
+
+    Host(String id, Identity.Kind kind) {
+      this.id = id;
+      machine = network.add(new Identity(id, kind, "west"), 0);
+      hosts.put(id, this);
+    }
+
+    void start() {
+      SimulatedProcess loop = machine.startProcess();
+      copies =
+          new Copies(machine.identity(), LAYOUT, settings, loop, this, this, () -> withMembers);
+      service = new HolderService("west", this, () -> leads, (_, _) -> {});
+      copies.start();
+    }
+
+    void destroy() {
+      machine.process().kill();
+      destroyedAtMs = scheduler.nowMs();
+      wipe();
+    }
+
+    void wipe() {
+      disk.clear();
+      held = Ranges.NONE;
+    }
+
+    @Override
+    public CompletableFuture<Void> keep(Batch batch, boolean vital) {
+      if (roomBytes <= 0 && !vital) {
+        return failedFuture(new IOException("the disk is full"));
+      }
+      var synced = new CompletableFuture<Void>();
+      Runnable sync =
+          () -> {
+            batch.records().forEach(record -> disk.put(record.place(), record));
+            held = held.plus(batch.ranges());
+            synced.complete(null);
+          };
+      machine.process().schedule(syncMs, sync);
+      return synced;
+    }
+
+    @Override
+    public CompletableFuture<Stock> stock() {
+      return completedFuture(new Stock(held, roomBytes, 1000, false));
+    }
+
+    @Override
+    public CompletableFuture<Batch> read(Ranges wanted) {
+      return completedFuture(
+          Batch.of(disk.values().stream().filter(wanted::contains).limit(100).toList()));
+    }
+
+    @Override
+    public CompletableFuture<Found> search(Search search) {
+      var results = new Results(search.limit());
+      disk.values().stream().filter(search::matches).forEach(results::add);
+      return completedFuture(results.page());
+    }
+
+    /** Whoever is dead, or in another region, is silent. */
+    @Override
+    public CompletableFuture<byte[]> call(String to, Lane lane, byte[] request, long timeoutMs) {
+      var reply = new CompletableFuture<byte[]>();
+      SimulatedProcess caller = machine.process();
+      caller.schedule(timeoutMs, () -> reply.completeExceptionally(new LinkException("timed out")));
+      Host callee = hosts.get(to);
+      if (callee != null) {
+        Runnable answer =
+            () ->
+                callee
+                    .service
+                    .handle(machine.identity(), request)
+                    .whenComplete(
+                        (bytes, failure) ->
+                            caller.schedule(1, () -> complete(reply, bytes, failure)));
+        callee.machine.process().schedule(scheduler.between(1, 4), answer);
+      }
+      return reply;
+    }
+
+    private static void complete(CompletableFuture<byte[]> reply, byte[] bytes, Throwable failure) {
+      if (failure == null) {
+        reply.complete(bytes);
+      } else {
+        reply.completeExceptionally(new LinkException(failure.toString()));
+      }
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package latchkey.audit.disk;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static latchkey.audit.Key.Kind.DEVICE;
+import static latchkey.audit.Key.Kind.EVENT;
+import static latchkey.audit.Key.Kind.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import latchkey.audit.Batch;
+import latchkey.audit.Extent;
+import latchkey.audit.Found;
+import latchkey.audit.Key;
+import latchkey.audit.Place;
+import latchkey.audit.Ranges;
+import latchkey.audit.Records;
+import latchkey.audit.Search;
+import latchkey.audit.Stored;
+import latchkey.lab.Patience;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShelfTest {
+  private static final Retention KEEP_ALL = new Retention() {};
+
+  @TempDir Path dir;
+  private volatile long freeBytes = 900;
+
+  @Test
+  void searchesAndReadsAgreeWithAPlainListBeforeAndAfterCompressionAndARestart()
+      throws IOException {
+    var random = new Random(1);
+    var all = new ArrayList<Stored>();
+    try (Shelf shelf = start(600_000, KEEP_ALL)) {
+      for (int batch = 0; batch < 100; batch++) {
+        var records = new ArrayList<Stored>();
+        for (int seq = batch / 2 * 120; seq < (batch / 2 + 1) * 120; seq++) {
+          String user = (random.nextBoolean() ? "user_" : "USER_") + random.nextInt(300);
+          String fields = Records.command(user, "r" + random.nextInt(30));
+          records.add(Records.of("s" + batch % 2, "a", seq, seq / 8 + random.nextInt(99), fields));
+        }
+        shelf.keep(Batch.of(records), false).join();
+        shelf.keep(Batch.of(records), false).join();
+        all.addAll(records);
+      }
+      compare(shelf, all, random);
+      await(
+          () ->
+              names()
+                  .equals(
+                      List.of(
+                          "audit-000000001.jsonl.zst",
+                          "audit-000000002.jsonl.zst",
+                          "audit.jsonl")));
+    }
+    try (Shelf shelf = start(600_000, KEEP_ALL)) {
+      compare(shelf, all, random);
+    }
+    assertThat(unpacked(1) + unpacked(2) + Files.readString(dir.resolve("audit.jsonl")))
+        .isEqualTo(Batch.of(all).lines());
+  }
+
+  @Test
+  void filesOfTheEarlierReleaseAreNumberedAndFoundOnceHoweverOftenTheyArePutBack()
+      throws IOException {
+    String old = Records.unnumbered("s", 1, Records.command("alice", "r1")) + '\n';
+    String live = Records.unnumbered("s", 2, Records.command("alice", "r2")) + '\n';
+    Files.writeString(dir.resolve("audit-000000007.jsonl"), old + "not a record\n" + old);
+    Files.writeString(dir.resolve("audit.jsonl"), live + "torn".repeat(5000));
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      shelf.keep(batch(1), false).join();
+      Files.copy(Files.writeString(dir.resolve("copy"), old), dir.resolve("audit-000000002.jsonl"));
+      await(
+          () ->
+              names().stream().filter(name -> name.endsWith(".jsonl")).count() == 1
+                  && shelf.stock().join().held().count() == 4);
+      assertThat(
+              find(shelf, List.of(new Key(USER, "alice")), 0, 99, 9).stream().map(Stored::timeMs))
+          .containsExactly(1L, 1L, 2L, 10L);
+    }
+    assertThat(unpacked(7).replaceAll(",\"run\":.*}", "}")).isEqualTo(old + "not a record\n" + old);
+  }
+
+  @Test
+  void aDamagedFileIsPutAsideAndItsRecordsCountAsLost() throws IOException {
+    try (Shelf shelf = start(1, KEEP_ALL)) {
+      shelf.keep(batch(1), false).join();
+      shelf.keep(batch(2), false).join();
+      await(() -> names().equals(List.of("audit-000000001.jsonl.zst", "audit.jsonl")));
+      Path archive = dir.resolve("audit-000000001.jsonl.zst");
+      byte[] bytes = Files.readAllBytes(archive);
+      bytes[40] ^= 1;
+      Files.write(archive, bytes);
+
+      assertThatThrownBy(shelf.read(batch(1).ranges())::join).hasMessageContaining("is bad");
+      assertThat(shelf.stock().join().held()).isEqualTo(batch(2).ranges());
+      assertThat(names().getFirst()).endsWith(".damaged");
+    }
+  }
+
+  @Test
+  void ordinaryRecordsStopAtTheReserveVitalOnesInsideItAndWritingResumes() throws IOException {
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      freeBytes = 100;
+      assertThat(shelf.stock().join().isFull()).isTrue();
+      assertThatThrownBy(shelf.keep(batch(1), false)::join).hasMessageContaining("full");
+      shelf.keep(batch(2), true).join();
+      freeBytes = 70;
+      assertThatThrownBy(shelf.keep(batch(3), true)::join).hasMessageContaining("full");
+      freeBytes = 101;
+      shelf.keep(batch(4), false).join();
+    }
+    assertThat(dir.resolve("audit.jsonl")).content().isEqualTo(batch(2).lines() + batch(4).lines());
+  }
+
+  @Test
+  void aFailingDiskAcknowledgesNothingUntilItWorks() throws IOException {
+    Path file = Files.createSymbolicLink(dir.resolve("audit.jsonl"), Path.of("/dev/full"));
+    try (Shelf shelf = shelf(dir, 1 << 20)) {
+      assertThatThrownBy(shelf.keep(batch(1), false)::join).hasCauseInstanceOf(IOException.class);
+      Files.delete(file);
+      shelf.keep(batch(2), false).join();
+    }
+    assertThat(file).content().isEqualTo(batch(2).lines());
+  }
+
+  @Test
+  void writingResumesOnceTheFolderWorksAgain() throws IOException {
+    Path audit = dir.resolve("audit");
+    try (Shelf shelf = shelf(audit, 1)) {
+      shelf.keep(batch(1), false).join();
+      Files.move(audit, dir.resolve("away"));
+      Files.createFile(audit);
+      assertThatThrownBy(shelf.keep(batch(2), false)::join).hasCauseInstanceOf(IOException.class);
+      assertThatIOException().isThrownBy(shelf(audit, 1)::open);
+
+      Files.delete(audit);
+      shelf.keep(batch(3), false).join();
+    }
+    assertThat(audit.resolve("audit.jsonl")).content().isEqualTo(batch(3).lines());
+  }
+
+  @Test
+  void onlyWhatTheRetentionReleasesIsDeletedAndNumbersGoOnAcrossRestarts() throws IOException {
+    var retention =
+        new Retention() {
+          @Override
+          public boolean compresses() {
+            return false;
+          }
+
+          @Override
+          public boolean mayDelete(Extent file, int newerFiles) {
+            return newerFiles >= 1 && !file.ranges().overlaps(batch(2).ranges());
+          }
+        };
+    for (int seq = 1; seq <= 5; seq++) {
+      try (Shelf shelf = start(1, retention)) {
+        shelf.keep(batch(seq), false).join();
+        if (seq == 5) {
+          await(
+              () ->
+                  names()
+                      .equals(
+                          List.of(
+                              "audit-000000002.jsonl", "audit-000000004.jsonl", "audit.jsonl")));
+        }
+      }
+    }
+    assertThat(dir.resolve("audit-000000004.jsonl")).content().isEqualTo(batch(4).lines());
+  }
+
+  @Test
+  void anExportersHoldOutlastsAMembersRestartUntilItsServerLiftsIt() throws IOException {
+    var before = new Holds(dir);
+    before.tell("s", Optional.of(batch(1).ranges()));
+    before.save(0);
+
+    var holds = new Holds(dir);
+    assertThat(holds.releases(batch(1).ranges())).as("before it has read its files").isFalse();
+    holds.save(0);
+    assertThat(holds.releases(batch(1).ranges().plus(Ranges.of("other", "a", 1, 9)))).isTrue();
+    assertThat(holds.releases(batch(2).ranges())).isFalse();
+    holds.tell("s", Optional.empty());
+    holds.save(1);
+    assertThat(holds.releases(batch(2).ranges())).isTrue();
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private static void compare(Shelf shelf, List<Stored> all, Random random) {
+    assertThat(shelf.stock().join().held()).isEqualTo(Extent.of(all).ranges());
+    for (int i = 0; i < 32; i++) {
+      String user = "user_" + random.nextInt(300);
+      String device = "r" + random.nextInt(30);
+      boolean byUser = (i & 1) != 0;
+      boolean byDevice = (i & 2) != 0;
+      var keys = new ArrayList<Key>(i % 8 < 4 ? List.of() : List.of(new Key(EVENT, "account")));
+      keys.addAll(byUser ? List.of(new Key(USER, user)) : List.of());
+      keys.addAll(byDevice ? List.of(new Key(DEVICE, device)) : List.of());
+      long since = random.nextInt(500);
+      long until = since + random.nextInt(500);
+      assertThat(find(shelf, keys, since, until, keys.size() < 2 ? 999 : 3))
+          .isEqualTo(
+              all.stream()
+                  .filter(it -> it.timeMs() >= since && it.timeMs() < until)
+                  .filter(it -> !byUser || it.field("user").equalsIgnoreCase(user))
+                  .filter(it -> !byDevice || it.field("device").equals(device))
+                  .sorted(Comparator.comparing(Stored::place))
+                  .toList());
+    }
+    var read = new ArrayList<Stored>();
+    for (Ranges wanted = Ranges.of("s1", "a", 77, 6000); !wanted.isEmpty(); ) {
+      Batch batch = shelf.read(wanted).join();
+      assertThat(batch.isEmpty()).isFalse();
+      read.addAll(batch.records());
+      wanted = wanted.minus(batch.ranges());
+    }
+    assertThat(read)
+        .isEqualTo(all.stream().filter(it -> it.server().equals("s1") && it.seq() >= 77).toList());
+  }
+
+  private static List<Stored> find(Shelf shelf, List<Key> keys, long since, long until, int limit) {
+    var records = new ArrayList<Stored>();
+    for (var after = Optional.of(Place.before(since)); after.isPresent(); ) {
+      Found found = shelf.search(new Search(keys, after.get(), until, limit)).join();
+      records.addAll(Stored.parseAll(found.lines()));
+      after = found.through();
+    }
+    return records;
+  }
+
+  private static Batch batch(long seq) {
+    return Batch.of(List.of(Records.of("s", "a", seq, 10, Records.command("alice", "r1"))));
+  }
+
+  private Shelf shelf(Path folder, long maxFileBytes) {
+    return new Shelf(folder, maxFileBytes, _ -> new Space(freeBytes, 1000));
+  }
+
+  private Shelf start(long maxFileBytes, Retention retention) {
+    Shelf shelf = shelf(dir, maxFileBytes);
+    shelf.start(retention);
+    await(() -> shelf.stock().handle((stock, _) -> stock != null).join());
+    return shelf;
+  }
+
+  private void await(BooleanSupplier condition) {
+    Patience.await(Duration.ofSeconds(30), condition, () -> "the folder has " + names());
+  }
+
+  private List<String> names() {
+    return Stream.of(dir.toFile().list()).sorted().toList();
+  }
+
+  private String unpacked(int number) throws IOException {
+    Path archive = dir.resolve("audit-00000000" + number + ".jsonl.zst");
+    try (var in = new ZstdInputStream(Files.newInputStream(archive))) {
+      return new String(in.readAllBytes(), US_ASCII);
+    }
+  }
+}

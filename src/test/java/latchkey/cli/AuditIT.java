@@ -1,0 +1,176 @@
+package latchkey.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import latchkey.api.AuditQuery;
+import latchkey.api.AuditReply;
+import latchkey.audit.Records;
+import latchkey.client.Client;
+import latchkey.lab.Folders;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import latchkey.lab.Patience;
+import latchkey.lab.demo.TestFleet;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** P13 and {@code latchkey audit}, with real processes and disks. */
+class AuditIT {
+  @TempDir static Path dir;
+  private static Lab lab;
+  private static TestFleet fleet;
+
+  @BeforeAll
+  static void start() throws IOException {
+    lab = Lab.up(dir.resolve("lab"), new LabOptions().brief().servers(1));
+    fleet = new TestFleet(lab.file());
+  }
+
+  @AfterAll
+  static void stop() {
+    fleet.close();
+    lab.close();
+  }
+
+  @Test
+  void recordsOutliveTheirServerAndThenEachMemberInTurn() throws Exception {
+    LabFile.Device device = fleet.device("east-ios-0");
+    for (int port = 0; port < 10; port++) {
+      assertThat(fleet.logIn("job-0", device, "tty" + port)).isEqualTo("yes");
+    }
+    destroy("east-server-0");
+    List<JsonNode> found = search("--user JOB-0 --device east-ios-0");
+    assertThat(found).hasSize(20);
+    assertThat(found.stream().map(it -> it.get("time").asString()).toList()).isSorted();
+
+    List<String> members =
+        lab.file().regions().get(2).stores().stream().map(it -> it.id()).toList();
+    for (String member : members) {
+      for (JsonNode record : found) {
+        Patience.await(
+            TestFleet.PATIENCE,
+            () ->
+                members.stream().filter(id -> copiesOf(id).contains(record.toString())).count()
+                    >= 2,
+            () -> record + " is not on two members");
+      }
+      destroy(member);
+      Patience.await(
+          TestFleet.PATIENCE, () -> Files.exists(copies(member)), () -> member + " did not start");
+      run(0, "status --wait 60");
+    }
+    assertThat(search("--user job-0 --device east-ios-0")).isEqualTo(found);
+  }
+
+  @Test
+  void loginsGoOnAndAreRecordedWhicheverDiskHangs() throws Exception {
+    LabFile.Device device = fleet.device("central-ios-0");
+    var disks = new ArrayList<>(List.of("central-server-0"));
+    List<String> members =
+        lab.file().regions().get(1).stores().stream().map(it -> it.id()).toList();
+    String leader = lab.leader(members).orElseThrow();
+    members.stream().filter(id -> !id.equals(leader)).forEach(disks::add);
+    for (String id : disks) {
+      lab.slowDisk(id, -1);
+      assertThat(fleet.logIn("job-2", device, id)).isEqualTo("yes");
+      lab.slowDisk(id, 0);
+    }
+    assertThat(search("--user job-2 --event redeem").stream().map(it -> it.get("port").asString()))
+        .isEqualTo(disks);
+  }
+
+  @Test
+  void theEarlierReleasesFilesAreFoundByTimeAndInPagesAndTheirTextStaysText() throws Exception {
+    var lines = new StringBuilder();
+    long dayMs = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
+    for (int hour = 0; hour < 48; hour++) {
+      String fields = Records.command("Old", "gone-1") + ",\"command\":\"a \\u001B[2J\\u202E\\n\"";
+      lines
+          .append(Records.unnumbered("west-server-9", dayMs + hour * 3_600_000L, fields))
+          .append('\n');
+    }
+    Path file = Files.writeString(dir.resolve("old"), lines);
+    Files.move(file, lab.auditDir("west-server-0").resolve("audit-000000001.jsonl"));
+
+    Client client = fleet.client(fleet.device("central-ios-0"));
+    String admin = TestFleet.signIn(client, lab.file().adminKey());
+    var query = new AuditQuery("old", null, null, null, null);
+    Patience.await(
+        TestFleet.PATIENCE,
+        () -> client.audit(admin, query, null, 99).join().records().size() == 48,
+        () -> "the old file is not searchable");
+    AuditReply first = client.audit(admin, query, null, 40).join();
+    AuditReply rest = client.audit(admin, query, first.next(), 40).join();
+    assertThat(Stream.concat(first.records().stream(), rest.records().stream()))
+        .hasSize(48)
+        .doesNotHaveDuplicates();
+    assertThat(rest.next()).isNull();
+    assertThat(client.audit(admin, query, "junk", 1).handle((_, failure) -> failure).join())
+        .hasMessageContaining("'after' must be");
+
+    assertThat(run(0, "audit --device gone-1 --since 2026-03-02 --until 2026-03-02T02:00+01:00"))
+        .isEqualTo(
+            "2026-03-02T00:00:00.000Z west-server-9 account device=gone-1 user=Old"
+                + " command=\"a \\u001B[2J\\u202E\\n\"\n");
+    assertThat(run(0, "audit --device gone-1 --since 1h")).isEqualTo("No records found.\n");
+    assertThat(run(2, "audit --since yesterday")).contains("give a time like");
+  }
+
+  @Test
+  void onlyAnAdminSearchesAndACutRegionIsNamed() throws Exception {
+    Path key = Files.writeString(dir.resolve("key"), lab.file().jobs().get(4).key());
+    assertThat(run(1, "audit --key-file " + key)).contains("Only an admin");
+    lab.cut("east");
+    try {
+      assertThat(run(4, "audit --event search_audit --region west"))
+          .contains("outcome=not_admin", "east did not answer");
+    } finally {
+      lab.heal("east");
+      run(0, "status --wait 60");
+    }
+  }
+
+  private static void destroy(String id) {
+    lab.kill(List.of(id), false);
+    Folders.delete(lab.auditDir(id));
+    lab.start(List.of(id));
+    if (id.contains("server")) {
+      lab.awaitServing(List.of(id), TestFleet.PATIENCE);
+    }
+  }
+
+  private static Path copies(String member) {
+    return lab.auditDir(member).resolve("copies/audit.jsonl");
+  }
+
+  private static String copiesOf(String member) {
+    try {
+      return Files.readString(copies(member));
+    } catch (IOException e) {
+      return "";
+    }
+  }
+
+  private static List<JsonNode> search(String filters) throws Exception {
+    return run(0, "audit --json " + filters).lines().map(JsonMapper.shared()::readTree).toList();
+  }
+
+  private static String run(int exit, String line) throws Exception {
+    Object[] words = (line + " --lab " + dir.resolve("lab")).split(" ", -1);
+    Launcher.Result result = Launcher.run(dir, words);
+    assertThat(result.status()).as("%s: %s", line, result.output()).isEqualTo(exit);
+    return result.output();
+  }
+}

@@ -1,0 +1,145 @@
+package latchkey.server.audit;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import latchkey.audit.Batch;
+import latchkey.audit.Health;
+import latchkey.audit.Stored;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+class AuditWriterTest {
+  private final List<Batch> batches = new CopyOnWriteArrayList<>();
+  private Health.Room room = Health.Room.OK;
+
+  @Test
+  void aRecordHasItsFieldsAndThenItsNumber() throws IOException {
+    try (var audit = open()) {
+      audit.record("account", "user", "alice", "port", "").join();
+      assertThat(lines().getFirst().replaceFirst("\\d{4}-.{14}\\.\\d{3}Z", "T").replace(run(), "R"))
+          .isEqualTo(
+              """
+              {"v":1,"time":"T","server":"west-server-0","event":"account","user":"alice","run":"R","seq":"1"}\
+              """);
+    }
+  }
+
+  @Test
+  void aUsersTextStaysOneValueOnOnePrintableLine() throws IOException {
+    String text = "a\"},\n{\"event\":\"mark\"}\r\u001b[2J\u009b\u2028é\ud800";
+    try (var audit = open()) {
+      audit.record("account", "user", text).join();
+    }
+    assertThat(lines()).singleElement().asString().matches("[ -~]+");
+    assertThat(JsonMapper.shared().readTree(lines().getFirst()).get("user").asString())
+        .isEqualTo(text);
+  }
+
+  @Test
+  void closingWritesWhatManyThreadsQueued() throws IOException {
+    try (var audit = open()) {
+      IntStream.range(0, 20_000).parallel().forEach(n -> audit.record("account", "n", "#" + n));
+    }
+    assertThat(records().map(record -> record.field("n")).distinct()).hasSize(20_000);
+    assertThat(records().map(Stored::seq))
+        .isEqualTo(LongStream.rangeClosed(1, 20_000).boxed().toList());
+    assertThat(batches).allSatisfy(it -> assertThat(it).isEqualTo(Batch.of(it.records())));
+  }
+
+  @Test
+  void withNoRoomOnlyVitalRecordsAreTakenAndTheOthersAreCounted() throws IOException {
+    room = Health.Room.FULL;
+    try (var audit = open()) {
+      assertThatThrownBy(audit.record("account")::join).hasCauseInstanceOf(IOException.class);
+      audit.note("authorize");
+      audit.recordVital("mark").join();
+      assertThat(audit.unrecorded()).isEqualTo(2);
+    }
+    assertThat(records().map(record -> record.field("event"))).containsExactly("mark");
+  }
+
+  @Test
+  void aStrangerAddsLittleAndDisplacesNobody() throws IOException {
+    try (var audit = open()) {
+      for (int i = 0; i < 20_000; i++) {
+        audit.noteStranger("192.0.2.66", "mint", "device", "a".repeat(8000));
+      }
+      audit.noteStranger("192.0.2.7", "sign_in", "user", "alice");
+      audit.record("account").join();
+      assertThat(audit.suppressed()).isEqualTo(20_000 - Strangers.MOST_OF_A_SOURCE);
+    }
+    assertThat(lines()).hasSize(Strangers.MOST_OF_A_SOURCE + 2).allMatch(it -> it.length() < 200);
+    assertThat(lines().getFirst()).contains("[8000 characters]");
+  }
+
+  @Test
+  void aCrowdOfStrangersIsBoundedAndWhatItLostIsToldBySource() {
+    var strangers = new Strangers();
+    long admitted =
+        IntStream.range(0, 1_000_000).filter(n -> strangers.admit("source " + n % 5000)).count();
+    assertThat(admitted)
+        .isLessThanOrEqualTo(
+            Strangers.MOST_IN_ALL + Strangers.SURE_OF_A_SOURCE * Strangers.MOST_SOURCES);
+    var refused = strangers.endPeriod();
+    assertThat(refused).hasSizeLessThan(30).containsKey("");
+    assertThat(refused.values().stream().mapToLong(n -> n).sum()).isEqualTo(1_000_000 - admitted);
+    assertThat(strangers.admit("source 4999")).isTrue();
+  }
+
+  @Test
+  void syslogGetsEachLineAndALongOneCutShort() throws IOException {
+    try (var collector = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      collector.setSoTimeout(30_000);
+      var address = (InetSocketAddress) collector.getLocalSocketAddress();
+      try (var audit = new AuditWriter("s1", this::keep, () -> room, address)) {
+        audit.record("account", "command", "x ".repeat(10_000));
+        audit.record("mint", "device", "r1");
+      }
+      assertThat(receive(collector)).hasSize(Syslog.MAX_MESSAGE_BYTES);
+      assertThat(receive(collector))
+          .matches("<110>1 \\S+Z s1 latchkey - mint - \\{.*")
+          .endsWith(" - " + lines().getLast());
+    }
+  }
+
+  private AuditWriter open() throws IOException {
+    return new AuditWriter("west-server-0", this::keep, () -> room, null);
+  }
+
+  private CompletableFuture<Void> keep(Batch batch, boolean vital) {
+    assertThat(vital).isEqualTo(batch.lines().contains("\"event\":\"mark\",\"run"));
+    batches.add(batch);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private Stream<Stored> records() {
+    return batches.stream().flatMap(batch -> batch.records().stream());
+  }
+
+  private String run() {
+    return records().findFirst().orElseThrow().run();
+  }
+
+  private List<String> lines() {
+    return batches.stream().flatMap(batch -> batch.lines().lines()).toList();
+  }
+
+  private static String receive(DatagramSocket collector) throws IOException {
+    var datagram = new DatagramPacket(new byte[65_536], 65_536);
+    collector.receive(datagram);
+    return new String(datagram.getData(), 0, datagram.getLength(), US_ASCII);
+  }
+}
