@@ -3,9 +3,7 @@ package latchkey.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -18,15 +16,8 @@ import tools.jackson.databind.json.JsonMapper;
  * from it.
  */
 public final class Json {
-  /** Room for the most records of a change. A body of empty records would else fill a heap. */
-  private static final long MAX_TOKENS = 32_000_000;
-
   private static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxTokenCount(MAX_TOKENS).build())
-                  .build())
+      JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .changeDefaultPropertyInclusion(
               all -> all.withValueInclusion(JsonInclude.Include.NON_NULL))

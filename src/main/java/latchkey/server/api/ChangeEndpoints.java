@@ -43,6 +43,7 @@ import latchkey.server.Changes;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
+import latchkey.server.api.http.StreamedJson;
 
 /**
  * Marks and changes of the estate. Each kind is parsed on a thread of its own, so that a batch of
@@ -51,6 +52,7 @@ import latchkey.server.api.http.Reply;
 final class ChangeEndpoints implements AutoCloseable {
   private static final int ADMINS_MARKS_BYTES = 8 << 20;
   private static final int CHANGES_BYTES = 256 << 20;
+  private static final long CHANGES_TOKENS = 32_000_000;
   private static final int MAX_PLANS = 5;
 
   private record Editing(
@@ -123,6 +125,7 @@ final class ChangeEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<ChangeReply> apply(Call call) {
+    StreamedJson.checkSize(call.body(), ChangePlan.MAX_RECORDS, CHANGES_TOKENS);
     var body = new DigestInputStream(call.body(), Digest.sha256());
     ChangesRequest request = Bodies.read(body, ChangesRequest.class);
     Digest content = Digest.of(body.getMessageDigest().digest());

@@ -105,6 +105,7 @@ class ApiIT {
     assertThat(call(200, "/v1/audit?user=job-0", admin, null).get("records")).isNotEmpty();
     String question = "{'user': 'job-0', 'device': '" + device() + "', 'command': 'reload'}";
     assertThat(call(200, "/v1/explanations", admin, question).get("rule").asInt()).isEqualTo(1);
+    call(200, "/v1/upgrades", admin, "{'dry_run': true}");
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
       call(200, path, null, null);
     }

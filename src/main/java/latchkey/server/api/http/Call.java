@@ -26,7 +26,7 @@ public final class Call {
   private final QueryStringDecoder target;
   private final @Nullable String authorization;
   private final InetSocketAddress peer;
-  private final List<InputStream> chunks = new ArrayList<>(1);
+  private final List<byte[]> chunks = new ArrayList<>(1);
   private final long declaredBytes;
   private final long arrivedNanos;
   private final Stalls stalls;
@@ -93,9 +93,10 @@ public final class Call {
     }
   }
 
-  /** It can be read once. */
+  /** Each stream reads it from its start. */
   public InputStream body() {
-    return new SequenceInputStream(Collections.enumeration(chunks));
+    return new SequenceInputStream(
+        Collections.enumeration(chunks.stream().map(ByteArrayInputStream::new).toList()));
   }
 
   long bodyBytes() {
@@ -104,6 +105,6 @@ public final class Call {
 
   void append(ByteBuf chunk) {
     bodyBytes += chunk.readableBytes();
-    chunks.add(new ByteArrayInputStream(ByteBufUtil.getBytes(chunk)));
+    chunks.add(ByteBufUtil.getBytes(chunk));
   }
 }

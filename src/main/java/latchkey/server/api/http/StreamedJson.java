@@ -34,6 +34,26 @@ public final class StreamedJson {
     return out.toByteArray();
   }
 
+  /**
+   * Refuses a body that would fill the heap if it were bound to records. It keeps nothing, and
+   * leaves errors of syntax to whoever binds the body.
+   */
+  public static void checkSize(InputStream body, int mostItems, long mostTokens) {
+    try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+      for (long tokens = 1; json.nextToken() != null; tokens++) {
+        var context = json.streamReadContext();
+        var container = json.currentToken().isStructStart() ? context.getParent() : context;
+        if (tokens > mostTokens || container.getEntryCount() > mostItems) {
+          throw Refused.invalid(
+              "A change holds at most %d records, and %d names, values and brackets."
+                  .formatted(mostItems, mostTokens));
+        }
+      }
+    } catch (JacksonException _) {
+      // Binding stops at the same place, and says why.
+    }
+  }
+
   /** Reads an object whose fields are strings with these names. A null counts as absent. */
   public static Map<String, String> strings(InputStream body, List<String> names) {
     try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
