@@ -23,7 +23,7 @@ final class Cluster {
 
   Cluster(Run run, List<FaultSpan> spans) {
     this.run = run;
-    faults = new Faults(run, spans);
+    faults = Faults.of(run, spans);
     servers = new Servers(faults);
     powerLosses = new PowerLosses(faults);
     regions =

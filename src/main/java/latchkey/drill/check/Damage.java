@@ -20,8 +20,12 @@ record Damage(Run run, List<FaultSpan> faults) {
     return fault.processes().stream().flatMap(id -> groupOf(id).stream());
   }
 
+  static boolean isDirectoryMember(String process) {
+    return process.endsWith("-" + DIRECTORY);
+  }
+
   private static Optional<String> groupOf(String process) {
-    if (process.endsWith("-" + DIRECTORY)) {
+    if (isDirectoryMember(process)) {
       return Optional.of(DIRECTORY);
     }
     return process.matches(".*-store-\\d+-\\d+")

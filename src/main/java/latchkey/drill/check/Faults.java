@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.Run;
 import latchkey.drill.workload.Fault;
@@ -17,6 +18,23 @@ import latchkey.drill.workload.Fault;
  * #possibly}) and an accusation the narrowest ({@link #surely}).
  */
 record Faults(Run run, List<FaultSpan> all) {
+  /** A directory member may come back later than what was hit with it, so it gets a span apart. */
+  static Faults of(Run run, List<FaultSpan> spans) {
+    return new Faults(
+        run,
+        spans.stream()
+            .flatMap(
+                fault ->
+                    fault.processes().isEmpty()
+                        ? Stream.of(fault)
+                        : fault.processes().stream()
+                            .collect(Collectors.partitioningBy(Damage::isDirectoryMember))
+                            .values()
+                            .stream()
+                            .filter(ids -> !ids.isEmpty())
+                            .map(fault::hitting))
+            .toList());
+  }
 
   Spans possibly(Predicate<Damage> condition) {
     return when(this::widest, condition);
@@ -68,7 +86,7 @@ record Faults(Run run, List<FaultSpan> all) {
   }
 
   /** A member that may have forgotten something can need both of its peers to come back. */
-  private static boolean waitsFor(FaultSpan fault, FaultSpan other) {
+  private boolean waitsFor(FaultSpan fault, FaultSpan other) {
     boolean lostDisk =
         fault.action() == Fault.Action.WIPE
             || fault.action() == Fault.Action.ROLLBACK
@@ -78,9 +96,23 @@ record Faults(Run run, List<FaultSpan> all) {
             group -> {
               boolean peerDown = Damage.groupsHit(other).anyMatch(group::equals);
               return group.equals(Damage.DIRECTORY)
-                  ? lostDisk && (peerDown || Damage.isCut(other))
+                  ? (lostDisk || lostItsWitness(fault)) && (peerDown || Damage.isCut(other))
                   : Damage.endsProcess(fault) && peerDown;
             });
+  }
+
+  /** A directory member whose region went down with it cannot tell that from a restore. */
+  private boolean lostItsWitness(FaultSpan fault) {
+    var down = new Span(fault.beginUs(), fault.undoneUs());
+    var together =
+        all.stream()
+            .filter(
+                other ->
+                    Damage.endsProcess(other)
+                        && new Span(other.beginUs(), other.undoneUs()).overlaps(down))
+            .toList();
+    return Damage.endsProcess(fault)
+        && new Damage(run, together).storeMembersDown(fault.region()) > 1;
   }
 
   private Spans when(Function<FaultSpan, Span> inForce, Predicate<Damage> condition) {

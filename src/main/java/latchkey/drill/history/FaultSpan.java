@@ -55,4 +55,10 @@ public record FaultSpan(
         undoneUs,
         Optional.empty());
   }
+
+  /** The same fault, as it hit these of its processes. */
+  public FaultSpan hitting(List<String> some) {
+    return new FaultSpan(
+        action, region, peer, oneWay, some, beginUs, appliedUs, undoUs, undoneUs, from);
+  }
 }

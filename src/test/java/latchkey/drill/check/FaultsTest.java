@@ -104,6 +104,19 @@ class FaultsTest {
   }
 
   @Test
+  void aRegionThatLostPowerDuringACutLeavesNoMajorityButServesItsShells() {
+    drill.cut(CENTRAL, 2, 60);
+    drill.losePower(WEST, 10, 12);
+    var shell = drill.logIn(IOS, 1).command(50, YES);
+    drill.tryToRevoke(50, EAST_0, UNAVAILABLE);
+    assertThat(drill.findings().unexplained(Operation.REVOKE)).isZero();
+    shell.command(51, NO);
+    assertThat(drill.violations()).contains(WRONG_DENIAL);
+    drill.tryToRevoke(80, EAST_0, UNAVAILABLE);
+    assertThat(drill.findings().unexplained(Operation.REVOKE)).isEqualTo(1);
+  }
+
+  @Test
   void aDeadServerExplainsItsOwnSilenceUntilItAnswers() {
     drill.hit(KILL, "west-server-0", 5, 10);
     drill

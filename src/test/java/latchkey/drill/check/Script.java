@@ -212,6 +212,14 @@ public final class Script {
     fault(Fault.Action.CUT_LINK, region, peer, List.of(), from, to);
   }
 
+  void losePower(int region, double from, double to) {
+    var ids =
+        Stream.of("-directory", "-store-0-0", "-store-0-1", "-store-0-2")
+            .map(REGIONS.get(region)::concat)
+            .toList();
+    fault(Fault.Action.POWER_LOSS, region, -1, ids, from, to);
+  }
+
   void isolate(String process, Fault.Side side, double from, double to) {
     entries.add(
         new FaultSpan(
