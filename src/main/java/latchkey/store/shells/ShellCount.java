@@ -208,7 +208,11 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
   }
 
   private static boolean isLikelier(Shell shell, Shell other, Report stop) {
-    if (stop.times().madeS() != 0 && shell.startedAtS() != other.startedAtS()) {
+    // A start from the stop's own second may have come just after it.
+    boolean bothBefore = Math.max(shell.startedAtS(), other.startedAtS()) < stop.times().madeS();
+    if ((bothBefore || shell.counts() == other.counts())
+        && stop.times().madeS() != 0
+        && shell.startedAtS() != other.startedAtS()) {
       return shell.startedAtS() > other.startedAtS();
     }
     return !shell.counts() && other.counts();
@@ -216,12 +220,14 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
 
   /**
    * Whose rights a stop ends where no shell has a start record: the oldest's, unless the elapsed
-   * time shows that the shell began well after that one.
+   * time shows that the shell began well after that one. A shell that is gone comes first, since a
+   * late record seems to be of a later shell.
    */
   private int guess(Report stop) {
     Predicate<Shell> possible = shell -> !shell.hasAStop();
-    if (stop.elapsedMs() == Report.UNTIMED) {
-      return find(possible);
+    int gone = find(possible.and(shell -> !shell.counts()));
+    if (gone != NOWHERE || stop.elapsedMs() == Report.UNTIMED) {
+      return gone != NOWHERE ? gone : find(possible);
     }
     long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
     int before = NOWHERE;
