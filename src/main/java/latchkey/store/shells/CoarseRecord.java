@@ -11,12 +11,20 @@ import latchkey.model.LineKind;
  * @param firstUnused a shell may be open under any lower number, so a mark raises the other to this
  * @param unasked a shell may be open whose device never asks about commands
  * @param unstoppable and it may be revoked
+ * @param ownPortsBelow a shell may be open under any lower number, on a port of its own. That
+ *     port's next login proves that it has ended, so it matters only if the device comes to share
+ *     its lines.
  * @param checkedAt the marks up to this index are accounted for
  */
 public record CoarseRecord(
-    long lowestUsable, long firstUnused, boolean unasked, boolean unstoppable, long checkedAt) {
+    long lowestUsable,
+    long firstUnused,
+    boolean unasked,
+    boolean unstoppable,
+    long ownPortsBelow,
+    long checkedAt) {
 
-  public static final CoarseRecord NONE = new CoarseRecord(0, 0, false, false, 0);
+  public static final CoarseRecord NONE = new CoarseRecord(0, 0, false, false, 0, 0);
 
   public boolean isRevoked() {
     return lowestUsable > 0 || unstoppable;
@@ -33,14 +41,31 @@ public record CoarseRecord(
   }
 
   public CoarseRecord revoked() {
-    return new CoarseRecord(firstUnused, firstUnused, unasked, unasked, 0);
+    return new CoarseRecord(firstUnused, firstUnused, unasked, unasked, ownPortsBelow, 0);
+  }
+
+  /** For a line with a port of its own. */
+  static CoarseRecord ofOwnPort(Line line) {
+    return new CoarseRecord(0, 0, false, false, line.number() + 1, 0);
+  }
+
+  /** Whether it stands for any shell that a later login could revive, or that nothing can stop. */
+  boolean matters() {
+    return firstUnused > 0 || unasked;
+  }
+
+  /** For a device whose ports no longer tell shells apart. */
+  CoarseRecord onSharedLines() {
+    long above = Math.max(firstUnused, ownPortsBelow);
+    return new CoarseRecord(lowestUsable, above, unasked, unstoppable, 0, checkedAt);
   }
 
   /** With this line too. Both must have been checked against the marks up to the index. */
   public CoarseRecord with(Line line, boolean revoked, long index) {
     boolean asked = line.kind() != LineKind.UNASKED;
     long above = asked ? line.number() + 1 : 0;
-    return with(new CoarseRecord(revoked ? above : 0, above, !asked, !asked && revoked, 0), index);
+    return with(
+        new CoarseRecord(revoked ? above : 0, above, !asked, !asked && revoked, 0, 0), index);
   }
 
   public CoarseRecord with(CoarseRecord other, long index) {
@@ -49,11 +74,12 @@ public record CoarseRecord(
         Math.max(firstUnused, other.firstUnused),
         unasked || other.unasked,
         unstoppable || other.unstoppable,
+        Math.max(ownPortsBelow, other.ownPortsBelow),
         index);
   }
 
   /** Without an index of its own, so that it equals many others and can be shared. */
   public CoarseRecord undated() {
-    return new CoarseRecord(lowestUsable, firstUnused, unasked, unstoppable, 0);
+    return new CoarseRecord(lowestUsable, firstUnused, unasked, unstoppable, ownPortsBelow, 0);
   }
 }

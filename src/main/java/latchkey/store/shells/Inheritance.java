@@ -80,7 +80,11 @@ public final class Inheritance {
       }
     }
     Arrays.stream(page.records()).forEach(id -> records.add(heir.place().name(), id));
-    page.coarse().forEach(it -> receive(device, it.principal(), it.record().revoked(), nowMs));
+    boolean shared = heir.place().platform().lineKind() == LineKind.SHARED;
+    for (CoarseEntry entry : page.coarse()) {
+      CoarseRecord record = shared ? entry.record().onSharedLines() : entry.record();
+      receive(device, entry.principal(), record.revoked(), nowMs);
+    }
     if (page.lowestForAll() > device.lowestForAll) {
       device.lowestForAll = page.lowestForAll();
       device.coarseGrewAtMs = nowMs;
@@ -113,7 +117,7 @@ public final class Inheritance {
     boolean wasUnasked = line.kind() == LineKind.UNASKED;
     boolean isUnasked = line.isOverRadius() || heir.platform().lineKind() == LineKind.UNASKED;
     long above = wasUnasked && isUnasked ? 0 : line.number() + 1;
-    return new CoarseRecord(above, above, isUnasked, isUnasked, 0);
+    return new CoarseRecord(above, above, isUnasked, isUnasked, 0, 0);
   }
 
   private static boolean isLeftBehind(TrackedLine tracked, Lineage.Origin origin) {

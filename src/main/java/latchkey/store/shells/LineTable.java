@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import latchkey.feed.Mirror;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
@@ -168,7 +169,11 @@ final class LineTable {
     put(device, line, LineState.EMPTY);
     if (state.hasShells()) {
       CoarseRecord old = coarseOf(device, line.user());
-      put(device, line.user(), old.with(line, state.isBarred(), mirror.index()));
+      CoarseRecord record =
+          line.kind() == LineKind.OWN_PORT
+              ? old.with(CoarseRecord.ofOwnPort(line), mirror.index())
+              : old.with(line, state.isBarred(), mirror.index());
+      put(device, line.user(), record);
       device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, state.grewAtMs());
     }
   }

@@ -141,7 +141,8 @@ public final class ShellListing {
   private @Nullable UnnamedRow principalRow(
       DeviceLines device, String principal, Filter filter, long nowMs) {
     CoarseRecord record = table.coarseOf(device, principal);
-    return filter.wants(principal, device.key.name())
+    return record.matters()
+            && filter.wants(principal, device.key.name())
             && (!filter.onlyUnstoppable() || record.unstoppable())
         ? row(device, principal, Scope.PRINCIPAL, record.isRevoked(), record.unasked(), nowMs)
         : null;

@@ -102,7 +102,10 @@ final class Sweep {
     if (name.kind() == LineKind.OWN_PORT) {
       // Once only later tokens are left, the port's next login proves that this shell has ended.
       boolean mayGo = excess > 0 ? dormant : state.hasShells() && hasTimedOut(name, state, nowMs);
-      state = mayGo && state.lastMint() < oldestMint ? LineState.EMPTY : state;
+      if (mayGo && state.lastMint() < oldestMint) {
+        table.coarsen(table.deviceOf(tracked), name, state);
+        return;
+      }
     } else if (excess > 0 && dormant) {
       table.coarsen(table.deviceOf(tracked), name, state);
       return;
