@@ -46,10 +46,12 @@ public final class Authorizer {
       return later(asker, null, leased, _ -> lookUp(asker.line()));
     }
     Line line = asker.line();
+    // With no lease this server cannot yet say what the level or the user's rights are.
     boolean counted =
         line.kind() == LineKind.SHARED
-            && core.mirror.level() > Level.FIRST
-            && core.view().estate().rights(line.user(), line.device()) != null;
+            && (!core.lease.standing().serves()
+                || (core.mirror.level() > Level.FIRST
+                    && core.view().estate().rights(line.user(), line.device()) != null));
     return counted
         ? later(asker, null, core.loop.call(() -> count(asker)), it -> byLine(it, line, null))
         : authorize(asker, null);
@@ -86,11 +88,14 @@ public final class Authorizer {
   private CompletableFuture<LineSummary> count(Asker asker) {
     long startMs = core.loop.monotonicMs();
     long permit = core.around.random().nextLong() | 1;
-    var exec = new StoreCommand.Exec(asker.line(), asker.address(), permit);
     return core.lease
         .require(Core.HOLD_MS)
         .thenCompose(
             _ -> {
+              StoreCommand.FromServer exec =
+                  core.mirror.level() > Level.FIRST
+                      ? new StoreCommand.Exec(asker.line(), asker.address(), permit)
+                      : new StoreCommand.Inspect(asker.line());
               long leftMs = startMs + Core.HOLD_MS - core.loop.monotonicMs();
               return core.homeOf(asker.device())
                   .decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs);

@@ -11,6 +11,7 @@ import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.LoginName;
 import latchkey.model.Minted;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
@@ -76,18 +77,22 @@ final class CountedLines implements Lines {
   public Object apply(StoreCommand.FromServer command, long nowMs) {
     switch (command) {
       case StoreCommand.Inspect(Line line) -> {
+        requireNumberRead(line);
         return summary(line, nowMs);
       }
       case StoreCommand.Exec(Line line, Prefix address, long permit) -> {
+        requireNumberRead(line);
         requireAt(line.device(), address);
         return summaryOf(shells.exec(line, permit, nowMs), nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
+        requireNumberRead(line);
         requireAt(line.device(), stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : Digest.of(line + task).high();
         shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
       }
       case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
+        requireNumberRead(stop.line());
         requireAt(stop.line().device(), stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : stop.record().high();
         long elapsedMs = timed ? stop.elapsedMs() : Report.UNTIMED;
@@ -144,6 +149,13 @@ final class CountedLines implements Lines {
   /** Into a new one. */
   void restore(DataInputStream in) throws IOException {
     shells.restore(in);
+  }
+
+  /** A server that has yet to learn of this feature level takes a numbered name for a user's. */
+  static void requireNumberRead(Line line) {
+    if (line.number() == 0 && LoginName.parse(line.user()).number() != 0) {
+      throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the upgrade. Try again.");
+    }
   }
 
   /** This is the fence of a hand-over: once a device has left, nothing more is counted for it. */

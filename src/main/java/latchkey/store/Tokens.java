@@ -21,6 +21,7 @@ import latchkey.store.shells.LineState;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Level;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +142,9 @@ final class Tokens {
     if (token == null || nowMs >= token.expiresAtMs() || wasMisusedBy(token, redeem)) {
       return Redemption.refused(
           Refusal.UNKNOWN_TOKEN, token == null ? "" : token.minted().subject().id());
+    }
+    if (mirror.level() > Level.FIRST) {
+      CountedLines.requireNumberRead(redeem.line());
     }
     if (!isFor(token.minted(), redeem)) {
       return refuseMisuse(token, redeem, nowMs);
