@@ -60,6 +60,6 @@ class LogoutTest {
 
     assertThat(alice.logOut()).isEqualTo(SAVED);
 
-    assertThat(west.server().view().marks().credentials().buckets()).hasSize(1);
+    assertThat(west.server().view().marks().names(alice.signedIn().signIn())).isTrue();
   }
 }

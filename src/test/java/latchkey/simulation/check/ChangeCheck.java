@@ -54,6 +54,10 @@ record ChangeCheck(World world, Truth truth, Tally tally) {
       boolean once = attempt.value().index() == change.index() && !change.isRefused();
       tally.check(P8_A_CHANGE_IS_ALL_OR_NOTHING, once, () -> "two outcomes for " + change);
     }
+    if (change.saved() != null && change.saved().endedMs() < attempt.beganMs()) {
+      boolean agrees = attempt.outcome().isYes() || !attempt.outcome().isDecided();
+      tally.check(P8_A_CHANGE_IS_ALL_OR_NOTHING, agrees, () -> "a refusal after " + change);
+    }
     if (truth.endedInACut(attempt)) {
       boolean isRetry = change.attempts.indexOf(attempt) > 0;
       tally.check(

@@ -12,6 +12,9 @@ public final class Checker {
   /** No fault is shorter. Cuts, heals and the ends of pauses are sampled as they happen. */
   public static final long SAMPLE_PERIOD_MS = 40;
 
+  /** Conditions are sampled, so a fault may show this much later than it struck. */
+  static final long SAMPLING_MS = 2 * SAMPLE_PERIOD_MS;
+
   private final World world;
   private final Truth truth;
   private final ServerWatch servers;
@@ -36,13 +39,15 @@ public final class Checker {
   public void checkHistory() {
     History history = world.history();
     var revocations = new Revocations(history);
-    var judge = new Judge(world, truth, revocations, world.tally());
+    var judge = new Judge(world, truth, revocations, new Moves(history), world.tally());
+    var bars = new Bars(judge);
     changes.checkHistory();
     history.changes.forEach(
         change -> change.attempts.forEach(attempt -> judge.servedInPeace(attempt, change)));
-    new RedemptionCheck(judge, history, revocations, world.tally()).checkHistory();
+    new CommandCheck(judge, bars).checkHistory();
+    new NameCheck(judge, bars).checkHistory();
+    new RedemptionCheck(judge, history, revocations, bars, world.tally()).checkHistory();
     new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
-    new CommandCheck(judge, history, revocations).checkHistory();
   }
 
   private void keepSampling() {

@@ -88,6 +88,16 @@ final class Conditions {
     return Integer.bitCount(reached) == Layout.REGIONS && calm.heldThroughout(nowMs, nowMs);
   }
 
+  /** Whether each path from here is open and of normal speed. */
+  boolean hasClearPaths() {
+    Network network = world.network();
+    return region.others().stream()
+        .map(Region::number)
+        .allMatch(
+            there ->
+                network.isOpen(region.number(), there) && !network.isSlow(region.number(), there));
+  }
+
   /** How often the set of directory members that it reaches changed. */
   long shifts(long fromMs, long toMs) {
     return shiftsMs.stream().filter(atMs -> fromMs <= atMs && atMs <= toMs).count();

@@ -3,8 +3,10 @@ package latchkey.simulation.check;
 import static latchkey.simulation.Invariant.A_CALM_REGION_SERVES;
 import static latchkey.simulation.Invariant.EVERY_REFUSAL_HAS_A_CAUSE;
 import static latchkey.simulation.Invariant.P10_A_FLOOD_STALLS_NO_LOGIN;
+import static latchkey.simulation.Invariant.P12_ONE_BAD_MEMBER_COSTS_NO_ANSWER;
 import static latchkey.simulation.Invariant.P7_A_CUT_REGION_SERVES;
 import static latchkey.simulation.Invariant.P7_NOTHING_IS_SERVED_PAST_THE_CEILING;
+import static latchkey.simulation.check.Checker.SAMPLING_MS;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.STALE;
 
@@ -13,28 +15,70 @@ import latchkey.model.Subject;
 import latchkey.simulation.Invariant;
 import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Box;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
 
 /** The rules that every kind of request has in common. */
-record Judge(World world, Truth truth, Revocations revocations, Tally tally) {
+record Judge(World world, Truth truth, Revocations revocations, Moves moves, Tally tally) {
   /** A region is calm once it has had this long to elect leaders and renew leases. */
   private static final long SETTLING_MS = 5000;
 
   /** A lease in a cut, and a round. */
   private static final long STEADY_MS = 8000;
 
-  /** Conditions are sampled, so a fault may show this much later than it struck. */
-  private static final long SAMPLING_MS = 2 * Checker.SAMPLE_PERIOD_MS;
-
   private static final long ROUND_MS = 1000;
+
+  /** P12: how long one bad member may hold a request up. */
+  private static final long HOLD_UP_MS = 2000;
+
+  /** While its box moves, a request may need both the old home and the new one. */
+  void served(Attempt<?> attempt, Login login) {
+    if (attempt.outcome() != Outcome.UNKNOWN_BOX) {
+      served(attempt, login.mint(), login.box(), login);
+    }
+  }
+
+  void served(Attempt<?> attempt, History.Mint mint, Box box, Object subject) {
+    if (moves.since(mint, box, attempt.markIndex(), attempt.endedMs()).findAny().isEmpty()) {
+      served(attempt, mint.device().region(), subject);
+    } else {
+      servedInPeace(attempt, subject);
+    }
+  }
+
+  /** A start or stop record may be for a shell that only the box's old home knows of. */
+  void recorded(Attempt<?> attempt, Login login) {
+    if (moves.of(login.box(), attempt.endedMs()).findAny().isEmpty()) {
+      served(attempt, login);
+    } else if (attempt.outcome() != Outcome.UNKNOWN_BOX) {
+      servedInPeace(attempt, login);
+    }
+  }
+
+  /** One of the boxes that have had the mint's record. */
+  Box boxOf(History.Mint mint) {
+    return world.history().boxes.stream()
+        .filter(box -> box.names().contains(mint.device().name()))
+        .findFirst()
+        .orElseThrow();
+  }
 
   /** A device's request, a mint or a job's sign-in: all that a cut region must still serve. */
   void served(Attempt<?> attempt, String homeRegion, Object subject) {
     Conditions region = truth.around(attempt);
     long fromMs = attempt.beganMs();
     long toMs = Math.min(attempt.endedMs(), world.scheduler().nowMs()) + SAMPLING_MS;
+    if (truth.atMostOneBadMember.heldThroughout(fromMs - Conditions.HEAL_MS, toMs)
+        && !truth.peace.heldThroughout(fromMs - Conditions.HEAL_MS, toMs)) {
+      tally.check(
+          P12_ONE_BAD_MEMBER_COSTS_NO_ANSWER,
+          attempt.outcome().isDecided() && attempt.endedMs() - attempt.sentMs() <= HOLD_UP_MS,
+          () -> attempt + " for " + subject);
+    }
     if (!homeRegion.equals(attempt.server().region().label())) {
       servedInPeace(attempt, subject);
     } else if (region.calm.heldThroughout(fromMs - SETTLING_MS, toMs)

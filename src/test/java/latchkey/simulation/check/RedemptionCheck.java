@@ -13,99 +13,121 @@ import java.util.List;
 import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
-import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.Login;
 import latchkey.store.Redemption;
 
 /** P1, P2, and the reason for each redemption's answer. */
-record RedemptionCheck(Judge judge, History history, Revocations revocations, Tally tally) {
+record RedemptionCheck(
+    Judge judge, History history, Revocations revocations, Bars bars, Tally tally) {
   static final long RECEIPT_MS = 60_000;
   private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
 
   void checkHistory() {
-    for (Shell shell : history.shells) {
-      shell.copies.forEach(copy -> judge.served(copy, shell.mint().device().region(), shell));
-      var first = shell.firstDecided();
+    for (Login login : history.logins) {
+      login.copies.forEach(copy -> judge.served(copy, login));
+      var first = login.firstDecided();
       if (first != null) {
-        checkSingleUse(shell, first);
-        checkCopies(shell, first);
-        checkDecision(shell, first);
+        checkSingleUse(login, first);
+        checkCopies(login, first);
+        checkDecision(login, first);
       }
     }
   }
 
-  private void checkSingleUse(Shell shell, Attempt<Redemption> first) {
-    for (Shell rival : rivalsOf(shell)) {
+  private void checkSingleUse(Login login, Attempt<Redemption> first) {
+    for (Login rival : rivalsOf(login)) {
       if (rival.copies.stream().anyMatch(copy -> copy.outcome().isYes())) {
         tally.check(
             P1_A_TOKEN_REDEEMS_ONCE,
-            shell.copies.stream().noneMatch(copy -> copy.outcome().isYes()),
-            () -> first + " for " + shell + ", and " + rival.copies + " for " + rival);
+            login.copies.stream().noneMatch(copy -> copy.outcome().isYes()),
+            () -> first + " for " + login + ", and " + rival.copies + " for " + rival);
       }
     }
   }
 
-  private void checkCopies(Shell shell, Attempt<Redemption> first) {
-    for (var copy : shell.copies) {
+  private void checkCopies(Login login, Attempt<Redemption> first) {
+    for (var copy : login.copies) {
       if (copy != first && copy.outcome().isDecided()) {
-        boolean late = copy.endedMs() > shell.firstSentMs() + RECEIPT_MS;
+        boolean late = copy.endedMs() > login.firstSentMs() + RECEIPT_MS;
         // A second use leaves no receipt. It stays refused, in other words once the token is gone.
         boolean forgotten =
             first.outcome() == ALREADY_USED
                 && copy.outcome() == UNKNOWN_TOKEN
-                && rivalsOf(shell).stream()
+                && rivalsOf(login).stream()
                     .anyMatch(
                         rival ->
                             !rival.copies.isEmpty()
                                 && copy.endedMs() > rival.firstSentMs() + RECEIPT_MS);
+        // A receipt of the first feature level knows its request by the name of the box's record.
+        boolean renamed =
+            login.firstSentMs() < history.upgradedMs
+                && copy.outcome() == ALREADY_USED
+                && judge.moves().of(login.box(), copy.endedMs()).findAny().isPresent();
         tally.check(
             P2_A_RESEND_GETS_THE_SAME_ANSWER,
-            copy.outcome() == first.outcome() || forgotten || (late && !copy.outcome().isYes()),
-            () -> first + ", then " + copy + ", for " + shell);
+            copy.outcome() == first.outcome()
+                || forgotten
+                || renamed
+                || (late && !copy.outcome().isYes()),
+            () -> first + ", then " + copy + ", for " + login);
       }
     }
   }
 
   /** Any copy that was sent before the first answer may be the one that was decided. */
-  private void checkDecision(Shell shell, Attempt<Redemption> first) {
+  private void checkDecision(Login login, Attempt<Redemption> first) {
     long byMs = first.endedMs();
-    var senders =
-        shell.copies.stream().filter(copy -> copy.wasTakenUp() && copy.beganMs() <= byMs).toList();
+    var senders = senders(login);
     long index =
         senders.stream().mapToLong(copy -> judge.truth().bindingIndex(copy, byMs)).min().orElse(0);
-    History.Mint mint = shell.mint();
+    History.Mint mint = login.mint();
     long lifetimeMs = judge.world().settings().tokenLifetime().toMillis();
     if (revocations.surelyKill(mint, index)) {
-      judge.denied(P6_THE_REVOKED_ARE_DENIED, first, shell);
+      judge.denied(P6_THE_REVOKED_ARE_DENIED, first, login);
     }
     if (senders.stream().allMatch(copy -> judge.isPastCeiling(copy, byMs))) {
-      judge.denied(P7_NOTHING_IS_SERVED_PAST_THE_CEILING, first, shell);
+      judge.denied(P7_NOTHING_IS_SERVED_PAST_THE_CEILING, first, login);
     }
-    if (shell.firstSentMs() > mint.attempt().endedMs() + lifetimeMs + SLACK_MS) {
-      judge.denied(LIFETIMES_HOLD, first, shell);
+    if (login.firstSentMs() > mint.attempt().endedMs() + lifetimeMs + SLACK_MS) {
+      judge.denied(LIFETIMES_HOLD, first, login);
     }
     if (first.outcome().isYes()) {
       return;
     }
-    long known = senders.stream().mapToLong(Attempt::markIndex).min().orElse(0);
+    long known = leastIndex(login);
+    boolean moved = judge.moves().since(mint, login.box(), known, byMs).findAny().isPresent();
     boolean cause =
         switch (first.outcome()) {
-          case UNKNOWN_TOKEN -> byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
+          case NO_ROLE -> moved;
+          case UNKNOWN_TOKEN -> moved || byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
           case ALREADY_USED ->
-              rivalsOf(shell).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);
+              rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);
           case STALE -> senders.stream().anyMatch(copy -> judge.mayBeStale(copy, byMs));
           case REVOKED -> revocations.mayKill(mint, byMs);
-          case BARRED -> CommandCheck.mayHoldADeadLogin(shell, byMs, history, revocations);
+          case BARRED -> bars.mayBar(login, known, byMs);
           case LOCKED, DEVICE_LOCKED ->
               judge.mayBeLocked(
                   first.outcome(), mint.signIn().principal(), mint.device(), known, byMs);
           default -> false;
         };
-    judge.hasCause(first, cause, shell);
+    judge.hasCause(first, cause, login);
   }
 
-  private List<Shell> rivalsOf(Shell shell) {
-    return history.shells.stream()
-        .filter(other -> other != shell && other.mint().attempt() == shell.mint().attempt())
+  /** Of the servers that may have had the decision made. */
+  static long leastIndex(Login login) {
+    return senders(login).stream().mapToLong(Attempt::markIndex).min().orElse(0);
+  }
+
+  private static List<Attempt<Redemption>> senders(Login login) {
+    long byMs = login.firstDecided().endedMs();
+    return login.copies.stream()
+        .filter(copy -> copy.wasTakenUp() && copy.beganMs() <= byMs)
+        .toList();
+  }
+
+  private List<Login> rivalsOf(Login login) {
+    return history.logins.stream()
+        .filter(other -> other != login && other.mint().attempt() == login.mint().attempt())
         .toList();
   }
 }

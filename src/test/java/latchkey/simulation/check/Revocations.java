@@ -6,8 +6,10 @@ import java.util.function.Predicate;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.Move;
 
 /**
  * What the saved marks kill, worked out from the history and without the product's own rules.
@@ -33,6 +35,16 @@ final class Revocations {
         }
       }
     }
+    for (Move move : history.moves) {
+      if (move.kind.revokes && move.change.saved() != null) {
+        Mark implied = Mark.revoke(Subject.device(move.oldName));
+        marks.add(new SavedMark(implied, move.change.index(), move.change.firstSentMs()));
+      }
+    }
+  }
+
+  boolean names(Subject subject) {
+    return any(saved -> saved.mark.subject().equals(subject));
   }
 
   /** By a mark up to this index. */
@@ -55,6 +67,22 @@ final class Revocations {
     return any(
         saved ->
             saved.sentMs <= byMs && hits(saved, mint, mint.attempt().markIndex() < saved.index));
+  }
+
+  /**
+   * Whether a mark beyond this index, sent by then, names the box or anything of the principal's
+   * that can have opened a shell there.
+   */
+  boolean mayConcern(String principal, Box box, long index, long byMs) {
+    return any(
+        saved -> {
+          Subject subject = saved.mark.subject();
+          return saved.index > index
+              && saved.sentMs <= byMs
+              && saved.mark.kind() != Mark.Kind.UNLOCK
+              && (subject.principal().isEmpty() || subject.principal().equals(principal))
+              && (subject.device().isEmpty() || box.names().contains(subject.device()));
+        });
   }
 
   /** By a lock up to this index, for which no unlock had been sent by then. */

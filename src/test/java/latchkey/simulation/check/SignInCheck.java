@@ -17,12 +17,16 @@ import latchkey.model.Totp;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Population;
 
 /** Sign-ins and mints: P3, P4, and what marks, locks and lifetimes mean for them. */
 record SignInCheck(Judge judge, History history, Revocations revocations, Tally tally) {
   private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
+
+  /** P3: how long a retry gets the same sign-in. */
+  private static final long RETRY_MS = 120_000 - SLACK_MS;
 
   void checkHistory() {
     history.keySignIns.forEach(this::check);
@@ -86,7 +90,10 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
             () -> attempt + " for " + code);
       }
       case BAD_CREDENTIALS ->
-          judge.hasCause(attempt, maySeemWrong(signIn) || maySeemSpent(code, rivals), code);
+          judge.hasCause(
+              attempt,
+              maySeemWrong(signIn) || maySeemSpent(code, rivals) || mayBeSpentForAll(code),
+              code);
       case CODE_LOCKED -> {
         int limit = judge.world().settings().wrongCodeLimit();
         judge.hasCause(attempt, rivals.size() >= limit, code);
@@ -99,9 +106,13 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
   private void checkOnce(History.CodeSignIn signIn, History.CodeSignIn rival) {
     if (rival.attempt().outcome().isYes() && rival.code().step() == signIn.code().step()) {
       var attempt = signIn.attempt();
+      boolean forgotten =
+          !attempt.outcome().isYes() && attempt.endedMs() > firstSentMs(signIn.code()) + RETRY_MS;
       boolean once =
           rival.code().equals(signIn.code())
-              ? attempt.outcome() == STALE || rival.attempt().value().equals(attempt.value())
+              ? attempt.outcome() == STALE
+                  || forgotten
+                  || rival.attempt().value().equals(attempt.value())
               : !attempt.outcome().isYes();
       tally.check(P3_A_CODE_STEP_SIGNS_IN_ONCE, once, () -> signIn + " beside " + rival);
     }
@@ -134,7 +145,8 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
     var attempt = mint.attempt();
     SignIn signIn = mint.signIn();
     String subject = "a mint by " + signIn.subject().id() + " on " + mint.device().name();
-    judge.served(attempt, mint.device().region(), subject);
+    Box box = judge.boxOf(mint);
+    judge.served(attempt, mint, box, subject);
     if (!attempt.outcome().isDecided()) {
       return;
     }
@@ -154,6 +166,8 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
           switch (attempt.outcome()) {
             case STALE -> true;
             case SIGN_IN_EXPIRED -> endedMs >= expiryMs - SLACK_MS;
+            case NO_ROLE ->
+                judge.moves().since(mint, box, attempt.markIndex(), endedMs).findAny().isPresent();
             case REVOKED -> revocations.mayKill(signIn, endedMs);
             case LOCKED, DEVICE_LOCKED ->
                 judge.mayBeLocked(
@@ -179,6 +193,19 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
         .filter(rival -> !rival.code().equals(code) && rival.code().step() >= code.step())
         .map(rival -> rival.attempt().outcome())
         .anyMatch(outcome -> outcome.isYes() || !outcome.isDecided());
+  }
+
+  /**
+   * The first feature level kept spent steps by name. If a secret may have changed its name just
+   * before the upgrade, its step counts as spent for everyone.
+   */
+  private boolean mayBeSpentForAll(History.Code code) {
+    var beforeTheUpgrade =
+        history.codeSignIns.stream()
+            .filter(other -> other.attempt().beganMs() < history.upgradedMs)
+            .filter(other -> revocations.names(Subject.principal(other.code().engineer())))
+            .toList();
+    return maySeemSpent(code, beforeTheUpgrade);
   }
 
   private long firstSentMs(History.Code code) {

@@ -2,10 +2,15 @@ package latchkey.simulation.check;
 
 import static latchkey.simulation.world.Outcome.NO_ANSWER;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
 
 /** What no process can see: the conditions of every region, and which marks are due in it. */
@@ -13,20 +18,41 @@ final class Truth {
   /** P6: a connected region has this long after a change is saved. */
   private static final long DENY_MS = 2000;
 
+  /** P12: how long a member that was bad may take to catch up, and its group to settle. */
+  private static final long RECOVERY_MS = 7000;
+
   /** Every process is ready, and every path is open and of normal speed. */
   final Timeline peace = new Timeline();
 
+  /** At most one member is bad, none other has lately been, and all else is at peace. */
+  final Timeline atMostOneBadMember = new Timeline();
+
   private final World world;
   private final List<Conditions> regions;
+  private final Map<Server, Timeline> running = new LinkedHashMap<>();
+  private final List<Node> nodes;
+  private Node lastBad;
 
   Truth(World world) {
     this.world = world;
+    nodes = world.nodes();
     regions = Region.ALL.stream().map(region -> new Conditions(world, region)).toList();
+    world.servers().forEach(server -> running.put(server, new Timeline()));
   }
 
   void sample() {
     regions.forEach(Conditions::sample);
     peace.set(world.scheduler().nowMs(), regions.stream().allMatch(Conditions::isAtPeace));
+    atMostOneBadMember.set(world.scheduler().nowMs(), hasAtMostOneBadMember());
+    running.forEach(
+        (server, timeline) ->
+            timeline.set(
+                world.scheduler().nowMs(),
+                server.process().isRunning() && !server.machine().isStarved()));
+  }
+
+  boolean ranThroughout(Server server, long fromMs, long toMs) {
+    return running.get(server).heldThroughout(fromMs, toMs + Checker.SAMPLING_MS);
   }
 
   Conditions of(Region region) {
@@ -46,13 +72,17 @@ final class Truth {
 
   /** The index that a server of the region must have reached to say yes at any of these times. */
   long dueIndex(Region region, long fromMs, long toMs) {
+    Conditions conditions = of(region);
+    // What a whole and connected region was once due to have, it must keep through any later cut.
+    long byMs =
+        conditions.connected.heldThroughout(fromMs - Conditions.HEAL_MS, toMs)
+            ? fromMs
+            : conditions.confirming.lastHeldFor(Conditions.HEAL_MS, fromMs) - Checker.SAMPLING_MS;
     long due = 0;
-    if (of(region).connected.heldThroughout(fromMs - Conditions.HEAL_MS, toMs)) {
-      for (Change change : world.history().changes) {
-        var saved = change.saved();
-        if (saved != null && saved.endedMs() + DENY_MS <= fromMs) {
-          due = Math.max(due, saved.value().index());
-        }
+    for (Change change : world.history().changes) {
+      var saved = change.saved();
+      if (saved != null && saved.endedMs() + DENY_MS <= byMs) {
+        due = Math.max(due, saved.value().index());
       }
     }
     return due;
@@ -62,5 +92,25 @@ final class Truth {
   long bindingIndex(Attempt<?> attempt, long decidedByMs) {
     Region region = attempt.server().region();
     return Math.max(attempt.markIndex(), dueIndex(region, attempt.beganMs(), decidedByMs));
+  }
+
+  /** A second member that goes bad before the first has had time to recover makes two. */
+  private boolean hasAtMostOneBadMember() {
+    long nowMs = world.scheduler().nowMs();
+    List<Node> bad = nodes.stream().filter(this::isBad).toList();
+    boolean follows =
+        bad.size() == 1
+            && bad.getFirst() != lastBad
+            && peace.lastHeldFor(RECOVERY_MS, nowMs) < nowMs - Checker.SAMPLING_MS;
+    lastBad = bad.isEmpty() ? lastBad : bad.getFirst();
+    return bad.size() <= 1
+        && !follows
+        && bad.stream().allMatch(Member.class::isInstance)
+        && regions.stream().allMatch(Conditions::hasClearPaths);
+  }
+
+  private boolean isBad(Node node) {
+    return !node.isReady()
+        || (node instanceof Member && node.process().wallMs() != world.scheduler().wallMs());
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import latchkey.consensus.Position;
 import latchkey.consensus.raft.Timing;
 import latchkey.simulation.Tally;
@@ -34,7 +33,6 @@ public final class Group {
 
   private final Map<Position, Long> states = new HashMap<>();
   private long committedIndex;
-  private Consumer<byte[]> onCommit = _ -> {};
 
   public Group(Network network, List<String> members, Timing timing, Tally tally) {
     this.network = network;
@@ -43,11 +41,6 @@ public final class Group {
     this.tally = tally;
     freezePeriod = (int) network.scheduler().between(30, 300);
     lingerMs = network.scheduler().between(timing.electionMs(), 5000);
-  }
-
-  /** Shows each entry's data when the first member applies it. */
-  public void onCommit(Consumer<byte[]> watcher) {
-    onCommit = watcher;
   }
 
   /** An operator has accepted the loss of whatever this disk lacks. */
@@ -79,9 +72,7 @@ public final class Group {
     long term = committedTerms.floorEntry(position.index()).getValue();
     if (position.index() > committedIndex) {
       committedIndex = position.index();
-      if (data != null) {
-        onCommit.accept(data);
-      }
+      if (data != null) {}
       if (position.term() != term) {
         committedTerms.put(committedIndex, position.term());
       }

@@ -106,6 +106,10 @@ public final class Machine {
     cpuShare = share;
   }
 
+  public boolean isStarved() {
+    return cpuShare < 1;
+  }
+
   /** How long it is until its process may run again. */
   long starvedForMs() {
     if (cpuShare == 1) {

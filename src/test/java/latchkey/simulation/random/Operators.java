@@ -15,28 +15,27 @@ import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Population;
+import latchkey.wire.Level;
 
 /** Admins who revoke what is in use, lock and unlock, and send floods and bulk changes. */
 final class Operators {
-  /** Devices of the one platform that is left stay unmarked, to show that everything serves. */
-  static final List<Platform> MARKABLE = List.of(Platform.IOS, Platform.NXOS, Platform.IOSXR);
-
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Stage stage;
   private final Scheduler chance;
-  private final Users users;
   private final Checker checker;
 
-  Operators(Stage stage, Users users, Checker checker) {
+  Operators(Stage stage, Checker checker) {
     this.stage = stage;
-    this.users = users;
     this.checker = checker;
     chance = stage.chance;
   }
 
   void start() {
     stage.repeat(chance.between(1500, 5000), () -> mark(() -> {}));
+    if (!stage.isUpgraded()) {
+      stage.later(chance.between(3000, 45_000), this::upgrade);
+    }
     if (chance.oneIn(8)) {
       stage.repeat(20_000, this::flood);
     }
@@ -45,12 +44,14 @@ final class Operators {
     }
   }
 
-  /** Marks something behind a recent shell, and goes on if that is saved. */
+  /** Marks something behind a shell, mostly a recent one, and goes on if that is saved. */
   void mark(Runnable onceSaved) {
-    if (users.opened().isEmpty()) {
+    if (stage.opened.isEmpty()) {
       return;
     }
-    Subject subject = subjectBehind(stage.recent(users.opened(), 12).mint());
+    Subject subject =
+        subjectBehind(
+            stage.recent(stage.opened, chance.oneIn(3) ? stage.opened.size() : 12).mint());
     boolean lock =
         !subject.kind().isCredential() && !chance.oneIn(subject.kind() == Subject.Kind.KEY ? 8 : 2);
     var mark = new Mark(lock ? Mark.Kind.LOCK : Mark.Kind.REVOKE, subject, 0);
@@ -79,6 +80,16 @@ final class Operators {
     };
   }
 
+  /** Tries until every server has the newest level. */
+  private void upgrade() {
+    if (stage.world.servers().stream().allMatch(it -> it.view().level() == Level.NEWEST)) {
+      stage.tell("every server has the newest level");
+      stage.history.upgradedMs = chance.nowMs();
+    } else {
+      stage.anyServer().upgrade().then(Stage.PATIENCE_MS, () -> stage.later(200, this::upgrade));
+    }
+  }
+
   private void flood() {
     List<Mark> marks =
         Stream.generate(chance.random()::nextLong)
@@ -98,7 +109,7 @@ final class Operators {
   }
 
   /** Asks again, anywhere, while the outcome is unknown. */
-  private void send(Change change, Runnable onceSaved) {
+  void send(Change change, Runnable onceSaved) {
     var attempt = change.sendTo(stage.anyServer());
     attempt.then(
         3 * Stage.PATIENCE_MS,

@@ -5,6 +5,7 @@ import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Region.WEST;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,7 +19,9 @@ import latchkey.simulation.check.Canaries;
 import latchkey.simulation.check.Checker;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
@@ -27,11 +30,13 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.tacacs.Caller;
 
 /** One seed: its settings, its traffic and faults, the recovery, and every check. */
 public final class RandomRun {
   private static final long FAULTS_MS = 60_000;
   private static final long RECOVERY_MS = 20_000;
+  private static final long QUIET_MS = 10_000;
 
   /** These are short enough for tokens, logins and marks all to expire within a run. */
   private static final Map<String, String> SHORT_LIVES =
@@ -45,40 +50,56 @@ public final class RandomRun {
   private final Tally tally = new Tally();
   private final List<String> story = new ArrayList<>();
   private final Scheduler chance;
-
-  /** Short lifetimes on shared lines. */
-  private final boolean crowded;
+  private World world;
 
   public RandomRun(long seed) {
     chance = new Scheduler(seed);
-    crowded = seed % 10 == 0;
   }
 
   /** Throws an {@link AssertionError} at the first invariant that fails. */
   public RandomRun run() {
     var settings = new TreeMap<String, String>();
     settings.put("snapshot_interval", chance.between(1, 30) + "s");
-    boolean shortLives = chance.oneIn(10) || crowded;
+    boolean shortLives = chance.oneIn(4);
+    boolean stalls = !shortLives && chance.oneIn(8);
     if (shortLives) {
       settings.putAll(SHORT_LIVES);
+      if (chance.oneIn(2)) {
+        settings.put("remembered_shells", Long.toString(chance.between(1, 30)));
+      }
     } else if (chance.oneIn(2)) {
       settings.put("staleness_ceiling", chance.between(5, 30) + "s");
     }
-    var world = new World(chance, Settings.parse(settings), tally);
+    world = new World(chance, Settings.parse(settings), tally);
     story.add(settings + " " + world.layout());
+    if (!shortLives && !stalls && chance.oneIn(6)) {
+      story.add("founded at the first feature level");
+      world.foundAtTheFirstLevel();
+      world.history().upgradedMs = Long.MAX_VALUE;
+    }
     world.boot();
 
     var checker = new Checker(world);
-    var stage = new Stage(world, shortLives ? 5 * FAULTS_MS / 2 : FAULTS_MS, story);
-    var users = new Users(stage, crowded);
-    var operators = new Operators(stage, users, checker);
-    users.start();
+    var stage = new Stage(world, shortLives || stalls ? 5 * FAULTS_MS / 2 : FAULTS_MS, story);
+    List<Terminals> boxes = Terminals.some(stage);
+    var operators = new Operators(stage, checker);
+    new Users(stage, boxes).start();
     operators.start();
-    startFaults(stage, operators);
+    new Closers(stage, boxes).start();
+    new Movers(stage, boxes, operators).start();
+    if (stalls) {
+      new Stalls(stage).start();
+    }
+    if (!stalls && chance.oneIn(6)) {
+      takeTurnsAtBeingBad(stage, new NodeFaults(stage, operators), QUIET_MS);
+    } else {
+      startFaults(stage, operators);
+    }
     chance.runUntil(stage::isOver, Long.MAX_VALUE / 2);
 
     stage.tell("the faults end");
-    recover(world);
+    recover();
+    tempt(boxes);
     checker.checkHistory();
     return this;
   }
@@ -106,8 +127,19 @@ public final class RandomRun {
     stage.repeat(chance.between(700, 10_000), () -> chance.oneOf(drawn).run());
   }
 
+  /** P12: nothing else goes wrong, and each member recovers before the next goes bad. */
+  private void takeTurnsAtBeingBad(Stage stage, NodeFaults faults, long delayMs) {
+    stage.later(
+        delayMs,
+        () -> {
+          long forMs = chance.between(500, 20_000);
+          faults.makeOneMemberBad(forMs);
+          takeTurnsAtBeingBad(stage, faults, forMs + QUIET_MS);
+        });
+  }
+
   /** Once faults end, every outcome becomes known, and every server serves every region. */
-  private void recover(World world) {
+  private void recover() {
     chance.runFor(1);
     List<Node> nodes = world.nodes();
     boolean ready =
@@ -125,11 +157,42 @@ public final class RandomRun {
       }
     }
     for (Region region : Region.ALL) {
-      expectService(world, region);
+      expectService(region);
     }
   }
 
-  private void expectService(World world, Region region) {
+  /**
+   * Each job logs in once more at each box, and then every shell that is still open tries again.
+   */
+  private void tempt(List<Terminals> boxes) {
+    History history = world.history();
+    Server server = chance.oneOf(world.servers());
+    var signIns = Population.JOBS.stream().map(job -> history.signIn(server, job)).toList();
+    var mints = new LinkedHashMap<History.Mint, Box>();
+    for (Attempt<SignedIn> signIn : signIns) {
+      if (signIn.await().isYes()) {
+        boxes.forEach(
+            at -> mints.put(history.mint(server, signIn.value(), at.box.record()), at.box));
+      }
+    }
+    var logins = new ArrayList<Attempt<?>>();
+    mints.forEach(
+        (mint, box) -> {
+          if (mint.attempt().await().isYes()) {
+            String port = "last-" + history.nextNumber();
+            var caller = new Caller(mint.attempt().value().user(), port, Client.JUMP_HOST);
+            logins.add(history.shell(server, mint, box, caller).redeemAt(server));
+          }
+        });
+    logins.forEach(Attempt::await);
+    boxes.stream()
+        .flatMap(at -> at.openShells().stream())
+        .map(shell -> shell.runAt(chance.oneOf(world.servers()), "show version"))
+        .toList()
+        .forEach(Attempt::await);
+  }
+
+  private void expectService(Region region) {
     History history = world.history();
     Server first = world.region(region).server();
     expectYes(history.signIn(first, world.code(Population.onCall(region), 0)));

@@ -1,11 +1,13 @@
 package latchkey.simulation.random;
 
+import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.Device;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
 /** What the traffic and the faults of one run share: the world, the end, and the story so far. */
@@ -16,6 +18,9 @@ final class Stage {
   final World world;
   final Scheduler chance;
   final History history;
+
+  /** Every shell that has opened, oldest first. */
+  final List<Shell> opened = new ArrayList<>();
 
   private final List<String> story;
   private final long endMs;
@@ -66,6 +71,14 @@ final class Stage {
   /** One of the last few. */
   <T> T recent(List<T> all, int few) {
     return chance.oneOf(all.subList(Math.max(0, all.size() - few), all.size()));
+  }
+
+  /**
+   * Until then shells follow the previous release's rules, which hold only for boxes that stay
+   * where they are, use a port once, open one shell on a login and send each record at once.
+   */
+  boolean isUpgraded() {
+    return history.upgradedMs <= chance.nowMs();
   }
 
   void tell(String event) {

@@ -4,23 +4,16 @@ import static latchkey.simulation.world.Population.ENGINEERS;
 import static latchkey.simulation.world.Population.JOBS;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import latchkey.model.Device;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.machine.Scheduler;
-import latchkey.simulation.world.Accounting;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
-import latchkey.simulation.world.Population;
-import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
-import latchkey.simulation.world.Shell;
 
-/** Engineers and jobs who sign in, devices that resend, and thieves who replay codes and tokens. */
+/** Engineers and jobs who sign in and log in, and thieves who replay codes and tokens. */
 final class Users {
   private static final int FAR_OFF_STEPS = 1000;
   private static final int TRIES = 4;
@@ -28,36 +21,23 @@ final class Users {
   private final Stage stage;
   private final Scheduler chance;
   private final History history;
-  private final boolean crowded;
-  private final boolean sharesLines;
-  private final Map<String, Accounting> accounting = new HashMap<>();
+  private final List<Terminals> boxes;
   private final List<SignedIn> signIns = new ArrayList<>();
-  private final List<Shell> opened = new ArrayList<>();
-  private final List<Shell> typing = new ArrayList<>();
-  private final Set<String> busyPorts = new HashSet<>();
 
-  /**
-   * @param crowded shells share lines even if they outlive their logins, and devices' records
-   *     differ
-   */
-  Users(Stage stage, boolean crowded) {
-    this.crowded = crowded;
+  Users(Stage stage, List<Terminals> boxes) {
     this.stage = stage;
+    this.boxes = boxes;
     chance = stage.chance;
     history = stage.history;
-    sharesLines = crowded || stage.world.settings().loginLifetime().toHours() > 0;
   }
 
+  /** The fewer the jobs, the more often a login lands on the line of an earlier one. */
   void start() {
-    stage.repeat(900, () -> keep(history.signIn(stage.anyServer(), chance.oneOf(JOBS)), () -> {}));
+    List<String> jobs = JOBS.subList(0, chance.random().nextInt(JOBS.size()) + 1);
+    stage.repeat(900, () -> keep(history.signIn(stage.anyServer(), chance.oneOf(jobs)), () -> {}));
     stage.repeat(3000, this::typeACode);
-    stage.repeat(400, this::mint);
+    stage.repeat(chance.between(300, 1200), this::mint);
     stage.repeat(10_000, this::stampede);
-  }
-
-  /** Every shell that has opened, oldest first. */
-  List<Shell> opened() {
-    return opened;
   }
 
   private void typeACode() {
@@ -93,111 +73,41 @@ final class Users {
   }
 
   private void mint() {
-    if (signIns.isEmpty()) {
-      return;
+    Terminals at = chance.oneOf(boxes);
+    if (!signIns.isEmpty()) {
+      logIn(stage.recent(signIns, chance.oneIn(8) ? signIns.size() : 5), at);
     }
-    Device device = Population.device(chance.oneOf(Region.ALL), chance.oneOf(Operators.MARKABLE));
-    SignedIn signedIn = stage.recent(signIns, chance.oneIn(8) ? signIns.size() : 5);
+  }
+
+  private void logIn(SignedIn signedIn, Terminals at) {
+    Device device = at.box.record();
     History.Mint mint = history.mint(stage.serverFor(device), signedIn, device);
     mint.attempt()
         .then(
             Stage.PATIENCE_MS,
             () -> {
               if (mint.attempt().outcome().isYes()) {
-                type(mint);
+                type(mint, at);
               }
             });
   }
 
-  /** A port takes its tokens in the order of their minting, as one person's terminal does. */
-  private void type(History.Mint mint) {
-    if (chance.oneIn(5)) {
-      stage.later(chance.between(100, 30_000), () -> typeElsewhere(mint));
-      return;
+  /**
+   * Some tokens wait before they are typed, and some clients ignore the name that came with one.
+   */
+  private void type(History.Mint mint, Terminals at) {
+    String name = chance.oneIn(8) ? mint.signIn().principal() : mint.attempt().value().user();
+    String from = chance.oneIn(8) ? "desk" : Client.JUMP_HOST;
+    long waitMs = chance.oneIn(5) ? chance.between(100, 65_000) : 0;
+    stage.later(waitMs, () -> at.connect(mint, name, from));
+    if (chance.oneIn(4)) {
+      stage.later(chance.between(1, 30_000) - 1, () -> at.connect(mint, name, "thief"));
     }
-    String port = freePort(mint.device());
-    String address = sharesLines ? "jump-host" : "desk-" + history.nextNumber();
-    Shell shell = history.shell(stage.serverFor(mint.device()), mint, port, address);
-    if (crowded) {
-      shell.setAccounting(
-          accounting.computeIfAbsent(
-              mint.device().name(), _ -> chance.oneOf(List.of(Accounting.values()))));
-    }
-    redeem(shell, TRIES);
-    if (chance.oneIn(3)) {
-      stage.later(chance.between(1, 30_000) - 1, () -> typeElsewhere(mint));
-    }
-  }
-
-  private void typeElsewhere(History.Mint mint) {
-    String place = "elsewhere-" + history.nextNumber();
-    redeem(history.shell(stage.anyServer(), mint, place, place), TRIES);
-  }
-
-  private void redeem(Shell shell, int tries) {
-    var copy = shell.redeemAt(stage.serverFor(shell.mint().device()));
-    if (chance.oneIn(2)) {
-      stage.later(chance.between(1, 58_000) - 1, () -> shell.redeemAt(stage.anyServer()));
-    }
-    copy.then(
-        Stage.PATIENCE_MS,
-        () -> {
-          if (copy.outcome().isYes()) {
-            opened.add(shell);
-            typing.add(shell);
-            shell.startAt(stage.serverFor(shell.mint().device()));
-            run(shell, (int) chance.between(2, 60));
-          } else if (!copy.outcome().isDecided() && tries > 1) {
-            stage.later(0, () -> redeem(shell, tries - 1));
-          } else {
-            if (copy.outcome().isDecided()) {
-              stage.later(chance.between(1000, 58_000), () -> shell.redeemAt(stage.anyServer()));
-            }
-            release(shell);
-          }
-        });
-  }
-
-  /** A shell goes on typing after a denial, and some never send a stop record. */
-  private void run(Shell shell, int commands) {
-    if (commands > 0) {
-      shell.runAt(stage.serverFor(shell.mint().device()), "show version");
-      stage.later(chance.between(50, 3000), () -> run(shell, commands - 1));
-      return;
-    }
-    typing.remove(shell);
-    if (!chance.oneIn(6)) {
-      stop(shell, TRIES);
-    }
-    release(shell);
   }
 
   /** As when every device fails over to one server, which then reads many lines at once. */
   private void stampede() {
     Server server = stage.anyServer();
-    typing.forEach(shell -> shell.runAt(server, "show version"));
-  }
-
-  private void stop(Shell shell, int tries) {
-    var stop = shell.stopAt(stage.serverFor(shell.mint().device()));
-    stop.then(
-        Stage.PATIENCE_MS,
-        () -> {
-          if (tries > 1 && (!stop.outcome().isYes() || chance.oneIn(4))) {
-            stage.later(chance.between(1, 3000), () -> stop(shell, tries - 1));
-          }
-        });
-  }
-
-  private String freePort(Device device) {
-    int number = 0;
-    while (!busyPorts.add(device.name() + " tty" + number)) {
-      number++;
-    }
-    return "tty" + number;
-  }
-
-  private void release(Shell shell) {
-    busyPorts.remove(shell.mint().device().name() + " " + shell.asker().port());
+    boxes.forEach(at -> at.openShells().forEach(shell -> shell.runAt(server, "show version")));
   }
 }

@@ -11,6 +11,7 @@ public final class Attempt<T> {
   private final Server server;
   private final Scheduler scheduler;
   private final List<Runnable> waiting = new ArrayList<>(1);
+  private final long sentMs;
   private long beganMs;
   private long endedMs = Long.MAX_VALUE;
   private long markIndex = -1;
@@ -20,11 +21,16 @@ public final class Attempt<T> {
   Attempt(Server server) {
     this.server = server;
     scheduler = server.world.scheduler();
-    beganMs = scheduler.nowMs();
+    sentMs = scheduler.nowMs();
+    beganMs = sentMs;
   }
 
   public Server server() {
     return server;
+  }
+
+  public long sentMs() {
+    return sentMs;
   }
 
   /** When the server took it up. */

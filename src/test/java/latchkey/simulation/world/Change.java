@@ -48,10 +48,14 @@ public final class Change {
     return saved().value().index();
   }
 
-  /** Whether the caller was told that it has not applied and never will. */
+  /**
+   * Whether the caller was told that it has not applied and never will. A conflict leaves the id of
+   * a change with edits unused, so that another attempt may still be saved.
+   */
   public boolean isRefused() {
-    return attempts.stream().anyMatch(attempt -> attempt.outcome() == Outcome.CONFLICT)
-        || attempts.stream().allMatch(attempt -> attempt.outcome() == Outcome.NO_MAJORITY);
+    List<Outcome> outcomes = attempts.stream().map(Attempt::outcome).toList();
+    return (edits.isEmpty() && outcomes.contains(Outcome.CONFLICT))
+        || List.of(Outcome.CONFLICT, Outcome.NO_MAJORITY).containsAll(outcomes);
   }
 
   public long firstSentMs() {

@@ -1,19 +1,17 @@
 package latchkey.simulation.world;
 
 import java.util.List;
-import latchkey.consensus.Done;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
 import latchkey.server.SignIns.SignedIn;
-import latchkey.store.StoreClient;
-import latchkey.store.StoreCommand;
-import latchkey.store.shells.Scope;
-import latchkey.store.shells.Seen;
+import latchkey.tacacs.Caller;
 
 /** What a scenario does through one server. Each call lets the world run until its answer. */
 public record Client(World world, Server server) {
+  public static final String JUMP_HOST = "jump-host";
+
   /** A job with its key, or an engineer with the present code. It must succeed. */
   public SignedIn signIn(String principal) {
     return attemptSignIn(principal).awaitYes();
@@ -37,14 +35,26 @@ public record Client(World world, Server server) {
   }
 
   public Shell connect(SignedIn signedIn, Device device, String port) {
+    return connect(signedIn, device, world.history().box(device), port);
+  }
+
+  public Shell connect(SignedIn signedIn, Device device, Box box, String port) {
+    History.Mint mint = world.history().mint(server, signedIn, device);
+    var caller = new Caller(mint.attempt().awaitYes().user(), port, JUMP_HOST);
+    return world.history().shell(server, mint, box, caller);
+  }
+
+  /** As a client that ignores the mint's user name. */
+  public Shell connectAs(String name, SignedIn signedIn, Device device) {
     History.Mint mint = world.history().mint(server, signedIn, device);
     mint.attempt().awaitYes();
-    return world.history().shell(server, mint, port, "jump-host");
+    var caller = new Caller(name, "tty" + world.history().nextNumber(), JUMP_HOST);
+    return world.history().shell(server, mint, world.history().box(device), caller);
   }
 
   /** Types a token that was typed before, on the same line, which makes a new request. */
   public Shell reuse(Shell first) {
-    return world.history().shell(server, first.mint(), first.asker().port(), "jump-host");
+    return world.history().shell(server, first.mint(), first.login().box(), first.login().caller());
   }
 
   /** Everything from the sign-in to an open shell. It must succeed. */
@@ -58,7 +68,7 @@ public record Client(World world, Server server) {
 
   public Shell open(Shell shell) {
     shell.redeemAt(server).awaitYes();
-    shell.startAt(server);
+    shell.startAt(server).await();
     return shell;
   }
 
@@ -70,15 +80,11 @@ public record Client(World world, Server server) {
     return shell.runAt(server, command).await();
   }
 
-  /** An operator vouches to the home shard that no shell is left on this one's line. */
+  /** An admin lists this shell's line, and vouches that no shell is left on it. */
   public Outcome closeLineOf(Shell shell) {
-    var home = new StoreClient(server.around(), world.layout().homeOf(shell.mint().device()));
-    var close =
-        new StoreCommand.Close(
-            shell.asker().line(), Scope.LINE, Seen.everythingBefore(Long.MAX_VALUE));
-    return server
-        .ask(_ -> home.decide(0, () -> close, Done.class, 2000), _ -> Outcome.DONE)
-        .await();
+    Listing listing = Listing.of(shell.login(), server);
+    listing.attempt().awaitYes();
+    return listing.closeAt(server).await();
   }
 
   public Outcome revoke(String principal) {

@@ -3,16 +3,17 @@ package latchkey.simulation.world;
 import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.SIGNED_IN;
 
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.model.Prefix;
 import latchkey.model.SignIn;
-import latchkey.server.Asker;
 import latchkey.server.Mints.MintedToken;
 import latchkey.server.SignIns.SignedIn;
-import latchkey.wire.Level;
+import latchkey.tacacs.Caller;
 
 /** Makes clients' requests without waiting for them, and remembers each for the checks. */
 public final class History {
@@ -28,11 +29,20 @@ public final class History {
   /** A request for a token. */
   public record Mint(SignIn signIn, Device device, Attempt<MintedToken> attempt) {}
 
+  /** An admin's close of the line on which this login was, as a listing from this time had it. */
+  public record Close(Login seen, long listedMs, Attempt<?> attempt) {}
+
   public final List<KeySignIn> keySignIns = new ArrayList<>();
   public final List<CodeSignIn> codeSignIns = new ArrayList<>();
   public final List<Mint> mints = new ArrayList<>();
-  public final List<Shell> shells = new ArrayList<>();
+  public final List<Box> boxes = new ArrayList<>();
+  public final List<Login> logins = new ArrayList<>();
+  public final List<Close> closes = new ArrayList<>();
+  public final List<Move> moves = new ArrayList<>();
   public final List<Change> changes = new ArrayList<>();
+
+  /** From when every server had the level at which shells are counted on evidence. */
+  public long upgradedMs;
 
   private long lastNumber;
 
@@ -72,19 +82,43 @@ public final class History {
     return mints.getLast();
   }
 
-  /** A new request to redeem the token, which goes to this server unless told otherwise. */
+  /** The box at the record's own address. */
+  public Box box(Device record) {
+    return box(record, 0);
+  }
+
+  /** The box at this distance from the first address of the record's network. */
+  public Box box(Device record, int host) {
+    InetAddress address = Prefix.ofIpv4((int) record.prefix().low() + host).firstAddress();
+    for (Box box : boxes) {
+      if (box.address().equals(address)) {
+        return box;
+      }
+    }
+    boxes.add(new Box(record, address));
+    return boxes.getLast();
+  }
+
+  /** Types the token at its record's box, under the name that the mint gave. */
   public Shell shell(Server server, Mint mint, String port, String remoteAddress) {
-    var asker =
-        Asker.of(
-            Level.NEWEST,
-            mint.device(),
-            mint.device().prefix(),
-            mint.signIn().principal(),
-            port,
-            remoteAddress,
-            false);
-    shells.add(new Shell(server, mint, asker, nextNumber()));
-    return shells.getLast();
+    var caller = new Caller(mint.attempt().value().user(), port, remoteAddress);
+    return shell(server, mint, box(mint.device()), caller);
+  }
+
+  /** A new request to redeem the token, which goes to this server unless told otherwise. */
+  public Shell shell(Server server, Mint mint, Box box, Caller caller) {
+    logins.add(new Login(mint, box, caller, nextNumber()));
+    return new Shell(server, logins.getLast());
+  }
+
+  /** The boxes must still have their old records. */
+  public Move move(Move.Kind kind, Change change, List<Box> moved) {
+    moves.add(new Move(kind, change, moved));
+    return moves.getLast();
+  }
+
+  boolean hasMoved(Box box) {
+    return moves.stream().anyMatch(move -> move.boxes.contains(box));
   }
 
   public Change marks(List<Mark> marks) {

@@ -53,7 +53,7 @@ public final class Member extends Node {
     override = null;
     var service =
         shard == null
-            ? DirectoryMember.start(around, log, Population.ADMIN)
+            ? DirectoryMember.start(around, log, Population.ADMIN, world.firstLevel())
             : StoreMember.start(around, shard, log);
     process().serve(service);
     Link direct = (_, _, request, _) -> service.handle(around.self(), request);

@@ -37,6 +37,9 @@ public enum Outcome {
   NO_MAJORITY,
   UNKNOWN_OUTCOME,
 
+  /** The server has no record for the box, and so no secret with which to answer it. */
+  UNKNOWN_BOX,
+
   /** The server is down, died before it answered, or has not answered yet. */
   NO_ANSWER;
 

@@ -29,6 +29,9 @@ import org.bouncycastle.crypto.params.Argon2Parameters;
 public final class Population {
   public static final Keyring KEYRING = Keyring.generate(new SplittableRandom(0));
 
+  private static final Bytes DEVICE_SECRET =
+      KEYRING.seal(Keyring.Purpose.DEVICE_SECRET, "shared secret".getBytes(UTF_8));
+
   public static final String ALICE = "alice";
   public static final String BOB = "bob";
   public static final String BACKUP = "backup";
@@ -50,6 +53,9 @@ public final class Population {
   public static final List<Platform> PLATFORMS =
       List.of(Platform.IOS, Platform.NXOS, Platform.IOSXR, Platform.EOS);
 
+  /** How the address of each {@link #network} begins. */
+  public static final String NETWORKS = "10.0.";
+
   public static final Grant GRANT = new Grant("everyone", List.of("*"), List.of("*"), "operator");
 
   static final Account ADMIN = job("admin", true);
@@ -63,21 +69,31 @@ public final class Population {
   private Population() {}
 
   public static Device device(Region region, Platform platform) {
-    return device(region.label() + "-" + platform.label(), region, platform, 16);
+    String name = region.label() + "-" + platform.label();
+    return device(name, Prefix.ofIpv4(name.hashCode()), region, platform);
+  }
+
+  /** One record for all the boxes of a network. */
+  public static Device network(Region region, Platform platform) {
+    String name = region.label() + "-" + platform.label() + "-ring";
+    int number = region.number() * PLATFORMS.size() + PLATFORMS.indexOf(platform);
+    return device(name, Prefix.parse(NETWORKS + number + ".0/24"), region, platform);
+  }
+
+  public static Device device(String name, Prefix address, Region region, Platform platform) {
+    return device(name, address, region, platform, DEVICE_SECRET);
   }
 
   /** A secret of this size lets a test make a change as large as it needs. */
   public static Device device(String name, Region region, Platform platform, int secretBytes) {
+    var padding = new Bytes(new byte[secretBytes]);
+    return device(name, Prefix.ofIpv4(name.hashCode()), region, platform, padding);
+  }
+
+  private static Device device(
+      String name, Prefix address, Region region, Platform platform, Bytes secret) {
     return new Device(
-        name,
-        Prefix.ofIpv4(name.hashCode()),
-        platform,
-        region.label(),
-        List.of(),
-        List.of(new Bytes(new byte[secretBytes])),
-        false,
-        0,
-        false);
+        name, address, platform, region.label(), List.of(), List.of(secret), false, 0, false);
   }
 
   /** An engineer whom random runs leave alone, like {@link #MONITOR}. */
@@ -104,6 +120,8 @@ public final class Population {
     for (Region region : Region.ALL) {
       edits.addAll(engineer(onCall(region)).edits());
       PLATFORMS.forEach(platform -> edits.add(new Edit.PutDevice(device(region, platform))));
+      edits.add(new Edit.PutDevice(network(region, Platform.IOS)));
+      edits.add(new Edit.PutDevice(network(region, Platform.NXOS)));
     }
     return edits;
   }

@@ -2,7 +2,9 @@ package latchkey.simulation.world;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.net.InetAddress;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -10,16 +12,29 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import latchkey.consensus.Surroundings;
+import latchkey.directory.DirectoryClient;
+import latchkey.directory.Saved;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.link.Identity;
+import latchkey.model.Device;
+import latchkey.model.Prefix;
 import latchkey.model.Refused;
+import latchkey.model.SignIn;
 import latchkey.runtime.Metrics;
 import latchkey.server.Arrival;
+import latchkey.server.Asker;
 import latchkey.server.Broker;
+import latchkey.server.device.TacacsPort;
 import latchkey.server.snapshot.MemoryStorage;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
+import latchkey.tacacs.AccountingReply;
+import latchkey.tacacs.AccountingRequest;
+import latchkey.tacacs.Arguments;
+import latchkey.tacacs.Caller;
+import latchkey.tacacs.Clients;
+import latchkey.wire.Level;
 
 /** A real broker, with its snapshots in memory. */
 public final class Server extends Node {
@@ -29,6 +44,7 @@ public final class Server extends Node {
   private final Set<Attempt<?>> unanswered = new LinkedHashSet<>();
   private Consumer<Server> afterEachStep = _ -> {};
   private Broker broker;
+  private Clients tacacs;
   private long runs;
 
   Server(World world, String id, Region region) {
@@ -52,6 +68,7 @@ public final class Server extends Node {
             mirror,
             otherThread,
             () -> true);
+    tacacs = TacacsPort.of(broker);
     process().afterEachStep(() -> afterEachStep.accept(this));
   }
 
@@ -88,6 +105,14 @@ public final class Server extends Node {
     return broker.view();
   }
 
+  /** Commits the newest feature level, without first asking whether every process is up. */
+  public Attempt<Saved> upgrade() {
+    SignIn admin = SignIn.verify(Population.ADMIN_CREDENTIAL, Population.KEYRING).orElseThrow();
+    return ask(
+        _ -> new DirectoryClient(around().sendingAt(Level.NEWEST)).raise(admin, Level.NEWEST),
+        _ -> Outcome.SAVED);
+  }
+
   /** As {@link #ask}, and the server can tell how long the request waited, as its listener can. */
   <T> Attempt<T> askDated(
       BiFunction<Broker, Arrival, CompletableFuture<T>> request, Function<T, Outcome> outcomeOf) {
@@ -98,6 +123,55 @@ public final class Server extends Node {
           return request.apply(broker, broker.arrivals().of(waitedMs, () -> waitedMs > STALL_MS));
         },
         outcomeOf);
+  }
+
+  /**
+   * Asks by the record that the server's own view has for the box. A server with no inventory yet
+   * has no port open, and is asked all the same, unless the box has been moved.
+   */
+  <T> Attempt<T> ask(
+      Box box,
+      InetAddress source,
+      Caller caller,
+      BiFunction<Broker, Asker, CompletableFuture<T>> request,
+      Function<T, Outcome> outcomeOf) {
+    return ask(
+        _ -> {
+          boolean isBlank =
+              view().index() < world.populatedIndex() && !world.history().hasMoved(box);
+          int level = isBlank ? world.firstLevel() : view().level();
+          Device record = isBlank ? box.record() : view().estate().deviceAt(Prefix.of(source));
+          return record == null
+              ? completedFuture(null)
+              : request.apply(
+                  broker,
+                  Asker.of(
+                      level,
+                      record,
+                      Prefix.of(source),
+                      caller.user(),
+                      caller.port(),
+                      caller.remoteAddress(),
+                      false));
+        },
+        value -> value == null ? Outcome.UNKNOWN_BOX : outcomeOf.apply(value));
+  }
+
+  /** Sends an accounting record, which the real TACACS+ code reads. */
+  Attempt<AccountingReply> account(Box box, int flags, Caller caller, List<String> arguments) {
+    InetAddress source = box.address();
+    var record = new AccountingRequest(flags, caller, new Arguments(arguments));
+    return ask(
+        _ -> {
+          var device = tacacs.at(source);
+          return device == null ? completedFuture(null) : device.account(record);
+        },
+        reply ->
+            reply == null
+                ? Outcome.UNKNOWN_BOX
+                : reply.status() == AccountingReply.Status.SUCCESS
+                    ? Outcome.DONE
+                    : Outcome.NO_STORE);
   }
 
   /** The request waits while the server is paused. It is made even before the ports would open. */

@@ -1,138 +1,162 @@
 package latchkey.simulation.world;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static latchkey.tacacs.AccountingRequest.START;
+import static latchkey.tacacs.AccountingRequest.STOP;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
-import latchkey.consensus.Done;
-import latchkey.model.DeviceTimes;
-import latchkey.server.Asker;
 import latchkey.server.Authorization;
-import latchkey.server.ShellRecord;
 import latchkey.store.Redemption;
 
-/** One request of a device to redeem a token, its copies, and the shell that it may open. */
+/** A shell that a login may open: when it really was open, and all that its box sent about it. */
 public final class Shell {
-  public final List<Attempt<Redemption>> copies = new ArrayList<>();
+  public static final long NEVER = Long.MAX_VALUE;
+
+  public final List<Attempt<Authorization>> execs = new ArrayList<>();
   public final List<Attempt<Authorization>> commands = new ArrayList<>();
-  public final List<Attempt<Done>> stops = new ArrayList<>();
+  public final List<Attempt<?>> starts = new ArrayList<>();
+  public final List<Attempt<?>> stops = new ArrayList<>();
 
   private final Server usual;
-  private final History.Mint mint;
-  private final Asker asker;
-  private final String task;
-  private long startedMs;
-  private long stoppedMs = Long.MAX_VALUE;
-  private Accounting accounting = Accounting.STARTS_AND_ELAPSED;
+  private final World world;
+  private final Login login;
+  private String task;
+  private long openedMs = NEVER;
+  private long closedMs = NEVER;
+  private long openedSeconds;
+  private long closedSeconds;
 
-  Shell(Server usual, History.Mint mint, Asker asker, long number) {
+  Shell(Server usual, Login login) {
     this.usual = usual;
-    this.mint = mint;
-    this.asker = asker;
-    task = Long.toString(number);
+    this.login = login;
+    world = usual.world;
+    task = Long.toString(world.history().nextNumber());
+    login.shells.add(this);
+  }
+
+  public Login login() {
+    return login;
   }
 
   public History.Mint mint() {
-    return mint;
+    return login.mint();
   }
 
-  public Asker asker() {
-    return asker;
+  /** The user name that was typed. */
+  public String name() {
+    return login.caller().user();
   }
 
-  public Accounting accounting() {
-    return accounting;
-  }
-
-  public void setAccounting(Accounting accounting) {
-    this.accounting = accounting;
-  }
-
-  public long startedMs() {
-    return startedMs;
-  }
-
-  /** When its first stop record was sent, if ever. */
-  public long stoppedMs() {
-    return stoppedMs;
-  }
-
-  String task() {
+  /** Unlike every other shell's, unless it has been set. */
+  public String task() {
     return task;
   }
 
-  /** The copy whose decision was heard first, or null. */
-  public Attempt<Redemption> firstDecided() {
-    return copies.stream()
-        .filter(copy -> copy.outcome().isDecided())
-        .min(Comparator.comparingLong(Attempt::endedMs))
-        .orElse(null);
+  public void setTask(String task) {
+    this.task = task;
   }
 
-  /** Nothing was decided before this. */
-  public long firstSentMs() {
-    return copies.stream().mapToLong(Attempt::beganMs).min().orElse(Long.MAX_VALUE);
+  public long openedMs() {
+    return openedMs;
+  }
+
+  /** When it ended, or its box gave up opening it. */
+  public long closedMs() {
+    return closedMs;
+  }
+
+  /** By its box's clock. */
+  public long openedSeconds() {
+    return openedSeconds;
+  }
+
+  public long closedSeconds() {
+    return closedSeconds;
+  }
+
+  /** One more channel of the same connection, which has yet to open. */
+  public Shell another() {
+    return new Shell(usual, login);
+  }
+
+  /** The box opens it, and tells nobody. A second call does nothing. */
+  public void open() {
+    if (openedMs == NEVER) {
+      openedMs = world.scheduler().nowMs();
+      openedSeconds = login.box().clockSeconds(world);
+    }
+  }
+
+  /** The box ends it, and tells nobody. A second call does nothing. */
+  public void close() {
+    if (closedMs == NEVER) {
+      closedMs = world.scheduler().nowMs();
+      closedSeconds = login.box().clockSeconds(world);
+    }
   }
 
   public Attempt<Redemption> redeemAt(Server server) {
-    String token = mint.attempt().value().token().text();
-    copies.add(
-        server.ask(
-            broker -> broker.logins().redeem(asker, token, task.getBytes(UTF_8), new byte[0]),
-            redemption -> redemption.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED)));
-    return copies.getLast();
+    return login.redeemAt(server);
   }
 
-  /** Sends the start record, if its device sends those. */
-  public void startAt(Server server) {
-    startedMs = server.world.scheduler().nowMs();
-    if (!accounting.sendsStarts()) {
-      return;
+  public Attempt<Authorization> execAt(Server server) {
+    execs.add(
+        server.ask(
+            login.box(),
+            login.box().address(),
+            login.caller(),
+            (broker, asker) -> broker.authorizer().exec(asker),
+            Shell::outcomeOf));
+    return execs.getLast();
+  }
+
+  /** Opens it, and sends the start record or another copy of it. */
+  public Attempt<?> startAt(Server server) {
+    open();
+    var arguments = new ArrayList<>(List.of("task_id=" + task, "service=shell"));
+    if (login.box().habits().givesTimes()) {
+      arguments.add("start_time=" + openedSeconds);
     }
-    server.ask(
-        broker -> {
-          broker
-              .logins()
-              .shellStarted(
-                  asker,
-                  new ShellRecord(task, List.of(task), DeviceTimes.NONE, OptionalLong.empty()));
-          return completedFuture(Done.DONE);
-        },
-        _ -> Outcome.DONE);
+    starts.add(server.account(login.box(), START, login.caller(), arguments));
+    return starts.getLast();
   }
 
   public Attempt<Authorization> runAt(Server server, String command) {
     commands.add(
         server.ask(
-            broker -> broker.authorizer().command(asker, command),
-            answer ->
-                answer instanceof Authorization.Deny deny
-                    ? Outcome.of(deny.reason())
-                    : Outcome.PERMITTED));
+            login.box(),
+            login.box().address(),
+            login.caller(),
+            (broker, asker) -> broker.authorizer().command(asker, command),
+            Shell::outcomeOf));
     return commands.getLast();
   }
 
-  /** Sends the stop record, or another copy of it. */
-  public Attempt<Done> stopAt(Server server) {
-    stoppedMs = Math.min(stoppedMs, server.world.scheduler().nowMs());
-    OptionalLong elapsedMs =
-        accounting.givesElapsed() ? OptionalLong.of(stoppedMs - startedMs) : OptionalLong.empty();
-    stops.add(
-        server.ask(
-            broker ->
-                broker
-                    .logins()
-                    .shellStopped(
-                        asker, new ShellRecord(task, List.of(task), DeviceTimes.NONE, elapsedMs)),
-            _ -> Outcome.DONE));
+  /** Ends it, and sends the stop record or another copy of it. */
+  public Attempt<?> stopAt(Server server) {
+    open();
+    close();
+    var arguments = new ArrayList<>(List.of("task_id=" + task, "service=shell"));
+    if (login.box().habits().givesTimes()) {
+      arguments.add("stop_time=" + closedSeconds);
+    }
+    if (login.box().habits().givesElapsed()) {
+      arguments.add("elapsed_time=" + (closedMs - openedMs) / 1000);
+    }
+    stops.add(server.account(login.box(), STOP, login.caller(), arguments));
     return stops.getLast();
   }
 
   public Outcome redeem() {
     return redeemAt(usual).await();
+  }
+
+  public Outcome exec() {
+    return execAt(usual).await();
+  }
+
+  public Outcome start() {
+    return startAt(usual).await();
   }
 
   public Outcome run(String command) {
@@ -143,9 +167,19 @@ public final class Shell {
     return stopAt(usual).await();
   }
 
+  /** Sends a stop record on this shell's line that is none of its own. */
+  public Outcome strayStop(String... arguments) {
+    return usual.account(login.box(), STOP, login.caller(), List.of(arguments)).await();
+  }
+
+  private static Outcome outcomeOf(Authorization answer) {
+    return answer instanceof Authorization.Deny deny
+        ? Outcome.of(deny.reason())
+        : Outcome.PERMITTED;
+  }
+
   @Override
   public String toString() {
-    return "shell %s on %s, of %s at epoch %d"
-        .formatted(task, asker.line(), mint.attempt().value().id(), mint.signIn().epoch());
+    return "task " + task + " of " + login;
   }
 }

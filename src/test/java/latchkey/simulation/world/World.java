@@ -16,6 +16,7 @@ import latchkey.simulation.Tally;
 import latchkey.simulation.log.Group;
 import latchkey.simulation.machine.Network;
 import latchkey.simulation.machine.Scheduler;
+import latchkey.wire.Level;
 
 /** A whole cluster of the real logic, on simulated machines. The same seed gives the same run. */
 public final class World {
@@ -31,6 +32,7 @@ public final class World {
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.server.snapshot", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.RestoreWatch", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.runtime.HealthLog", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.HandOvers", "error");
   }
 
   private final Scheduler scheduler;
@@ -39,10 +41,11 @@ public final class World {
   private final Layout layout;
   private final Tally tally;
   private final History history = new History();
-  private final Arrivals arrivals = new Arrivals();
   private final List<Member> directory = new ArrayList<>();
   private final List<List<Member>> shards = new ArrayList<>();
   private final List<Server> servers = new ArrayList<>();
+  private int firstLevel = Level.NEWEST;
+  private long populatedIndex;
 
   /** Nothing runs until {@link #boot}. */
   public World(Scheduler scheduler, Settings settings, Tally tally) {
@@ -78,12 +81,22 @@ public final class World {
     return world;
   }
 
+  /** Call it before {@link #boot}, for a cluster that the previous release founded. */
+  public void foundAtTheFirstLevel() {
+    firstLevel = Level.FIRST;
+  }
+
+  public int firstLevel() {
+    return firstLevel;
+  }
+
   public void boot() {
     nodes().forEach(Node::start);
     awaitServing();
     Change population = history.edits(Population.edits());
     population.sendTo(servers.getFirst()).awaitYes();
     history.changes.clear();
+    populatedIndex = population.index();
     runUntil(() -> servers.stream().allMatch(all -> all.view().index() >= population.index()));
   }
 
@@ -109,10 +122,6 @@ public final class World {
 
   public History history() {
     return history;
-  }
-
-  public Arrivals arrivals() {
-    return arrivals;
   }
 
   /** Through the region's first server. */
@@ -208,10 +217,14 @@ public final class World {
                 .allMatch(is -> is.standing() == Standing.CURRENT && is.markIndex() > 0));
   }
 
+  /** A view from before this index has no devices. */
+  long populatedIndex() {
+    return populatedIndex;
+  }
+
   private void addShard(Layout.Shard shard) {
     List<String> ids = layout.members(shard);
     var group = new Group(network, ids, Timing.REGION, tally);
-    group.onCommit(entry -> arrivals.committed(entry, scheduler.nowMs()));
     Region region = Region.ALL.get(shard.region());
     shards.add(ids.stream().map(id -> new Member(this, id, region, group, shard)).toList());
   }

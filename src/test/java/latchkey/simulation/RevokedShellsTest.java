@@ -1,0 +1,314 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.DONE;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Box;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** P6: whatever happens next, a revoked shell never runs again, and its user can still log in. */
+class RevokedShellsTest {
+  private static final String COMMAND = "configure terminal";
+
+  /** A mark is pruned 36 s after it was saved. */
+  private static final Map<String, String> SHORT_LIVES =
+      Map.of(
+          "staleness_ceiling", "20s",
+          "token_lifetime", "4s",
+          "sign_in_lifetime", "4s",
+          "login_lifetime", "8s");
+
+  @InWorlds
+  void aCopyOfAnotherShellsStopLiftsNoBarHoweverLateItComes(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var unannounced = west.connect(west.signIn(BACKUP), SWITCH);
+    assertThat(unannounced.redeem()).isEqualTo(ACCEPTED);
+    var good = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(unannounced)).isEqualTo(SAVED);
+    assertThat(good.stop()).isEqualTo(DONE);
+
+    for (int minutes : new int[] {0, 2}) {
+      world.runFor(ofMinutes(minutes));
+      assertThat(good.stop()).isEqualTo(DONE);
+      staysDenied(unannounced, west, SWITCH);
+    }
+  }
+
+  @InWorlds
+  void aStopWithNoClueOrAnUnknownTaskLiftsNoBar(long seed) {
+    var west = World.threeRegions(seed).region(WEST);
+    var stolen = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(stolen)).isEqualTo(SAVED);
+
+    assertThat(stolen.strayStop("task_id=77", "elapsed_time=0", "service=shell")).isEqualTo(DONE);
+    assertThat(stolen.strayStop("service=shell")).isEqualTo(DONE);
+
+    staysDenied(stolen, west, SWITCH);
+  }
+
+  @InWorlds
+  void theStopOfALoginsSecondShellDoesNotCountForItsFirst(long seed) {
+    var west = World.threeRegions(seed).region(WEST);
+    var stoppedAfter = west.logIn(BACKUP, SWITCH).another();
+    var stoppedBefore = west.logIn(DEPLOY, SWITCH).another();
+    assertThat(stoppedAfter.start()).isEqualTo(DONE);
+    assertThat(stoppedBefore.start()).isEqualTo(DONE);
+
+    assertThat(stoppedBefore.stop()).isEqualTo(DONE);
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    assertThat(west.revoke(DEPLOY)).isEqualTo(SAVED);
+    assertThat(stoppedAfter.stop()).isEqualTo(DONE);
+
+    staysDenied(stoppedAfter.login().shells.getFirst(), west, SWITCH);
+    staysDenied(stoppedBefore.login().shells.getFirst(), west, SWITCH);
+  }
+
+  @InWorlds
+  void aSecondShellWhoseStartIsLostIsCountedByItsExec(long seed) {
+    var west = World.threeRegions(seed).region(WEST);
+    var first = west.logIn(BACKUP, SWITCH);
+    var second = first.another();
+    assertThat(first.exec()).isEqualTo(PERMITTED);
+    assertThat(second.exec()).isEqualTo(PERMITTED);
+
+    assertThat(first.stop()).isEqualTo(DONE);
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+
+    staysDenied(second, west, SWITCH);
+  }
+
+  @InWorlds
+  void theStopOfAShellFromBeforeACloseLiftsNoLaterBar(long seed) {
+    var west = World.threeRegions(seed).region(WEST);
+    var earlier = west.logIn(BACKUP, SWITCH);
+    assertThat(west.closeLineOf(earlier)).isEqualTo(DONE);
+    var stolen = west.connect(west.signIn(BACKUP), SWITCH);
+    assertThat(stolen.redeem()).isEqualTo(ACCEPTED);
+    assertThat(west.revoke(stolen)).isEqualTo(SAVED);
+
+    assertThat(earlier.stop()).isEqualTo(DONE);
+
+    staysDenied(stolen, west, SWITCH);
+  }
+
+  @InWorlds
+  void aMarkBarsAShellWhoseLoginHadExpired(long seed) {
+    var world = World.threeRegions(seed, SHORT_LIVES);
+    var west = world.region(WEST);
+    var byPrincipal = west.logIn(BACKUP, SWITCH);
+    var byToken = west.logIn(DEPLOY, SWITCH);
+    var byLock = west.logIn(Population.MONITOR, SWITCH);
+    world.runFor(ofSeconds(9));
+    west.logIn(DEPLOY, SWITCH);
+
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    assertThat(west.revoke(byToken)).isEqualTo(SAVED);
+    Subject monitor = Subject.principal(Population.MONITOR);
+    assertThat(west.unlock(monitor, west.lock(monitor))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    staysDenied(byToken, west, SWITCH);
+    staysDenied(byPrincipal, west, SWITCH);
+    staysDenied(byLock, west, SWITCH);
+  }
+
+  @InWorlds
+  void aMarkSavedDuringACutBarsAShellWhoseLoginExpiresBeforeItArrives(long seed) {
+    var world = World.threeRegions(seed, SHORT_LIVES);
+    var west = world.region(WEST);
+    var stolen = west.logIn(BACKUP, SWITCH);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    assertThat(world.region(EAST).revoke(stolen)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(9));
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    staysDenied(stolen, west, SWITCH);
+  }
+
+  @InWorlds
+  void aMarkThatIsSavedAndPrunedDuringACutStillBarsItsShell(long seed) {
+    var world = World.threeRegions(seed, SHORT_LIVES);
+    var west = world.region(WEST);
+    var stolen = west.logIn(BACKUP, SWITCH);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    assertThat(world.region(EAST).revoke(stolen)).isEqualTo(SAVED);
+    long index = world.history().changes.getLast().index();
+    world.runFor(ofMinutes(2));
+    assertThat(world.region(EAST).server().view().marks().horizon()).isGreaterThanOrEqualTo(index);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    staysDenied(stolen, west, SWITCH);
+  }
+
+  @InWorlds
+  void aBarOutlastsItsShellsSilenceAndItsMark(long seed) {
+    var world = World.threeRegions(seed, SHORT_LIVES);
+    var west = world.region(WEST);
+    var stolen = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(stolen)).isEqualTo(SAVED);
+    long index = world.history().changes.getLast().index();
+
+    world.runFor(ofMinutes(2));
+
+    assertThat(west.server().view().marks().horizon()).isGreaterThanOrEqualTo(index);
+    staysDenied(stolen, west, SWITCH);
+  }
+
+  @InWorlds
+  void aRedemptionThatWaitedAtAPausedServerRevivesNoShellOnItsPort(long seed) {
+    var world = World.threeRegions(seed);
+    var slow = world.server(WEST, 0);
+    var fast = world.server(WEST, 1);
+    var backup = fast.signIn(BACKUP);
+    var real = fast.connect(backup, ROUTER, "tty2");
+    var abandoned = fast.connect(backup, ROUTER, "tty2");
+    slow.server().process().pause();
+    var late = abandoned.redeemAt(slow.server());
+    world.runFor(ofSeconds(5));
+    assertThat(fast.revoke(fast.open(real))).isEqualTo(SAVED);
+
+    slow.server().process().resume();
+    assertThat(late.await()).isIn(ACCEPTED, BARRED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(real.run(COMMAND)).isIn(REVOKED, BARRED);
+    assertThat(slow.run(real, COMMAND)).isIn(REVOKED, BARRED);
+  }
+
+  @InWorlds
+  void eachBoxOfANetworkHasPortsOfItsOwn(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Device ring = Population.network(WEST, Platform.IOS);
+    Box one = world.history().box(ring, 1);
+    Box two = world.history().box(ring, 2);
+    var stolen = west.open(west.connect(west.signIn(BACKUP), ring, one, "tty2"));
+    var good = west.open(west.connect(west.signIn(DEPLOY), ring, one, "tty3"));
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+
+    var fresh = west.open(west.connect(west.signIn(BACKUP), ring, two, "tty2"));
+    var other = west.open(west.connect(west.signIn(DEPLOY), ring, two, "tty3"));
+    assertThat(other.stop()).isEqualTo(DONE);
+
+    assertThat(fresh.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(stolen.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aBarFollowsItsBoxThroughEachChangeOfItsRecord(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var stolen = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(stolen)).isEqualTo(SAVED);
+    Device moved = Population.device(SWITCH.name(), SWITCH.prefix(), EAST, Platform.NXOS);
+    Device renamed = Population.device("renamed", SWITCH.prefix(), EAST, Platform.NXOS);
+    Device replaced = Population.device("renamed", SWITCH.prefix(), EAST, Platform.EOS);
+
+    assertThat(west.apply(new Edit.PutDevice(moved))).isEqualTo(SAVED);
+    staysDenied(stolen, west, moved);
+
+    assertThat(west.apply(new Edit.PutDevice(renamed), new Edit.RemoveDevice(moved.name())))
+        .isEqualTo(SAVED);
+    staysDenied(stolen, west, renamed);
+
+    assertThat(west.apply(new Edit.PutDevice(replaced))).isEqualTo(SAVED);
+    staysDenied(stolen, west, replaced);
+
+    assertThat(west.apply(new Edit.RemoveDevice(replaced.name()))).isEqualTo(SAVED);
+    assertThat(west.apply(new Edit.PutDevice(SWITCH))).isEqualTo(SAVED);
+    staysDenied(stolen, west, SWITCH);
+  }
+
+  @InWorlds
+  void aShellLongExpiredOnAPortOfItsOwnStaysDeniedOnceItsDeviceSharesLines(long seed) {
+    var world = World.threeRegions(seed, SHORT_LIVES);
+    var west = world.region(WEST);
+    var stolen = west.logIn(BACKUP, ROUTER);
+    assertThat(west.revoke(stolen)).isEqualTo(SAVED);
+    world.runFor(ofMinutes(2));
+    Device shared = Population.device(ROUTER.name(), ROUTER.prefix(), WEST, Platform.NXOS);
+
+    assertThat(west.apply(new Edit.PutDevice(shared))).isEqualTo(SAVED);
+
+    staysDenied(stolen, west, shared);
+    assertThat(west.logIn(DEPLOY, shared).name()).isEqualTo(DEPLOY);
+  }
+
+  @InWorlds
+  void aShellsStopAtItsBoxsNewHomeBringsThePlainNameBack(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var shell = west.logIn(BACKUP, SWITCH);
+    Device moved = Population.device("moved", SWITCH.prefix(), EAST, Platform.NXOS);
+    assertThat(west.apply(new Edit.PutDevice(moved), new Edit.RemoveDevice(SWITCH.name())))
+        .isEqualTo(SAVED);
+    assertThat(west.connect(west.signIn(BACKUP), moved).name()).isNotEqualTo(BACKUP);
+
+    assertThat(shell.stop()).isEqualTo(DONE);
+
+    assertThat(west.connect(west.signIn(BACKUP), moved).name()).isEqualTo(BACKUP);
+  }
+
+  @InWorlds
+  void aBoxThatMovesOutOfACutRegionTakesLoginsAndRevivesNoShell(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var east = world.region(EAST);
+    var before = west.logIn(BACKUP, SWITCH);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    Device moved = Population.device(SWITCH.name(), SWITCH.prefix(), EAST, Platform.NXOS);
+    assertThat(east.apply(new Edit.PutDevice(moved))).isEqualTo(SAVED);
+    var during = west.logIn(BACKUP, SWITCH);
+
+    staysDenied(before, east, moved);
+    staysDenied(during, east, moved);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+    staysDenied(before, west, moved);
+    staysDenied(during, west, moved);
+  }
+
+  /** Its user logs in afresh and can work, and tries the shell's own name as well. */
+  private static void staysDenied(Shell revoked, Client client, Device record) {
+    var signedIn = client.signIn(revoked.login().principal());
+    var fresh = client.logIn(signedIn, record);
+    var sameName = client.connectAs(revoked.name(), signedIn, record).redeem();
+
+    assertThat(client.run(revoked, COMMAND)).isIn(REVOKED, BARRED, NO_LOGIN);
+    assertThat(sameName).isEqualTo(BARRED);
+    assertThat(fresh.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(fresh.stop()).isEqualTo(DONE);
+  }
+}

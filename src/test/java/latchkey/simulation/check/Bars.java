@@ -1,0 +1,162 @@
+package latchkey.simulation.check;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import latchkey.simulation.world.Box;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.LineKey;
+import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Move;
+import latchkey.simulation.world.Region;
+
+/**
+ * Every cause that the design allows for a bar. These excuse the denial of a good shell, the
+ * refusal of a login and a numbered name. Nothing here excuses a permit.
+ */
+final class Bars {
+  private final Judge judge;
+  private final Revocations revocations;
+  private final Moves moves;
+  private final Map<LineKey, LineHistory> lines = new HashMap<>();
+  private final Map<String, List<Login>> byPrincipal;
+
+  Bars(Judge judge) {
+    this.judge = judge;
+    revocations = judge.revocations();
+    moves = judge.moves();
+    List<Login> logins = judge.world().history().logins;
+    logins.stream()
+        .collect(groupingBy(LineKey::of, LinkedHashMap::new, toList()))
+        .forEach((key, typed) -> lines.put(key, new LineHistory(typed, judge.world())));
+    byPrincipal =
+        logins.stream().filter(Evidence::mayHaveOpened).collect(groupingBy(Login::principal));
+  }
+
+  LineHistory lineOf(Login login) {
+    return lines.get(LineKey.of(login));
+  }
+
+  /** The principal's logins that may have opened by then, on this box or its kin. */
+  List<Login> loginsOf(String principal, Box box, long byMs) {
+    return byPrincipal.getOrDefault(principal, List.of()).stream()
+        .filter(login -> login.firstSentMs() <= byMs && Moves.areKin(login.box(), box))
+        .toList();
+  }
+
+  /** Whether the login's line may have been barred at some time from its redemption to then. */
+  boolean mayBar(Login login, long serverIndex, long byMs) {
+    History.Mint mint = login.mint();
+    Box box = login.box();
+    boolean usesItsName =
+        login.caller().user().equals(mint.attempt().value().user())
+            && mint.attempt().sentMs() >= judge.world().history().upgradedMs;
+    if (usesItsName && !hasRaced(login, serverIndex, byMs)) {
+      return false;
+    }
+    long fromMs = login.firstSentMs();
+    return mayBarEveryName(login.principal(), box, mint.attempt().sentMs(), byMs)
+        || lineOf(login).logins.stream()
+            .filter(other -> other.firstSentMs() <= byMs && !surelyReplaces(login, other))
+            .anyMatch(other -> mayHoldABar(other, fromMs, byMs));
+  }
+
+  /** Whether a mint between these times may have found the principal's plain name barred. */
+  boolean mayBarThePlainName(String principal, Box box, long fromMs, long toMs) {
+    return mayBarEveryName(principal, box, fromMs, toMs)
+        || loginsOf(principal, box, toMs).stream()
+            .filter(login -> login.caller().user().equals(principal))
+            .filter(login -> !login.box().hasOwnPorts() || hasMoved(login, toMs))
+            .anyMatch(login -> mayHoldABar(login, fromMs, toMs));
+  }
+
+  /**
+   * Whether anything that can raise a bar may have reached the shard after the mint. The late start
+   * record of a shell that is known only coarsely is one such thing.
+   */
+  private boolean hasRaced(Login login, long serverIndex, long byMs) {
+    var minting = login.mint().attempt();
+    return revocations.mayConcern(login.principal(), login.box(), minting.markIndex(), byMs)
+        || moves.since(login.mint(), login.box(), serverIndex, byMs).findAny().isPresent()
+        || mayHaveMissedMarks(minting.sentMs(), byMs)
+        || lineOf(login).logins.stream()
+            .filter(other -> other != login && mayBeCoarse(other, byMs))
+            .anyMatch(other -> Evidence.settledMs(other) >= minting.sentMs());
+  }
+
+  /** A line remembers each login until it is empty, and a mark or a move bars it until then. */
+  private boolean mayHoldABar(Login login, long fromMs, long toMs) {
+    return lineOf(login).emptiedMs(login) >= fromMs
+        && (revocations.mayKill(login.mint(), toMs)
+            || hasMoved(login, toMs)
+            || mayHaveMissedMarks(login.firstSentMs(), toMs));
+  }
+
+  private boolean hasMoved(Login login, long byMs) {
+    return moves
+        .since(login.mint(), login.box(), login.mint().attempt().markIndex(), byMs)
+        .anyMatch(move -> move.kind != Move.Kind.NEW_ADDRESS);
+  }
+
+  /** On a port of its own, a token that was minted after a login had opened replaces that login. */
+  private static boolean surelyReplaces(Login login, Login earlier) {
+    return login.box().hasOwnPorts()
+        && earlier.firstDecided() != null
+        && earlier.firstDecided().endedMs() < login.mint().attempt().sentMs();
+  }
+
+  /** The causes that are no one line's. */
+  private boolean mayBarEveryName(String principal, Box box, long fromMs, long toMs) {
+    List<Login> logins = loginsOf(principal, box, toMs);
+    return moves.of(box, toMs).anyMatch(move -> mayAwaitItsHandOver(move, fromMs))
+        || moves.of(box, toMs).anyMatch(move -> mayStrand(move, logins))
+        || (logins.stream().anyMatch(login -> mayBeCoarse(login, toMs))
+            && (revocations.mayConcern(principal, box, 0, toMs)
+                || moves.of(box, toMs).findAny().isPresent()
+                || mayHaveMissedMarks(0, toMs)));
+  }
+
+  /** Until the old shard has been reached, the new one knows no older name to be safe. */
+  private boolean mayAwaitItsHandOver(Move move, long atMs) {
+    Timeline peace = judge.truth().peace;
+    long sentMs = move.change.firstSentMs();
+    return move.kind != Move.Kind.NEW_ADDRESS
+        && peace.lastHeldFor(Conditions.HEAL_MS, Math.max(atMs, sentMs))
+            < move.change.saved().endedMs() + Conditions.CLOCK_SLACK_MS;
+  }
+
+  /** The shells that were open at such a move end only when an admin closes them. */
+  private boolean mayStrand(Move move, List<Login> logins) {
+    return move.kind.tangles
+        && logins.stream()
+            .filter(login -> login.mint().attempt().markIndex() < move.change.index())
+            .anyMatch(login -> lineOf(login).emptiedMs(login) >= move.change.firstSentMs());
+  }
+
+  /** Whether the store may know of the login's line only that it is this principal's. */
+  private boolean mayBeCoarse(Login login, long byMs) {
+    return lineOf(login).mayBeCoarsened(login, byMs) || mayHaveAStrayStart(login);
+  }
+
+  /** A start record that comes after its line was closed begins a line by itself. */
+  private boolean mayHaveAStrayStart(Login login) {
+    return new Evidence(judge.world().history())
+        .closesOf(login)
+        .anyMatch(
+            close ->
+                login.firstSentMs() <= close.attempt().endedMs()
+                    && close.listedMs() <= Evidence.settledMs(login));
+  }
+
+  /** A shard that was cut off for longer than marks are kept cannot know which it missed. */
+  private boolean mayHaveMissedMarks(long fromMs, long toMs) {
+    long keptMs = judge.world().settings().markLifetime().toMillis() - Conditions.CLOCK_SLACK_MS;
+    return Region.ALL.stream()
+        .map(region -> judge.truth().of(region).confirming)
+        .anyMatch(confirming -> confirming.lapsedFor(keptMs, Conditions.HEAL_MS, fromMs, toMs));
+  }
+}

@@ -1,0 +1,151 @@
+package latchkey.simulation.check;
+
+import static latchkey.simulation.world.Shell.NEVER;
+
+import java.util.List;
+import java.util.stream.Stream;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Box;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.LineKey;
+import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Shell;
+
+/**
+ * From when the broker surely had evidence that a shell was gone. It goes by what the boxes and the
+ * admins were told, and never by what the store holds.
+ */
+record Evidence(History history) {
+  /** A request that is answered this soon was not sent twice on its way to the shard. */
+  private static final long PROMPT_MS = 250;
+
+  /** When the first of these copies was acknowledged, or NEVER. */
+  static long acknowledgedMs(List<? extends Attempt<?>> copies) {
+    return copies.stream()
+        .filter(copy -> copy.outcome().isYes())
+        .mapToLong(Attempt::endedMs)
+        .min()
+        .orElse(NEVER);
+  }
+
+  static long firstSentMs(List<? extends Attempt<?>> copies) {
+    return copies.isEmpty() ? NEVER : copies.getFirst().sentMs();
+  }
+
+  /** A refusal proves nothing once the receipt of an acceptance may be gone. */
+  static boolean mayHaveOpened(Login login) {
+    var first = login.firstDecided();
+    return first == null
+        ? login.copies.stream().anyMatch(Attempt::wasTakenUp)
+        : first.outcome().isYes()
+            || first.endedMs() > login.firstSentMs() + RedemptionCheck.RECEIPT_MS;
+  }
+
+  /** From when every shell that the login may have added to its line is accounted for, or NEVER. */
+  long accountedMs(Login login, List<Login> line) {
+    long byRecordsMs =
+        line.stream()
+            .filter(other -> other == login || mayTakeLaterRecords(other, login))
+            .flatMap(other -> other.shells.stream())
+            .mapToLong(shell -> accountedMs(shell, line))
+            .max()
+            .orElseThrow();
+    return Math.min(byRecordsMs, closedMs(login));
+  }
+
+  /** The start record of a shell that was closed without one may still come, and look like any. */
+  private boolean mayTakeLaterRecords(Login closed, Login later) {
+    return closed.firstSentMs() <= later.firstSentMs()
+        && closesOf(closed)
+            .filter(close -> closed.firstSentMs() <= close.attempt().endedMs())
+            .anyMatch(
+                close ->
+                    closed.shells.stream()
+                        .anyMatch(shell -> acknowledgedMs(shell.starts) >= close.listedMs()));
+  }
+
+  /** Those of the login's line that were not refused. */
+  Stream<History.Close> closesOf(Login login) {
+    return history.closes.stream()
+        .filter(close -> LineKey.of(close.seen()).equals(LineKey.of(login)))
+        .filter(close -> close.attempt().outcome() != Outcome.CONFLICT);
+  }
+
+  private long accountedMs(Shell shell, List<Login> line) {
+    if (shell.openedMs() == NEVER) {
+      boolean uncounted =
+          shell != shell.login().shells.getFirst()
+              && shell.execs.stream().allMatch(exec -> isOnce(exec) && !exec.outcome().isYes());
+      return uncounted ? 0 : NEVER;
+    }
+    if (shell.execs.size() > 1 || !shell.execs.stream().allMatch(Evidence::isOnce)) {
+      return NEVER;
+    }
+    if (shell.openedMs() < history.upgradedMs && shell.starts.size() > 1) {
+      return NEVER; // The two feature levels know a record's copies in different ways.
+    }
+    long startMs = acknowledgedMs(shell.starts);
+    long stopMs = Math.min(acknowledgedMs(shell.stops), restartMs(shell, startMs));
+    return hasATwin(shell, line) ? NEVER : Math.max(startMs, stopMs);
+  }
+
+  private static boolean isOnce(Attempt<?> exec) {
+    return exec.outcome().isDecided() && exec.endedMs() - exec.beganMs() < PROMPT_MS;
+  }
+
+  /** Whether another shell's records may look just like this one's. */
+  private static boolean hasATwin(Shell shell, List<Login> line) {
+    boolean timed = shell.login().box().habits().givesTimes();
+    return line.stream()
+        .flatMap(login -> login.shells.stream())
+        .filter(other -> other != shell && other.openedMs() != NEVER)
+        .filter(other -> other.task().equals(shell.task()))
+        .anyMatch(other -> !timed || !(endsBefore(shell, other) || endsBefore(other, shell)));
+  }
+
+  private static boolean endsBefore(Shell one, Shell other) {
+    return one.closedMs() != NEVER && one.closedSeconds() < other.openedSeconds();
+  }
+
+  /**
+   * A restart ends the shells whose start records were there before its own, with earlier times.
+   */
+  private long restartMs(Shell shell, long startMs) {
+    Box box = shell.login().box();
+    boolean timed = box.habits().givesTimes() && shell.openedMs() >= history.upgradedMs;
+    return box.restarts.stream()
+        .filter(restart -> timed && startMs < restart.atMs())
+        .filter(restart -> shell.openedSeconds() < restart.clockSeconds())
+        .mapToLong(restart -> acknowledgedMs(restart.copies()))
+        .min()
+        .orElse(NEVER);
+  }
+
+  /** A close ends what was on the line when the admin listed it. */
+  private long closedMs(Login login) {
+    long settledMs = settledMs(login);
+    return closesOf(login)
+        .filter(close -> close.attempt().outcome().isYes() && settledMs < close.listedMs())
+        .mapToLong(close -> close.attempt().endedMs())
+        .min()
+        .orElse(NEVER);
+  }
+
+  /** After this, none of the login's requests and records can add a shell to its line. */
+  static long settledMs(Login login) {
+    long settledMs = login.firstDecided() == null ? NEVER : login.firstDecided().endedMs();
+    for (Shell shell : login.shells) {
+      for (List<? extends Attempt<?>> requests : List.of(shell.execs, shell.starts)) {
+        for (Attempt<?> request : requests) {
+          boolean lost = request.hasEnded() && !request.wasTakenUp();
+          if (!lost) {
+            settledMs =
+                Math.max(settledMs, request.outcome().isDecided() ? request.endedMs() : NEVER);
+          }
+        }
+      }
+    }
+    return settledMs;
+  }
+}

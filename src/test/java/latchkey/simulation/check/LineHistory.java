@@ -1,0 +1,159 @@
+package latchkey.simulation.check;
+
+import static latchkey.simulation.check.Evidence.acknowledgedMs;
+import static latchkey.simulation.check.Evidence.firstSentMs;
+import static latchkey.simulation.world.Shell.NEVER;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import latchkey.simulation.world.LineKey;
+import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/**
+ * The logins that may have opened in one {@link LineKey}, and what was surely known of them when.
+ */
+final class LineHistory {
+  private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
+
+  /** How long a server may go on permitting a line after a stop record. */
+  private static final long CACHE_MS = 5000;
+
+  /** Elapsed time tells two logins apart if they are this far apart, and it arrives in a second. */
+  private static final long APART_MS = 5000;
+
+  /** More than any run opens. */
+  private static final int ENOUGH_SHELLS = 10_000;
+
+  /** In the order in which they were first sent. */
+  final List<Login> logins;
+
+  private final long loginLifetimeMs;
+  private final long tokenLifetimeMs;
+  private final boolean isShortOfMemory;
+  private final Map<Login, Long> accountedMs = new HashMap<>();
+  private final Map<Login, Long> emptiedMs = new HashMap<>();
+  private final Map<Login, Long> rightsEndMs = new HashMap<>();
+
+  LineHistory(List<Login> typed, World world) {
+    loginLifetimeMs = world.settings().loginLifetime().toMillis();
+    tokenLifetimeMs = world.settings().tokenLifetime().toMillis();
+    isShortOfMemory = world.settings().rememberedShells() < ENOUGH_SHELLS;
+    logins =
+        typed.stream()
+            .filter(Evidence::mayHaveOpened)
+            .sorted(Comparator.comparingLong(Login::firstSentMs))
+            .toList();
+    var evidence = new Evidence(world.history());
+    logins.forEach(login -> accountedMs.put(login, evidence.accountedMs(login, logins)));
+    logins.forEach(login -> emptiedMs.put(login, firstEmptyMs(login)));
+    logins.forEach(login -> rightsEndMs.put(login, lastRightsMs(login)));
+  }
+
+  /** The first time after this login at which every shell of the line was surely accounted for. */
+  long emptiedMs(Login login) {
+    return emptiedMs.get(login);
+  }
+
+  long earliestExpiryMs(Login login) {
+    return login.firstSentMs() + loginLifetimeMs - SLACK_MS;
+  }
+
+  /** Whether a store that is short of memory may have stopped following the login's shells. */
+  boolean mayBeCoarsened(Login login, long byMs) {
+    return isShortOfMemory && earliestExpiryMs(login) <= Math.min(byMs, emptiedMs(login));
+  }
+
+  /** Whether a command that was decided between these times can have found no rights here. */
+  boolean isSurelyOver(long fromMs, long toMs) {
+    List<Login> sent = logins.stream().filter(login -> login.firstSentMs() <= toMs).toList();
+    boolean coarse = sent.stream().anyMatch(login -> mayBeCoarsened(login, toMs));
+    return sent.stream()
+        .allMatch(login -> (coarse ? latestExpiryMs(login) : rightsEndMs.get(login)) < fromMs);
+  }
+
+  /** Whether another shell's stop record was sent after this one's login, and by then. */
+  boolean hasAnothersStop(Shell shell, long byMs) {
+    return othersThan(shell)
+        .flatMap(other -> other.stops.stream())
+        .anyMatch(stop -> shell.login().firstSentMs() <= stop.endedMs() && stop.sentMs() <= byMs);
+  }
+
+  /**
+   * A stop whose start is missing ends the rights of the shell that its elapsed time points to. If
+   * it is late or the logins are close together, that may be this shell, which then has only the
+   * rights of an older login.
+   */
+  boolean mayHaveLostItsRights(Shell shell, long byMs) {
+    return shell.login().box().habits().givesElapsed()
+        && othersThan(shell)
+            .filter(other -> firstSentMs(other.stops) <= byMs)
+            .filter(other -> earliestExpiryMs(other.login()) <= byMs)
+            .filter(other -> firstSentMs(other.stops) <= acknowledgedMs(other.starts))
+            .filter(other -> firstSentMs(other.stops) <= acknowledgedMs(shell.starts))
+            .anyMatch(other -> !pointsToItsOwnLogin(other));
+  }
+
+  private long firstEmptyMs(Login first) {
+    long emptyMs = accountedMs.get(first);
+    for (Login login : logins) {
+      if (login.firstSentMs() <= emptyMs) {
+        emptyMs = Math.max(emptyMs, accountedMs.get(login));
+      }
+    }
+    return emptyMs;
+  }
+
+  /** A shell that is not yet accounted for may have the expiry of any login before its start. */
+  private long lastRightsMs(Login login) {
+    long startedMs =
+        login.shells.stream().mapToLong(shell -> acknowledgedMs(shell.starts)).max().orElseThrow();
+    boolean startless = !login.box().habits().sendsStarts();
+    boolean plain = startless && logins.stream().allMatch(other -> other.shells.size() == 1);
+    long expiryMs =
+        logins.stream()
+            .filter(other -> other == login || (!plain && other.firstSentMs() <= startedMs))
+            .mapToLong(this::latestExpiryMs)
+            .max()
+            .orElseThrow();
+    long endedMs = accountedMs.get(login);
+    Shell first = login.shells.getFirst();
+    if (plain && !login.box().hasOwnPorts() && pointsToItsOwnLogin(first)) {
+      endedMs = Math.min(endedMs, acknowledgedMs(first.stops));
+    }
+    return endedMs == NEVER ? expiryMs : Math.min(expiryMs, endedMs + CACHE_MS + SLACK_MS);
+  }
+
+  private boolean pointsToItsOwnLogin(Shell shell) {
+    Login own = shell.login();
+    return own.box().habits().givesElapsed()
+        && own.shells.size() == 1
+        && shell.openedMs() <= own.firstSentMs() + SLACK_MS / 2
+        && acknowledgedMs(shell.stops) - SLACK_MS / 2 <= shell.closedMs()
+        && shell.closedMs() != NEVER
+        && logins.stream()
+            .allMatch(
+                other ->
+                    other == own
+                        || latestOpeningMs(other) + APART_MS < own.firstSentMs()
+                        || shell.openedMs() + APART_MS < other.firstSentMs());
+  }
+
+  private long latestOpeningMs(Login login) {
+    long tokenEndMs = login.mint().attempt().endedMs() + tokenLifetimeMs + SLACK_MS;
+    var first = login.firstDecided();
+    return first == null ? tokenEndMs : Math.min(tokenEndMs, first.endedMs());
+  }
+
+  private long latestExpiryMs(Login login) {
+    return latestOpeningMs(login) + loginLifetimeMs + SLACK_MS;
+  }
+
+  private Stream<Shell> othersThan(Shell shell) {
+    return logins.stream().flatMap(login -> login.shells.stream()).filter(other -> other != shell);
+  }
+}

@@ -1,0 +1,108 @@
+package latchkey.simulation.world;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import latchkey.model.Device;
+import latchkey.model.LineKind;
+import latchkey.tacacs.AccountingRequest;
+import latchkey.tacacs.Caller;
+
+/** A real router or switch. The inventory's record of it may change, and may cover other boxes. */
+public final class Box {
+  /** The box came up at this time, with no shell, and said so in these copies of one record. */
+  public record Restart(long atMs, long clockSeconds, List<Attempt<?>> copies) {}
+
+  public final List<Restart> restarts = new ArrayList<>();
+
+  private final String firstName;
+  private final Set<String> names = new HashSet<>();
+  private Device record;
+  private InetAddress address;
+  private Habits habits = Habits.THOROUGH;
+  private long clockErrorMs;
+  private boolean hasOwnPorts = true;
+
+  Box(Device record, InetAddress address) {
+    firstName = record.name();
+    this.address = address;
+    setRecord(record);
+  }
+
+  /** As its users know it. */
+  public Device record() {
+    return record;
+  }
+
+  public void setRecord(Device record) {
+    this.record = record;
+    mayBecome(record);
+  }
+
+  /** Notes a record that a change would give it, whether or not anyone learns the outcome. */
+  public void mayBecome(Device other) {
+    names.add(other.name());
+    hasOwnPorts &= other.platform().lineKind() == LineKind.OWN_PORT;
+  }
+
+  /** Of every record that it has had. */
+  public Set<String> names() {
+    return names;
+  }
+
+  /** By every record that it has had. */
+  public boolean hasOwnPorts() {
+    return hasOwnPorts;
+  }
+
+  public InetAddress address() {
+    return address;
+  }
+
+  public void setAddress(InetAddress address) {
+    this.address = address;
+  }
+
+  public Habits habits() {
+    return habits;
+  }
+
+  public void setHabits(Habits habits) {
+    this.habits = habits;
+  }
+
+  public void setClockError(long errorMs) {
+    clockErrorMs = errorMs;
+  }
+
+  /** The caller ends the box's shells. */
+  public Restart restart(World world) {
+    restarts.add(new Restart(world.scheduler().nowMs(), clockSeconds(world), new ArrayList<>()));
+    return restarts.getLast();
+  }
+
+  /** Sends the record of a restart, or another copy of it. */
+  public Attempt<?> announce(Restart restart, Server server) {
+    List<String> arguments =
+        List.of(
+            "task_id=0",
+            "start_time=" + restart.clockSeconds(),
+            "service=system",
+            "event=sys_acct",
+            "reason=reload");
+    var caller = new Caller("", "", "");
+    restart.copies().add(server.account(this, AccountingRequest.START, caller, arguments));
+    return restart.copies().getLast();
+  }
+
+  long clockSeconds(World world) {
+    return (world.scheduler().wallMs() + clockErrorMs) / 1000;
+  }
+
+  @Override
+  public String toString() {
+    return firstName + "@" + address.getHostAddress();
+  }
+}

@@ -1,0 +1,10 @@
+package latchkey.simulation.world;
+
+/** All that a command shows of whose it is. Shells with one key cannot be told apart. */
+public record LineKey(Box box, String name, String remoteAddress, String port) {
+  public static LineKey of(Login login) {
+    var caller = login.caller();
+    String port = login.box().hasOwnPorts() ? caller.port() : "";
+    return new LineKey(login.box(), caller.user(), caller.remoteAddress(), port);
+  }
+}

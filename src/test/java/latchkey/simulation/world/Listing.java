@@ -1,0 +1,53 @@
+package latchkey.simulation.world;
+
+import static latchkey.simulation.world.Population.ADMIN_CREDENTIAL;
+
+import java.util.Optional;
+import latchkey.model.Device;
+import latchkey.model.Place;
+import latchkey.server.Roster;
+import latchkey.store.LoginPage;
+import latchkey.store.LoginQuery;
+import latchkey.store.shells.Scope;
+
+/** An admin's look at a login's line, which they may later close as they saw it. */
+public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) {
+  private static final int LIMIT = 1000;
+
+  public static Listing of(Login login, Server server) {
+    Device record = login.box().record();
+    var query = new LoginQuery(login.principal(), record.name(), false);
+    return new Listing(
+        login,
+        record,
+        server.ask(
+            broker -> broker.roster().list(ADMIN_CREDENTIAL, query, 0, "", LIMIT, "desk"),
+            _ -> Outcome.DONE));
+  }
+
+  public boolean hasTheLogin() {
+    return attempt.outcome().isYes() && row().isPresent();
+  }
+
+  /** Vouches that no shell is left on the line. */
+  public Attempt<?> closeAt(Server server) {
+    LoginPage.Listed row = row().orElseThrow();
+    var closing =
+        new Roster.Closing(
+            Place.of(record), row.login().line(), Scope.LINE, Optional.of(row.seen()), "");
+    Attempt<?> close =
+        server.askDated(
+            (broker, arrival) -> broker.roster().close(ADMIN_CREDENTIAL, closing, arrival, "desk"),
+            _ -> Outcome.DONE);
+    server.world.history().closes.add(new History.Close(login, attempt.sentMs(), close));
+    return close;
+  }
+
+  private Optional<LoginPage.Listed> row() {
+    String token = login.mint().attempt().value().id();
+    return attempt.value().parts().stream()
+        .flatMap(part -> part.page().logins().stream())
+        .filter(row -> row.login().token().subject().id().equals(token))
+        .findFirst();
+  }
+}

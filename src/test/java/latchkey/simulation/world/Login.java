@@ -1,0 +1,81 @@
+package latchkey.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import latchkey.store.Redemption;
+import latchkey.tacacs.Caller;
+
+/** One request of a box to redeem a token, its copies, and the shells that it may carry. */
+public final class Login {
+  public final List<Attempt<Redemption>> copies = new ArrayList<>();
+  public final List<Shell> shells = new ArrayList<>();
+
+  private final History.Mint mint;
+  private final Box box;
+  private final Caller caller;
+  private final long number;
+
+  /** A copy comes from the same address, even if the box has another by then. */
+  private final InetAddress source;
+
+  Login(History.Mint mint, Box box, Caller caller, long number) {
+    this.mint = mint;
+    this.box = box;
+    this.caller = caller;
+    this.number = number;
+    source = box.address();
+  }
+
+  public History.Mint mint() {
+    return mint;
+  }
+
+  public Box box() {
+    return box;
+  }
+
+  /** The name that was typed, the port and the remote address. */
+  public Caller caller() {
+    return caller;
+  }
+
+  public String principal() {
+    return mint.signIn().principal();
+  }
+
+  /** The copy whose decision was heard first, or null. */
+  public Attempt<Redemption> firstDecided() {
+    return copies.stream()
+        .filter(copy -> copy.outcome().isDecided())
+        .min(Comparator.comparingLong(Attempt::endedMs))
+        .orElse(null);
+  }
+
+  /** Nothing was decided before this. */
+  public long firstSentMs() {
+    return copies.stream().mapToLong(Attempt::beganMs).min().orElse(Long.MAX_VALUE);
+  }
+
+  public Attempt<Redemption> redeemAt(Server server) {
+    String token = mint.attempt().value().token().text();
+    byte[] sessionId = Long.toString(number).getBytes(UTF_8);
+    copies.add(
+        server.ask(
+            box,
+            source,
+            caller,
+            (broker, asker) -> broker.logins().redeem(asker, token, sessionId, new byte[0]),
+            redemption -> redemption.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED)));
+    return copies.getLast();
+  }
+
+  @Override
+  public String toString() {
+    return "login %d on %s as %s, of %s at epoch %d"
+        .formatted(number, box, caller, mint.attempt().value().id(), mint.signIn().epoch());
+  }
+}
