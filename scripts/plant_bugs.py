@@ -2,7 +2,8 @@
 """Shows that the simulation's checks can fail.
 
 Plants each bug, one at a time, in scratch copies of the sources that it touches, and runs seeds
-until an invariant breaks. Usage: scripts/plant_bugs.py [--seeds N] [--threads N] [BUG...]
+until an invariant breaks.
+Usage: scripts/plant_bugs.py [--seeds N] [--threads N] [--sample | BUG...]
 """
 
 import argparse
@@ -18,7 +19,7 @@ SOURCES = ROOT / "src/main/java/latchkey"
 JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Path()
 
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
-BUGS = {
+BUGS: dict[str, list[tuple[str, str, str]]] = {
     "no-receipt": [
         ("store/Tokens", "receipt == null ? null : receipt.answer(redeem.request())", "null")
     ],
@@ -134,8 +135,17 @@ BUGS = {
     "deny-everything": [("model/Rights", "explain(command).permit()", "false")],
 }
 
+SAMPLE = [
+    "a-stop-never-lifts-a-bar",
+    "a-late-stop-closes-the-ports-next-shell",
+    "own-port-stops-are-ignored",
+    "an-expired-login-is-forgotten",
+    "a-receipt-answers-any-request",
+    "no-flush-on-a-mark",
+]
 
-def build():
+
+def build() -> str:
     """Compiles the product and the simulation, and returns their class path."""
     subprocess.run([ROOT / "scripts/simulate.sh", "0", "0"], check=True, stdout=subprocess.DEVNULL)
     target = ROOT / "target"
@@ -143,20 +153,26 @@ def build():
     return f"{target}/test-classes:{target}/classes:{libraries}"
 
 
-def plant(bug, scratch, classpath):
+def planted(bug: str) -> dict[str, str]:
+    """Returns the text of each file that the bug changes. Exits if the bug no longer fits."""
+    sources: dict[str, str] = {}
     for file, code, replacement in BUGS[bug]:
-        copy = scratch / (Path(file).name + ".java")
-        source = (copy if copy.exists() else SOURCES / (file + ".java")).read_text()
+        source = sources.get(file) or (SOURCES / (file + ".java")).read_text()
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", code)))
-        source, count = re.subn(pattern, lambda _: replacement, source)
+        sources[file], count = re.subn(pattern, lambda _: replacement, source)
         if count != 1:
             sys.exit(f"{bug}: {file}.java has '{code}' {count} times. Bring the bug up to date.")
-        copy.write_text(source)
+    return sources
+
+
+def compile_into(scratch: Path, sources: dict[str, str], classpath: str) -> None:
+    for file, source in sources.items():
+        (scratch / (Path(file).name + ".java")).write_text(source)
     javac = [JDK / "javac", "-proc:none", "-cp", classpath, "-d", scratch]
     subprocess.run([*javac, *scratch.glob("*.java")], check=True)
 
 
-def first_failure(classpath, seeds, threads):
+def first_failure(classpath: str, seeds: int, threads: int) -> str | None:
     main = ["latchkey.simulation.random.Seeds", "1", str(seeds), str(threads)]
     java = [JDK / "java", "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath]
     with subprocess.Popen([*java, *main], stdout=subprocess.PIPE, text=True) as run:
@@ -165,19 +181,24 @@ def first_failure(classpath, seeds, threads):
     return failure
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("bugs", nargs="*", metavar="BUG", help=", ".join(BUGS))
     parser.add_argument("--seeds", type=int, default=2000, help="how many to try for each bug")
     parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--sample", action="store_true", help="run only the few that CI runs")
     options = parser.parse_args()
     if unknown := set(options.bugs) - set(BUGS):
         parser.error("there is no bug named " + ", ".join(unknown))
+    if options.sample and options.bugs:
+        parser.error("give --sample or some bugs, not both")
+    # A sample, too, fails if any bug at all has fallen behind the code.
+    sources = {bug: planted(bug) for bug in options.bugs or BUGS}
     classpath = build()
     missed = False
-    for bug in options.bugs or BUGS:
+    for bug in SAMPLE if options.sample else sources:
         with tempfile.TemporaryDirectory() as scratch:
-            plant(bug, Path(scratch), classpath)
+            compile_into(Path(scratch), sources[bug], classpath)
             failure = first_failure(f"{scratch}:{classpath}", options.seeds, options.threads)
         missed |= failure is None
         verdict = "MISSED" if failure is None else ": ".join(failure.strip().split(": ")[:2])
