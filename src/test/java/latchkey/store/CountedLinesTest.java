@@ -116,6 +116,20 @@ class CountedLinesTest {
   }
 
   @Test
+  void coarseningRevivesNoExpiredShell() {
+    shard.budget = 1;
+    Session expired = shard.logIn("alice", leaf).start();
+    shard.logIn("alice", leaf).start();
+    shard.runFor(LIFETIME_MS - 1000);
+    shard.logIn("alice", leaf).start().stop();
+
+    shard.runFor(LIFETIME_MS / 2);
+
+    assertThat(shard.page(ALL, 0, 10).unnamed()).hasSize(1);
+    assertThat(expired.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
   void coarseningABarredNumberLeavesAPlainNameThatHadComeBackToThoseWhoHaveIt() {
     shard.budget = 1;
     Session first = shard.logIn("alice", leaf).start();

@@ -28,6 +28,9 @@ public record LineLogins(
   public static final int MAX_NAMED = 256;
   private static final int MAX_SIGN_INS = 64;
 
+  /** Once some logins are unnamed, more names would make a mark hardly any more exact. */
+  private static final int MAX_NAMED_BESIDE_UNNAMED = 64;
+
   public boolean anyRevoked() {
     return unnamedRevoked || Lists.indexOf(named, Named::revoked) != Lists.NOWHERE;
   }
@@ -42,7 +45,10 @@ public record LineLogins(
 
   public LineLogins with(Named login) {
     var more = new LineLogins(Lists.plus(named, login), signIns, anyToken, unnamedRevoked);
-    return named.size() < MAX_NAMED ? more : more.unnaming(named.getFirst()::equals);
+    if (named.size() < (signIns.isEmpty() && !anyToken ? MAX_NAMED : MAX_NAMED_BESIDE_UNNAMED)) {
+      return more;
+    }
+    return more.unnamingOldest(more.named.size() - MAX_NAMED_BESIDE_UNNAMED);
   }
 
   public LineLogins withAnyToken() {
@@ -68,21 +74,24 @@ public record LineLogins(
         : new LineLogins(checked, signIns, anyToken, revoked);
   }
 
+  LineLogins unnamingExpired(long beforeMs) {
+    int firstLive = Lists.indexOf(named, login -> login.expiresAtMs() >= beforeMs);
+    return unnamingOldest(firstLive == Lists.NOWHERE ? named.size() : firstLive);
+  }
+
   /** Keeps only the sign-ins of these logins, or if those are many, not even them. */
-  LineLogins unnaming(Predicate<Named> chosen) {
+  private LineLogins unnamingOldest(int count) {
     List<SignIn> known = signIns;
     boolean any = anyToken;
     boolean revoked = unnamedRevoked;
-    for (Named login : named) {
-      if (chosen.test(login)) {
-        revoked |= login.revoked();
-        if (!any && !known.contains(login.token().signIn())) {
-          any = known.size() >= MAX_SIGN_INS;
-          known = any ? List.of() : Lists.plus(known, login.token().signIn());
-        }
+    for (Named login : named.subList(0, count)) {
+      revoked |= login.revoked();
+      if (!any && !known.contains(login.token().signIn())) {
+        any = known.size() >= MAX_SIGN_INS;
+        known = any ? List.of() : Lists.plus(known, login.token().signIn());
       }
     }
-    return new LineLogins(Lists.keeping(named, chosen.negate()), known, any, revoked);
+    return new LineLogins(List.copyOf(named.subList(count, named.size())), known, any, revoked);
   }
 
   /** For logins that are proven to have no shell. */

@@ -44,9 +44,9 @@ public record LineState(
     return nowMs < untilMs() && !isDenied(kind);
   }
 
-  /** When the last rights end. An untracked shell's records may have taken any other's place. */
+  /** When the last shell's rights end, or may. */
   public long untilMs() {
-    return count.untracked() > 0 ? expiresAtMs : count.untilMs();
+    return count.blurred() ? expiresAtMs : count.untilMs();
   }
 
   /** Where devices never ask about commands, a bar would stop nothing but good logins. */
@@ -126,8 +126,8 @@ public record LineState(
   /** Keeps less of the logins and shells that expired before this time, and forgets none. */
   public LineState coarsened(long beforeMs) {
     return new LineState(
-        logins.unnaming(login -> login.expiresAtMs() < beforeMs),
-        count.untracking(shell -> shell.counts() && shell.untilMs() < beforeMs),
+        logins.unnamingExpired(beforeMs),
+        count.untrackingExpired(beforeMs),
         expiresAtMs,
         lastMint,
         grewAtMs);

@@ -16,8 +16,11 @@ import java.util.function.Predicate;
  * @param shells oldest first
  * @param earlyStops stop records whose starts have not come
  * @param untracked shells whose records can no longer be matched, so that only a close ends them
+ * @param blurred one of those was live, or had no start yet. So the tracked shells no longer show
+ *     when the last rights end.
  */
-public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int untracked) {
+public record ShellCount(
+    List<Shell> shells, List<EarlyStop> earlyStops, int untracked, boolean blurred) {
 
   /**
    * @param awaited a shell that is still counted had no start when it came. Any other may be left
@@ -25,10 +28,15 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
    */
   public record EarlyStop(Report stop, boolean awaited) {}
 
-  public static final ShellCount NONE = new ShellCount(List.of(), List.of(), 0);
+  public static final ShellCount NONE = new ShellCount(List.of(), List.of(), 0, false);
 
   /** Many times what a device allows at once, so more than this means that stops are being lost. */
   static final int MAX_SHELLS = 1024;
+
+  /**
+   * A line with an untracked shell cannot empty, and tracks only those whose records may be due.
+   */
+  private static final int MAX_SHELLS_BESIDE_UNTRACKED = 64;
 
   private static final int MAX_EARLY_STOPS = 64;
 
@@ -63,11 +71,19 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
 
   public ShellCount with(Shell shell) {
     ShellCount more = having(Lists.plus(shells, shell));
-    if (shells.size() < MAX_SHELLS) {
+    if (shells.size() < (untracked > 0 ? MAX_SHELLS_BESIDE_UNTRACKED : MAX_SHELLS)) {
       return more;
     }
-    Shell oldest = shells.get(Math.max(0, find(each -> !each.counts())));
-    return more.untracking(each -> each.id() == oldest.id());
+    int gone = find(each -> !each.counts());
+    if (gone != NOWHERE) {
+      return having(Lists.without(more.shells, gone));
+    }
+    int dropped = more.shells.size() - MAX_SHELLS_BESIDE_UNTRACKED;
+    return new ShellCount(
+        List.copyOf(more.shells.subList(dropped, more.shells.size())),
+        earlyStops,
+        untracked + dropped,
+        true);
   }
 
   /** {@code permit} is not 0, and is the same when one request is decided twice. */
@@ -96,7 +112,8 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
         return new ShellCount(
             ended == NOWHERE ? shells : stopping(ended, newestExpiryMs),
             Lists.without(earlyStops, early),
-            untracked);
+            untracked,
+            blurred);
       }
     }
     return waiting == NOWHERE
@@ -119,13 +136,15 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
     List<EarlyStop> room =
         earlyStops.size() < MAX_EARLY_STOPS ? earlyStops : Lists.without(earlyStops, 0);
     // Where there are start records, the place of this stop's shell may have been taken by another.
-    int guessed = find(Shell::started) != NOWHERE ? NOWHERE : guess(stop);
+    boolean anyStarted = untracked > 0 || find(Shell::started) != NOWHERE;
+    int guessed = anyStarted ? NOWHERE : guess(stop);
     List<Shell> after =
         guessed == NOWHERE
             ? shells
             : Lists.replacing(shells, guessed, shells.get(guessed).probablyStopped());
     boolean awaited = find(it -> it.counts() && !it.started()) != NOWHERE;
-    return new ShellCount(after, Lists.plus(room, new EarlyStop(stop, awaited)), untracked);
+    return new ShellCount(
+        after, Lists.plus(room, new EarlyStop(stop, awaited)), untracked, blurred);
   }
 
   /** The chosen shells are known to have ended. */
@@ -136,13 +155,20 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
   ShellCount endingAll(long nowMs) {
     List<EarlyStop> leftOver =
         earlyStops.stream().map(it -> new EarlyStop(it.stop(), false)).toList();
-    return new ShellCount(ending(_ -> true, nowMs).shells, leftOver, 0);
+    return new ShellCount(ending(_ -> true, nowMs).shells, leftOver, 0, false);
   }
 
-  /** Goes on counting the chosen shells, but forgets all else about them. */
-  ShellCount untracking(Predicate<Shell> chosen) {
-    int dropped = (int) shells.stream().filter(chosen.and(Shell::counts)).count();
-    return new ShellCount(Lists.keeping(shells, chosen.negate()), earlyStops, untracked + dropped);
+  /**
+   * Goes on counting the shells whose rights ended before this time, and forgets all else of them.
+   */
+  ShellCount untrackingExpired(long beforeMs) {
+    Predicate<Shell> expired = shell -> shell.counts() && shell.untilMs() < beforeMs;
+    List<Shell> kept = Lists.keeping(shells, expired.negate());
+    return new ShellCount(
+        kept,
+        earlyStops,
+        untracked + shells.size() - kept.size(),
+        blurred || find(expired.and(shell -> !shell.started())) != NOWHERE);
   }
 
   /** Drops what was kept only for records that will not come any more. */
@@ -155,13 +181,13 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
                 earlyStops, it -> nowMs - it.stop().arrivedAtMs() < Shell.LATEST_RECORD_MS);
     return kept.size() == shells.size() && waiting.size() == earlyStops.size()
         ? this
-        : new ShellCount(kept, waiting, untracked);
+        : new ShellCount(kept, waiting, untracked, blurred);
   }
 
   /** With the other's shells too. Doing it twice changes nothing more. */
   ShellCount inheriting(ShellCount other) {
     List<EarlyStop> stops = earlyStops.isEmpty() ? other.earlyStops : earlyStops;
-    var all = new ShellCount(shells, stops, Math.max(untracked, other.untracked));
+    var all = new ShellCount(shells, stops, Math.max(untracked, other.untracked), blurred);
     for (Shell shell : other.shells) {
       if (find(own -> own.id() == shell.id()) == NOWHERE) {
         all = all.with(shell);
@@ -249,6 +275,6 @@ public record ShellCount(List<Shell> shells, List<EarlyStop> earlyStops, int unt
   }
 
   private ShellCount having(List<Shell> changed) {
-    return new ShellCount(changed, earlyStops, untracked);
+    return new ShellCount(changed, earlyStops, untracked, blurred);
   }
 }
