@@ -26,7 +26,7 @@ public enum Refusal {
   UNKNOWN_TOKEN(401, "The token has expired, or is not for this user and device. Get another."),
   ALREADY_USED(401, "The token was used already. Get another."),
   NO_LOGIN(403, "There is no live login on this line. Log in again."),
-  BARRED(403, "A revoked login shares this line. Log out of every shell on it, then log in."),
+  BARRED(403, "A revoked login shares this line. Get a new token, and use the name that it gives."),
   RULE(403, "Your role does not permit this command."),
   STALE(503, "This region has been cut off for too long. It serves again once it has caught up."),
   NO_LEASE(503, "This server cannot confirm that its marks are current. Try again."),

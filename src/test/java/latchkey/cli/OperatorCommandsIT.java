@@ -157,7 +157,7 @@ class OperatorCommandsIT {
       fleet.accountOverRadius("job-8", device, 0, Attribute.STATUS_START, "A", first);
       String second = fleet.logInOverRadius("job-8", device, 0);
       fleet.accountOverRadius("job-8", device, 0, Attribute.STATUS_START, "B", second);
-      // These two overlap, so the store ties each start record to the other's login.
+      // These two overlap, and only the Class says which start record is whose.
       String third = fleet.logInOverRadius("job-8", device, 0);
       String fourth = fleet.logInOverRadius("job-8", device, 0);
       fleet.accountOverRadius("job-8", device, 0, Attribute.STATUS_START, "C", third);
@@ -166,7 +166,7 @@ class OperatorCommandsIT {
       assertThat(sessionDisconnected(port, second)).isEqualTo("B");
       assertThat(sessionDisconnected(port, first)).isEqualTo("A");
       assertThat(json("logins --user job-8").findValuesAsString("token")).contains(third, fourth);
-      assertThat(sessionDisconnected(port, third)).isEmpty();
+      assertThat(sessionDisconnected(port, third)).isEqualTo("C");
     }
   }
 

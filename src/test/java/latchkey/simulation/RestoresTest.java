@@ -268,7 +268,7 @@ class RestoresTest {
     world.servers(region).forEach(server -> server.snapshots().files.clear());
     membersOf(world, region).forEach(Member::wipe);
     for (List<Member> group : world.groups()) {
-      if (!group.equals(world.directory()) && group.getFirst().region() == region) {
+      if (!group.equals(world.directory()) && group.getFirst().region().equals(region)) {
         group.getFirst().startWithOverride();
       }
     }

@@ -42,8 +42,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     if (refusal != Refusal.BARRED || redemption.freeNumber() == asker.line().number()) {
       return refusal.message();
     }
-    return "A revoked shell may share this line. Get a new token, and log in as %s"
-        .formatted(new LoginName(asker.line().user(), redemption.freeNumber()).text());
+    var free = new LoginName(asker.line().user(), redemption.freeNumber());
+    return refusal.message() + " Log in as " + free.text();
   }
 
   /** Completes once the record is kept and, if it counts shells, the device's shard has it. */
