@@ -157,7 +157,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <forkCount>0.125C</forkCount>
+          <!-- Many tests wait more than they compute, so three at once suit four CPUs too. -->
+          <forkCount>3</forkCount>
         </configuration>
       </plugin>
       <plugin>

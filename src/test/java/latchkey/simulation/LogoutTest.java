@@ -20,6 +20,18 @@ import latchkey.simulation.world.World;
 
 /** An expired sign-in can revoke itself, and can do nothing else. */
 class LogoutTest {
+  /** With these settings a mark is dropped within three minutes. */
+  static final Map<String, String> NEAR_HORIZON =
+      Map.of(
+          "staleness_ceiling",
+          "10s",
+          "sign_in_lifetime",
+          "10s",
+          "token_lifetime",
+          "10s",
+          "login_lifetime",
+          "10s");
+
   @InWorlds
   void anExpiredSignInEndsItsOwnLoginsAndNoOthers(long seed) {
     var world = World.threeRegions(seed, Map.of("sign_in_lifetime", "10s"));
@@ -43,14 +55,7 @@ class LogoutTest {
   /** Its shells may still be open, and only a mark bars their lines. */
   @InWorlds
   void aSignInFromBeforeTheHorizonStillGetsItsMark(long seed) {
-    var world =
-        World.threeRegions(
-            seed,
-            Map.of(
-                "staleness_ceiling", "10s",
-                "sign_in_lifetime", "10s",
-                "token_lifetime", "10s",
-                "login_lifetime", "10s"));
+    var world = World.threeRegions(seed, NEAR_HORIZON);
     var west = world.region(WEST);
     var alice = new Holder(west.server(), west.signIn(ALICE));
     west.revoke(BOB);

@@ -14,7 +14,6 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import latchkey.model.Account;
 import latchkey.model.Edit;
 import latchkey.model.Principal;
@@ -25,14 +24,7 @@ import latchkey.simulation.world.World;
 class UndoneEditsTest {
   @InWorlds
   void theKeysOfARemovedJobStayDeadPastTheHorizon(long seed) {
-    var world =
-        World.threeRegions(
-            seed,
-            Map.of(
-                "staleness_ceiling", "10s",
-                "sign_in_lifetime", "10s",
-                "token_lifetime", "10s",
-                "login_lifetime", "10s"));
+    var world = World.threeRegions(seed, LogoutTest.NEAR_HORIZON);
     var west = world.region(WEST);
     var accounts = west.server().view().estate().accounts();
     var noLongerAJob = new Principal(DEPLOY, Principal.Kind.ENGINEER, List.of(), false);
