@@ -2,6 +2,7 @@
 """Checks Latchkey's promises from the outside. Exits 0 only if each was tested, and held."""
 
 import argparse
+import os
 import random
 import signal
 import sys
@@ -13,38 +14,48 @@ import soak
 from checker import report
 from cluster.split import split
 from cluster.users import at_once
+from load.plan import Plan
 from scenarios import runner
+from scenarios.scene import Scene
+from scenarios.sequences import random_sequences as scenarios_of_a_seed
 
-SHORT_SEED, SHORT_DURATION_S, SHORT_CEILING_S = 1, 110, 25
+SHORT = Plan(seed=1, duration_s=135, ceiling_s=25, login_lifetime_s=40)
+CPUS_FOR_BOTH = 12  # With fewer, the labs would starve each other and miss the deadlines.
 
 
 def short(options):
-    """a short run under faults, with a short ceiling, beside every scenario"""
+    """a short run under faults, with a short ceiling, and every scenario"""
     folder = _folder(options)
-
-    def part(group):
-        if group:
-            return runner.play(group, folder)
-        return soak.on_a_lab(folder, SHORT_SEED, SHORT_DURATION_S, SHORT_CEILING_S, processes=3)
-
-    return all(at_once(part, [None, *runner.GROUPS]))
+    parts = [lambda: soak.on_a_lab(folder, SHORT), lambda: runner.play(runner.GROUPS, folder)]
+    if len(os.sched_getaffinity(0)) < CPUS_FOR_BOTH:
+        return all([part() for part in parts])
+    return all(at_once(lambda part: part(), parts))
 
 
 def long(options):
     """load under seeded random faults, on a lab"""
     shape = ["--servers", options.servers, "--shards", options.shards]
-    return soak.on_a_lab(_folder(options), *_load(options), shape)
+    return soak.on_a_lab(_folder(options), _plan(options), shape)
 
 
 def scenarios(options):
     """the directed scenarios"""
-    folder = _folder(options)
-    return all(at_once(lambda group: runner.play(group, folder), options.group or [*runner.GROUPS]))
+    groups = {name: runner.GROUPS[name] for name in options.group or runner.GROUPS}
+    return runner.play(groups, _folder(options))
+
+
+def sequences(options: argparse.Namespace) -> bool:
+    """random sequences of logins, records, marks and moves, for one seed"""
+
+    def random_sequences(scene: Scene) -> str:
+        return scenarios_of_a_seed(scene, options.seed)
+
+    return runner.play({"lifetimes": [random_sequences]}, _folder(options))
 
 
 def load(options):
     """record load on a running cluster, whose faults someone else causes"""
-    soak.load_only(options.lab_json, _folder(options), *_load(options))
+    soak.load_only(options.lab_json, _folder(options), _plan(options))
     return True
 
 
@@ -59,8 +70,9 @@ def share(options):
     return True
 
 
-def _load(options):
-    return options.seed, options.duration, options.ceiling, options.processes
+def _plan(options: argparse.Namespace) -> Plan:
+    times = options.duration, options.ceiling, options.login_lifetime
+    return Plan(options.seed, *times, options.processes, options.sessions)
 
 
 def _folder(options):
@@ -76,16 +88,20 @@ def _parser():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
     sub = {}
-    for action in (short, long, scenarios, load, judge, share):
+    for action in (short, long, scenarios, sequences, load, judge, share):
         sub[action] = commands.add_parser(action.__name__, help=action.__doc__)
         sub[action].set_defaults(action=action)
-    for action in (short, long, scenarios, load):
+    for action in (short, long, scenarios, sequences, load):
         sub[action].add_argument("--dir", type=Path, help="a new folder for records and logs")
+    for action in (long, sequences, load):
+        fresh = random.randrange(10**9)
+        sub[action].add_argument("--seed", type=int, default=fresh, help="default: a fresh one")
     for action in (long, load):
         add = sub[action].add_argument
         add("--duration", type=int, default=900, help="seconds (default 900)")
-        add("--seed", type=int, default=random.randrange(10**9), help="default: a fresh one")
         add("--ceiling", type=int, default=4 * 3600, help="staleness_ceiling, in seconds")
+        add("--login-lifetime", type=int, default=60, help="in seconds (default 60)")
+        add("--sessions", type=float, default=30, help="begun each second (default 30)")
         add("--processes", type=int, default=3, help="load processes (default 3)")
     sub[long].add_argument("--servers", default="2", help="in each region")
     sub[long].add_argument("--shards", default="1", help="in each region")

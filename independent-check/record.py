@@ -3,7 +3,6 @@
 import json
 import math
 import re
-import threading
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 
@@ -16,6 +15,7 @@ GARBLED = "garbled"  # a reply that the protocol or the docs do not allow
 
 CANNOT_DECIDE = re.compile("Try again|cut off")
 CUTS = ("cut", "cut_link")
+HALF_FAILURES = ("slow_disk", "isolate", "starve")  # the process goes on running
 SERVING = ("current", "cut")
 TASK_PREFIX = "check-"  # begins each accounting record's task id, so that a log can be searched
 
@@ -30,7 +30,8 @@ class Call:
     got: float
     answer: str
     reason: str = ""
-    user: str = ""
+    user: str = ""  # the principal
+    name: str = ""  # the login name that a mint gave or a device sent, if it is not `user`
     device: str = ""
     sign_in: str = ""
     token: str = ""
@@ -40,6 +41,7 @@ class Call:
     step: int = 0  # a code's time step, or 0 for a wrong code
     marks: tuple = ()  # (kind, subject type, subject)
     index: int = 0
+    radius: bool = False
 
     @property
     def says_revoked(self):
@@ -65,7 +67,7 @@ class Fault:
 
     @property
     def restarts(self):
-        return self.do not in CUTS and self.do != "pause"
+        return self.do not in (*CUTS, *HALF_FAILURES, "pause")
 
     @property
     def never_recovered(self):
@@ -83,6 +85,9 @@ class Run:
     roles: dict  # principal: role
     ceiling_s: float
     token_lifetime_s: float = 60
+    login_lifetime_s: float = 8 * 3600
+    shared: tuple = ()  # the devices on which a user's shells from one address share a line
+    no_fallback: tuple = ()  # the devices that take ERROR as a reason to ask the next server
     seed: int = 0
 
 
@@ -100,16 +105,16 @@ def to_json(entry):
 
 
 class Writer:
-    """Appends entries to one file, from any thread."""
+    """Appends entries to one file, from any thread, each in one write.
+
+    Under a lock, a thousand threads would queue for it and thin the load.
+    """
 
     def __init__(self, path):
-        self._file = open(path, "w", encoding="utf-8", buffering=1)
-        self._lock = threading.Lock()
+        self._file = open(path, "ab", buffering=0)
 
     def write(self, entry):
-        line = to_json(entry) + "\n"
-        with self._lock:
-            self._file.write(line)
+        self._file.write(f"{to_json(entry)}\n".encode())
         return entry
 
 

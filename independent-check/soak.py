@@ -1,45 +1,64 @@
 """A run of load under faults, and its verdict."""
 
+import json
 import math
 import time
+from pathlib import Path
 
 import record
 from checker import report
-from cluster import disks
+from checker.timeline import DENY_S
 from cluster.fleet import Fleet
 from cluster.lab import Lab
 from cluster.users import Users
 from faults.nemesis import Nemesis
+from load.plan import Plan
 from load.process import Load
 
 CALM_S = 14  # after the last fault, so that every deadline passes inside the run
 
 
-def on_a_lab(folder, seed, duration_s, ceiling_s, processes, lab_options=()):
-    """Faults begin for `duration_s`. Returns whether every promise held."""
-    settings = {"staleness_ceiling": f"{ceiling_s}s", "snapshot_interval": "2s"}
+def on_a_lab(folder, plan, lab_options=()):
+    """Faults begin for the plan's duration. Returns whether every promise held."""
+    settings = {
+        "staleness_ceiling": f"{plan.ceiling_s}s",
+        "login_lifetime": f"{plan.login_lifetime_s}s",
+        "snapshot_interval": "2s",
+    }
     with Lab(folder / "lab", "--engineers", "45", *lab_options, **settings) as lab:
-        record.Writer(folder / "run.json").write(lab.fleet.describe(ceiling_s, seed))
-        users = Users(lab.fleet, folder / "calls-faults.jsonl")
-        nemesis = Nemesis(lab, users, record.Writer(folder / "faults.jsonl"), ceiling_s)
-        load = Load(lab.fleet.path, folder, seed, math.inf, processes)
+        users = _prepare(lab.fleet, folder, plan)
+        nemesis = Nemesis(lab, users, record.Writer(folder / "faults.jsonl"), plan.ceiling_s)
+        load = Load(lab.fleet, folder, plan, math.inf)
         try:
-            nemesis.run(seed, time.time() + duration_s)
+            nemesis.run(plan.seed, time.time() + plan.duration_s)
             time.sleep(CALM_S)
         finally:
             load.end_at(time.time())
             load.wait()
-    _gather_audit(lab.fleet, folder / "audit.jsonl")
+        _gather_audit(users, folder)
     return report.judge(record.read(folder))
 
 
-def load_only(lab_file, folder, seed, duration_s, ceiling_s, processes):
+def load_only(lab_file, folder, plan):
     """Records load on a cluster whose faults someone else causes. Names devices by PROXY v2."""
-    record.Writer(folder / "run.json").write(Fleet(lab_file).describe(ceiling_s, seed))
-    Load(lab_file, folder, seed, time.time() + duration_s, processes, proxy=True).wait()
+    fleet = Fleet(lab_file)
+    users = _prepare(fleet, folder, plan)
+    Load(fleet, folder, plan, time.time() + plan.duration_s, proxy=True).wait()
+    _gather_audit(users, folder)
 
 
-def _gather_audit(fleet, path):
-    with open(path, "wb") as gathered:
-        for server in fleet.servers:
-            gathered.writelines(disks.copy(server.audit_dir).values())
+def _prepare(fleet: Fleet, folder: Path, plan: Plan) -> Users:
+    users = Users(fleet, folder / "calls-faults.jsonl")
+    devices = [device.as_record() for device in fleet.take_away_fallbacks()]
+    users.api.apply(fleet.servers[0], users.admin, {"devices": devices})
+    time.sleep(DENY_S)
+    record.Writer(folder / "run.json").write(fleet.describe(plan))
+    return users
+
+
+def _gather_audit(users: Users, folder: Path) -> None:
+    """Asks for the accounting records as an admin would, so a lost machine's count too."""
+    users.sign_in_as_admin()
+    with open(folder / "audit.jsonl", "w", encoding="utf-8") as gathered:
+        for entry in users.audit_records("account"):
+            print(json.dumps(entry), file=gathered)

@@ -1,6 +1,6 @@
 """P4, P7, P8 and P10: what a cut region does, and what its heal must not do."""
 
-from checker.entitled import is_entitled, is_excused
+from checker.entitled import is_entitled, is_excused, was_minted_at_a_heal
 from checker.history import grouped
 from checker.spans import Spans
 from checker.tally import Tally
@@ -29,13 +29,23 @@ def service(history):
 
 def ceiling(history):
     """Judged only where the ceiling is short enough for a run to reach."""
-    if history.calls and history.run.ceiling_s < history.calls[-1].got - history.calls[0].sent:
+    if history.outlasts(history.run.ceiling_s):
         tally = Tally("P7b", "past the ceiling it refuses")
         stale = history.timeline.surely_stale
         for call in _inside(history, stale, *SERVED_IN_A_CUT):
             if stale(history.region(call)).covers(history.asked_at(call), call.got):
                 tally.case(call.answer != YES, "served past the ceiling", call)
         yield tally
+        yield _fresh_tokens(history)
+
+
+def _fresh_tokens(history) -> Tally:
+    tally = Tally("P7c", "a token that is minted as the region catches up is good there")
+    for call in history.of("redeem"):
+        if was_minted_at_a_heal(history, call) and is_entitled(history, call):
+            if call.answer == YES or not is_excused(history, call):
+                tally.case(call.answer == YES, "refused", history.mints[call.token], call)
+    return tally
 
 
 def changes(history):
@@ -47,16 +57,23 @@ def changes(history):
     yield visible
 
     whole = Tally("P8b", "a refused change never applies; an unknown one wholly or not")
-    calm_from = history.timeline.calm_from
-    settled = [call for call in history.of("command") if call.sent > calm_from]
-    settled = [call for call in settled if call.answer == YES or call.says_revoked]
+    settled = [call for call in history.of("command") if call.answer == YES or call.says_revoked]
     named = [(change, call) for call in settled for change, _ in history.marks.naming(call)]
     for change, pairs in grouped(named, lambda pair: pair[0]).items():
         if not change.saves and {mark[1] for mark in change.marks} <= {"token", "sign_in"}:
-            answers = {call.answer for _, call in pairs}
-            held = answers == {YES} or (answers == {NO} and not change.refused)
-            evidence = [*change.attempts, *(call for _, call in pairs)]
-            whole.case(held, "it applied in part, or though refused", *evidence)
+            calls = [call for _, call in pairs if call.sent > change.ended]
+            denial = next((call for call in calls if call.says_revoked), None)
+            # One denial shows that it was saved by then, so P6 binds for all that it names.
+            late = [
+                call
+                for call in (calls if denial else ())
+                if call.answer == YES
+                and call.sent > history.timeline.deadline(history.region(call), denial.got)
+            ]
+            if calls:
+                held = not denial or not (change.refused or late)
+                evidence = [*change.attempts, denial, *late]
+                whole.case(held, "it applied in part, or though refused", *evidence)
     yield whole
 
 

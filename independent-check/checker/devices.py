@@ -1,8 +1,8 @@
 """What a device is promised about commands and replies."""
 
-from checker.entitled import role_permits
+from checker.entitled import COMMANDS, EXPIRY_SLACK_S, role_permits
 from checker.tally import Tally
-from record import GARBLED, NO, UNSENT, YES
+from record import GARBLED, NO, UNDECIDED, UNSENT, YES
 
 ANSWER_S = 2
 LINE_CACHE_S = 5
@@ -18,20 +18,40 @@ def commands(history):
             rules.case(call.answer == NO, "permitted against the role", call)
         redemptions = history.redemptions(call)
         stops = [s for s in history.copies("stop").get(call.request, ()) if s.answer == YES]
-        closed = stops and call.sent > stops[0].got + LINE_CACHE_S
+        # An exec request that was sent again may have opened a second shell.
+        one_shell = len(history.copies("exec").get(call.request, ())) < 2
+        closed = stops and one_shell and call.sent > stops[0].got + LINE_CACHE_S
         if closed or all(copy.answer in (NO, UNSENT) for copy in redemptions):
             lines.case(call.answer == NO, "permitted on a dead line", *redemptions, *stops, call)
     yield from (rules, lines)
 
 
+def lifetimes(history):
+    """Judged only where logins are short enough for a run to outlast."""
+    lifetime_s = history.run.login_lifetime_s + EXPIRY_SLACK_S
+    if history.outlasts(lifetime_s):
+        tally = Tally("T2", "a login expires")
+        for call in history.of(*COMMANDS):
+            logins = history.redemptions(call) + history.joiners.get(call.request, [])
+            decided = [each.got for each in logins if each.answer == YES]
+            known = decided and all(each.answer in (YES, NO, UNSENT) for each in logins)
+            if known and (call.answer == YES or call.is_verdict):
+                joined = [each.got for each in logins if each.joins and each.answer == YES]
+                if call.sent > max([min(decided), *joined]) + lifetime_s:
+                    tally.case(call.answer == NO, "permitted after its expiry", *logins, call)
+        yield tally
+
+
 def replies(history):
-    prompt = Tally("D3", "a running server passes or fails a command within 2 s")
+    prompt = Tally("D3", "a running server answers a command within 2 s")
     longest = 0
     for call in history.of("exec", "command"):
         if not history.timeline.down(call.server).touches(call.sent, call.got):
             wait = call.got - call.sent
             longest = max(longest, wait)
-            prompt.case(call.answer in (YES, NO) and wait <= ANSWER_S, "late or no answer", call)
+            prompt.case(
+                call.answer in (YES, NO, UNDECIDED) and wait <= ANSWER_S, "late or no answer", call
+            )
     prompt.figure = f"longest {longest:.2f} s"
     formed = Tally("D4", "every reply keeps to its protocol and to the docs")
     for call in history.calls:

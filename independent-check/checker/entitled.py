@@ -1,14 +1,16 @@
 """Which calls had a right to a yes, and whether a fault excuses one that got none."""
 
+from checker.timeline import DENY_AFTER_HEAL_S
 from clients.totp import STEP_S
 from commands import ROLES_THAT_MAY
-from record import NO, UNSENT, YES
+from record import NO, UNDECIDED, UNSENT, YES
 
 RECEIPT_S = 60
 EXPIRY_SLACK_S = 1
 WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
 OVERTAKINGS = 5
+COMMANDS = ("exec", "command")
 
 
 def is_entitled(history, call):
@@ -24,6 +26,9 @@ def is_excused(history, call):
     needs_directory = call.op in ("change", "code_sign_in")
     if timeline.outage(call.server, home, needs_directory).touches(call.sent, call.got):
         return True
+    if call.op not in COMMANDS and call.answer == UNDECIDED:
+        if any(timeline.held_up(each).covers(call.got, call.got) for each in (region, home)):
+            return True
     if call.op == "mint" and _is_ahead_of_its_region(history, call):
         return True
     settled = timeline.surely_stale(region).shifted(STALE_SETTLING_S)
@@ -32,7 +37,16 @@ def is_excused(history, call):
     stale = timeline.maybe_stale
     if call.op == "redeem" and _repeats_a_stale_refusal(history, call):
         return True
+    if call.op == "redeem" and was_minted_at_a_heal(history, call):
+        return False
     return any(stale(each).touches(history.asked_at(call), call.got) for each in (region, home))
+
+
+def was_minted_at_a_heal(history, call) -> bool:
+    """A region past the ceiling mints nothing, so such a token shows that its home had caught up."""
+    home, mint = history.home(call), history.mints[call.token]
+    healing = history.timeline.surely_stale(home).shifted(0, DENY_AFTER_HEAL_S)
+    return history.region(call) == home and healing.covers(mint.sent, mint.got)
 
 
 def _repeats_a_stale_refusal(history, call):
@@ -48,7 +62,7 @@ def _repeats_a_stale_refusal(history, call):
         kept = call.sent < copy.got + RECEIPT_S
         return arrived and kept and timeline.maybe_stale(region).touches(copy.sent, copy.got)
 
-    return any(may_have_left_it(copy) for copy in history.redemptions(call))
+    return any(may_have_left_it(copy) for copy in history.redemptions(call) if copy is not call)
 
 
 def has_receipt(history, call):
@@ -60,6 +74,12 @@ def has_receipt(history, call):
 def is_for_its_token(history, call):
     mint = history.mints[call.token]
     return (call.user, call.device) == (mint.user, mint.device)
+
+
+def may_have_expired(history, call) -> bool:
+    """Whether the login that a command belongs to may have outlived its lifetime."""
+    first = history.redemptions(call)[0]
+    return call.got > first.sent + history.run.login_lifetime_s - EXPIRY_SLACK_S
 
 
 def role_permits(history, call):
@@ -116,6 +136,7 @@ def _redeem(history, call):
 
 def _authorize(history, call):
     opened = any(copy.answer == YES and copy.got < call.sent for copy in history.redemptions(call))
+    opened = opened and not may_have_expired(history, call)
     stopped = any(stop.sent < call.got for stop in history.copies("stop").get(call.request, ()))
     live = opened and not stopped and not _may_be_stopped(history, call)
     return live and role_permits(history, call)

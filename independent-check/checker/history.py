@@ -29,11 +29,15 @@ class History:
         self.sign_ins = {call.sign_in: call for call in sign_ins if call.answer == YES}
         self.mints = {call.token: call for call in self.of("mint") if call.answer == YES}
         self.showings = grouped(self.of("redeem"), lambda call: call.token)
+        self.joiners = grouped(self.of("redeem"), lambda call: call.joins)
         self.codes = grouped(self.of("code_sign_in"), lambda call: call.user)
         self.marks = Marks(self)
 
     def of(self, *ops):
         return [call for op in ops for call in self._by_op.get(op, ())]
+
+    def outlasts(self, seconds: float) -> bool:
+        return bool(self.calls) and seconds < self.calls[-1].got - self.calls[0].sent
 
     def copies(self, op):
         """The calls of one kind, by request, each list in the order sent."""

@@ -2,7 +2,7 @@
 
 import collections
 
-from checker import cuts, devices, feed, revocations, service, single_use
+from checker import bad_machines, cuts, devices, feed, revocations, service, single_use
 from checker.history import History
 from record import to_json
 
@@ -15,6 +15,7 @@ RULES = [
     revocations.indexes,
     revocations.blocks,
     revocations.bars,
+    revocations.names,
     feed.bulk_changes,
     feed.statuses,
     cuts.code_sign_ins,
@@ -24,7 +25,10 @@ RULES = [
     cuts.heal_flood,
     service.answers,
     service.recoveries,
+    bad_machines.members,
+    bad_machines.isolated_servers,
     devices.commands,
+    devices.lifetimes,
     devices.replies,
     devices.accounting,
 ]

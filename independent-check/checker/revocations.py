@@ -1,12 +1,15 @@
 """P5, P6 and P9: a saved mark takes effect in time, and for good."""
 
+import collections
 import math
 
+from checker.devices import ANSWER_S
+from checker.entitled import COMMANDS, may_have_expired
 from checker.history import grouped
 from checker.marks import BLOCKS
 from checker.tally import Tally
 from checker.timeline import DENY_AFTER_HEAL_S, DENY_S
-from record import NO, YES
+from record import NO, UNDECIDED, YES, Call
 
 
 def deadlines(history):
@@ -17,9 +20,9 @@ def deadlines(history):
     timeline = history.timeline
     directory_restarts = timeline.restarts(*history.run.directories.values())
     latest_permit = {connected: 0, healed: 0}
-    # A denial for want of a lease would prove nothing, so it is no case.
-    for call in history.of("mint", "redeem", "exec", "command"):
-        change = (call.answer == YES or call.is_verdict) and history.marks.killer(call)
+    for call in history.of("mint", "redeem", *COMMANDS):
+        through = call.answer == YES or _lets_it_run(history, call)
+        change = (through or _proves_a_mark(history, call)) and history.marks.killer(call)
         if not change:
             continue
         asked = history.asked_at(call)
@@ -34,11 +37,25 @@ def deadlines(history):
             tallies += [restarted] * timeline.restarts(call.server).touches(change.saved, asked)
             for tally in tallies:
                 late = f"permitted {asked - deadline:.3f} s past the deadline"
-                tally.case(call.answer == NO, late, change.saves[0], call)
+                tally.case(not through, late, change.saves[0], call)
     for tally, seconds in latest_permit.items():
         tally.figure = f"last permit after {seconds:.2f} s"
     _enforced_stays_enforced(history, restarted)
     yield from (kept, connected, healed, restarted)
+
+
+def _lets_it_run(history, call: Call) -> bool:
+    """Many devices run a command that gets no answer in time."""
+    answered = call.answer in (NO, UNDECIDED) and call.got - call.sent <= ANSWER_S
+    if call.op not in COMMANDS or answered:
+        return False
+    return not history.timeline.down(call.server).touches(call.sent, call.got)
+
+
+def _proves_a_mark(history, call: Call) -> bool:
+    """A denial for want of a lease, or one that expiry would explain, is no case."""
+    expired = call.op in COMMANDS and may_have_expired(history, call)
+    return call.says_revoked or (call.is_verdict and not expired)
 
 
 def indexes(history):
@@ -83,6 +100,25 @@ def bars(history):
             change = history.marks.killer(history.copies("redeem")[call.joins][0])
             if change and call.sent > history.timeline.deadline(history.region(call), change.saved):
                 tally.case(call.answer == NO, "a new login joined it", change.saves[0], call)
+    yield tally
+
+
+def names(history):
+    tally = Tally("M6", "a mint gives no name that has a barred line")
+    barred = collections.defaultdict(dict)
+    for call in history.of("redeem"):
+        shared = call.answer == YES and call.device in history.run.shared and not call.radius
+        if shared and call.request not in history.copies("stop"):
+            if change := history.marks.killer(call):
+                since = max(call.got, history.timeline.deadline(history.home(call), change.saved))
+                earliest = barred[call.user, call.device].setdefault(call.name, (since, call))
+                if since < earliest[0]:
+                    barred[call.user, call.device][call.name] = since, call
+    for mint in history.mints.values():
+        bars = barred[mint.user, mint.device]
+        if any(since < mint.sent for since, _ in bars.values()):
+            since, login = bars.get(mint.name, (math.inf, None))
+            tally.case(mint.sent < since, "a revoked shell is open under that name", login, mint)
     yield tally
 
 

@@ -14,9 +14,10 @@ ANSWERS = {200: YES, 401: NO, 403: NO, 429: UNDECIDED, 503: UNDECIDED}
 OUTCOMES = {(200, "saved"): YES, (503, "refused"): NO, (504, "unknown"): UNDECIDED, (409, None): NO}
 MEMBER_AT_WORK = ("leader", "follower")
 TOKEN_SHAPE = re.compile("[A-Za-z][A-Za-z0-9]{0,24}")
+NAME_NUMBER = r"(\+[1-9][0-9]*)?"
 
 SignIn = namedtuple("SignIn", "id user credential")
-Token = namedtuple("Token", "id user device password")
+Token = namedtuple("Token", "id user name device password")
 
 
 def new_request_id():
@@ -55,10 +56,12 @@ class Api:
         with recorded(self._writer, "mint", server, **facts) as call:
             reply = self._ask(call, server, "/v1/tokens", {"device": device.name}, sign_in)
             if call.answer == YES:
-                if not TOKEN_SHAPE.fullmatch(reply["token"]) or reply["user"] != sign_in.user:
+                name = reply["user"]
+                is_theirs = re.fullmatch(re.escape(sign_in.user) + NAME_NUMBER, name)
+                if not TOKEN_SHAPE.fullmatch(reply["token"]) or not is_theirs:
                     raise Garbled("a token of the wrong shape, or for another user")
-                call.token = reply["id"]
-                token = Token(reply["id"], sign_in.user, device, reply["token"])
+                call.token, call.name = reply["id"], "" if name == sign_in.user else name
+                token = Token(reply["id"], sign_in.user, name, device, reply["token"])
         return call, token
 
     def mark(self, server, admin, marks, request_id=None, **extra):

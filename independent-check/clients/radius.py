@@ -13,7 +13,7 @@ ACCESS_REQUEST, ACCEPT, REJECT, ACCOUNTING_REQUEST, ACCOUNTING_RESPONSE = 1, 2, 
 STATUS_TYPES = {"start": 1, "stop": 2}
 USER_NAME, USER_PASSWORD, NAS_IP_ADDRESS, NAS_PORT = 1, 2, 4, 5
 REPLY_MESSAGE, CALLING_STATION_ID, MESSAGE_AUTHENTICATOR = 18, 31, 80
-ACCT_STATUS_TYPE, ACCT_SESSION_ID = 40, 44
+ACCT_STATUS_TYPE, ACCT_SESSION_ID, ACCT_SESSION_TIME, EVENT_TIMESTAMP = 40, 44, 46, 55
 SIGNATURE = slice(22, 38)  # of a packet whose first attribute is Message-Authenticator
 
 
@@ -35,14 +35,17 @@ def log_in(server, device_address, secret, who, password, authenticator, proxy):
     return reply[0], _attributes(reply).get(REPLY_MESSAGE, b"").decode(errors="replace")
 
 
-def account(server, device_address, secret, who, op, session_id, proxy):
-    """Sends a `start` or `stop` record, and returns the reply's code."""
+def account(server, device_address, secret, who, op, session_id, times, proxy):
+    """Sends a `start` or `stop` record, and returns the reply's code. `times` has each's time."""
     key = secret.encode()
     attributes = [
         (ACCT_STATUS_TYPE, struct.pack(">I", STATUS_TYPES[op])),
         (ACCT_SESSION_ID, session_id.encode()),
+        (EVENT_TIMESTAMP, struct.pack(">I", int(times[op]))),
         *_line(device_address, who),
     ]
+    if op == "stop":
+        attributes.append((ACCT_SESSION_TIME, struct.pack(">I", int(times[op] - times["start"]))))
     request = _packet(ACCOUNTING_REQUEST, secrets.randbelow(256), bytes(16), attributes)
     request[4:20] = hashlib.md5(request + key).digest()
     return _round_trip(server, device_address, request, key, proxy)[0]

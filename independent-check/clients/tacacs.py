@@ -97,7 +97,8 @@ class Exchange:
         pad = b""
         while len(pad) < len(body):
             pad += hashlib.md5(seed + pad[-16:]).digest()
-        return bytes(a ^ b for a, b in zip(body, pad))
+        masked = int.from_bytes(body, "big") ^ int.from_bytes(pad[: len(body)], "big")
+        return masked.to_bytes(len(body), "big")
 
     def _proxy_header(self, device_address):
         host, port = self._socket.getpeername()

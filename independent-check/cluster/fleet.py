@@ -1,9 +1,11 @@
 """Reads lab.json: the processes, principals and devices of a cluster."""
 
 import json
-from dataclasses import dataclass, fields
+import socket
+from dataclasses import asdict, dataclass, fields, replace
 from pathlib import Path
 
+from clients.devices import shares_lines
 from record import Run
 
 
@@ -41,6 +43,11 @@ class Device:
     platform: str
     region: str
     secret: str
+    no_fallback: bool = False
+
+    def as_record(self) -> dict:
+        """What `POST /v1/changes` takes."""
+        return {key: value for key, value in asdict(self).items() if value}
 
 
 class Fleet:
@@ -71,7 +78,14 @@ class Fleet:
     def device(self, region, platform="ios"):
         return next(d for d in self.devices if (d.region, d.platform) == (region, platform))
 
-    def describe(self, ceiling_s, seed):
+    def take_away_fallbacks(self) -> list[Device]:
+        """Every second device of each kind gets `no_fallback`. Returns those, to be applied."""
+        kinds = sorted(self.devices, key=lambda device: (device.region, device.platform))
+        changed = {device: replace(device, no_fallback=True) for device in kinds[1::2]}
+        self.devices = [changed.get(device, device) for device in self.devices]
+        return list(changed.values())
+
+    def describe(self, plan):
         return Run(
             servers={server.id: server.region for server in self.servers},
             directories={region: member.id for region, member in self.directories.items()},
@@ -81,8 +95,11 @@ class Fleet:
             },
             homes={device.name: device.region for device in self.devices},
             roles={principal.name: principal.role for principal in self.engineers + self.jobs},
-            ceiling_s=ceiling_s,
-            seed=seed,
+            ceiling_s=plan.ceiling_s,
+            login_lifetime_s=plan.login_lifetime_s,
+            shared=[device.name for device in self.devices if shares_lines(device.platform)],
+            no_fallback=[device.name for device in self.devices if device.no_fallback],
+            seed=plan.seed,
         )
 
 
@@ -93,4 +110,4 @@ def _make(kind, entry, **overrides):
 
 def _address(text):
     host, port = text.rsplit(":", 1)
-    return host, int(port)
+    return socket.gethostbyname(host), int(port)

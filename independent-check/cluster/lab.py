@@ -56,6 +56,13 @@ class Lab:
     def resume(self, *processes):
         self._run("resume", *_ids(processes))
 
+    def handicap(self, process, verb: str, *how: str) -> None:
+        """`verb` is slow-disk, isolate or starve."""
+        self._run(verb, process.id, *how)
+
+    def mend(self, process) -> None:
+        self._run("mend", process.id)
+
     def _run(self, verb, *arguments):
         command = [*LAUNCHER, "lab", verb, *arguments, "--dir", self.folder]
         done = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)

@@ -3,15 +3,20 @@
 import concurrent.futures
 import threading
 import time
+import urllib.parse
+from collections.abc import Callable, Iterator
 
 from clients.api import Api, is_at_work
 from clients.devices import Devices, Use
 from clients.errors import Unsent
-from record import YES, Writer
+from cluster.fleet import Server
+from record import NO, YES, Call, Writer
 
 
 def at_once(action, items):
     """Calls `action` on each item at the same instant, and returns the results in order."""
+    if len(items) == 1:
+        return [action(items[0])]
     barrier = threading.Barrier(len(items))
 
     def released(item):
@@ -54,6 +59,14 @@ class Users:
         use = token and Use(token, **how)
         return use if use and self.devices.redeem(server, use).answer == YES else None
 
+    def ask_in_turn(self, ask: Callable[[Server], Call], servers: list[Server]) -> Call:
+        """As a device does: the same request to its next server, until one decides."""
+        for server in servers:
+            call = ask(server)
+            if call.answer in (YES, NO):
+                break
+        return call
+
     def key_id(self, server, job):
         """The id of the key with which this job opened a login, or None."""
         path = f"/v1/logins?principal={job.name}"
@@ -63,9 +76,21 @@ class Users:
             return None
         return next((login["key"] for login in page.get("logins", ())), None)
 
+    def audit_records(self, event: str) -> Iterator[dict]:
+        query = {"event": event, "limit": 10_000}
+        while True:
+            path = f"/v1/audit?{urllib.parse.urlencode(query)}"
+            status, page = self.api.send(self.fleet.servers[0], path, None, self.admin.credential)
+            if status != 200 or page.get("unanswered"):
+                raise RuntimeError(f"the audit log is not whole: {status} {page.get('unanswered')}")
+            yield from page["records"]
+            if not page.get("next"):
+                return
+            query["after"] = page["next"]
+
     def member_report(self, member):
-        """What the servers of a member's own region say of it."""
-        for server in self.fleet.servers_in(member.region):
+        """What its own region's servers say of it, or, if they have no lease, what others say."""
+        for server in sorted(self.fleet.servers, key=lambda each: each.region != member.region):
             if report := self.api.processes(server, self.admin).get(member.id):
                 return report
         return {"state": "unreachable"}

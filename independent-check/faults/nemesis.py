@@ -4,19 +4,33 @@ A lane begins its next fault only when the last one's processes are back at work
 never has two members that have lost a disk, which is what the design assumes.
 """
 
+import itertools
 import math
 import random
 import time
 
 from checker.recovery import PATIENCE_S
+from checker.timeline import STORE_ELECTION_S
 from cluster import disks
 from cluster.users import at_once, poll
 from record import Fault
 
 WARM_UP_S, FIRST_CUT_S, QUIET_S = 6, 18, 8
 LONGEST_CEILING_TO_OUTLAST_S = 60
-MEMBER_FAULTS = ["kill", "reboot", "pause", "wipe", "rollback"]
-SERVER_FAULTS = ["kill", "pause", "delete_snapshots", "replay_snapshots", "damage_snapshots"]
+HANDICAPS = {
+    "slow_disk": [["--sync-ms", "450"], ["--sync-ms=-1"]],
+    "isolate": [
+        ["--from", whom, *way]
+        for whom in ("servers", "peers", "all")
+        for way in ([], ["--one-way"])
+    ],
+    "starve": [["--cpu-share", "0.05"]],
+}
+MEMBER_FAULTS = ["kill", "reboot", "pause", "wipe", "rollback", *HANDICAPS]
+SNAPSHOT_FAULTS = ["delete_snapshots", "replay_snapshots", "damage_snapshots"]
+SERVER_FAULTS = ["kill", "pause", "isolate", *SNAPSHOT_FAULTS]
+LONE_FAULTS = ["slow_disk", "isolate", "pause", "starve", "kill"]
+LONE_SHARE, LONE_HOLD_S = 0.2, 5
 
 
 class Nemesis:
@@ -27,11 +41,13 @@ class Nemesis:
         self._old_snapshots = {}
 
     def run(self, seed, until):
-        """Opens with one plain cut, so that a heal flood is seen once with nothing to excuse it."""
+        """Opens with a cut and some lone faults, so that P10 and P12 have nothing to excuse them."""
+        lone_s = LONE_SHARE * (until - time.time())
         time.sleep(WARM_UP_S)
         self._old_snapshots = {each: disks.copy(each.snapshot_dir) for each in self._fleet.servers}
         self._cut(random.Random(seed).choice(self._fleet.regions), FIRST_CUT_S)
         time.sleep(QUIET_S)
+        self._one_at_a_time(random.Random(f"{seed} alone"), time.time() + lone_s)
         cuts = ["cut", "cut_link", "cut_one_way"]
         if self._ceiling_s <= LONGEST_CEILING_TO_OUTLAST_S:
             cuts.append("cut_past_ceiling")
@@ -42,6 +58,20 @@ class Nemesis:
             (self._server_fault, SERVER_FAULTS, (2, 8)),
         ]
         at_once(lambda lane: _deal(seed, until, *lane), lanes)
+
+    def _one_at_a_time(self, rng: random.Random, until: float) -> None:
+        """Each on a store's leader, while one server elsewhere is cut off from the cluster."""
+        for kind in itertools.cycle(LONE_FAULTS):
+            region, elsewhere = rng.sample(self._fleet.regions, 2)
+            group, server = self._fleet.shards[region][0], self._fleet.servers_in(elsewhere)[0]
+            faults = [
+                lambda: self._member_fault(rng, kind, group, leader_share=1),
+                lambda: self._handicap(server, "isolate", ["--from", "all"], LONE_HOLD_S),
+            ]
+            at_once(lambda fault: fault(), faults)
+            if time.time() > until:
+                return
+            time.sleep(STORE_ELECTION_S)
 
     def _network_fault(self, rng, kind):
         region, peer = rng.sample(self._fleet.regions, 2)
@@ -69,8 +99,8 @@ class Nemesis:
         shards = self._fleet.shards[rng.choice(self._fleet.regions)]
         self._member_fault(rng, kind, rng.choice(shards))
 
-    def _member_fault(self, rng, kind, group):
-        member, wants_leader = rng.choice(group), rng.random() < 0.6
+    def _member_fault(self, rng, kind, group, leader_share=0.6):
+        member, wants_leader = rng.choice(group), rng.random() < leader_share
         member = (wants_leader and self._users.leader(group)) or member
         files = {}
         if kind == "rollback":
@@ -84,6 +114,8 @@ class Nemesis:
 
         if kind == "pause":
             self._pause([member], rng.uniform(1, 8))
+        elif kind in HANDICAPS:
+            self._handicap(member, kind, rng.choice(HANDICAPS[kind]), rng.uniform(3, 8))
         else:
             times = _hold(strike, rng.uniform(0, 3), lambda: self._lab.start(member))
             self._note(kind, [member], times, self._users.is_at_work)
@@ -107,6 +139,8 @@ class Nemesis:
 
         if kind == "pause":
             self._pause(servers, rng.uniform(1, 8))
+        elif kind == "isolate":
+            self._handicap(servers[0], kind, ["--from", "all"], rng.uniform(3, 8))
         else:
             times = _hold(strike, rng.uniform(0, 2), lambda: self._lab.start(*servers))
             self._note(kind, servers, times, self._is_serving)
@@ -118,6 +152,13 @@ class Nemesis:
 
         times = _hold(strike, hold_s, lambda: self._lab.resume(*processes))
         self._note("pause", processes, times, lambda _: True)
+
+    def _handicap(self, process, kind: str, how: list[str], hold_s: float) -> None:
+        def strike() -> None:
+            self._lab.handicap(process, kind.replace("_", "-"), *how)
+
+        times = _hold(strike, hold_s, lambda: self._lab.mend(process))
+        self._note(kind, [process], times, lambda _: True)
 
     def _is_serving(self, server):
         return self._users.api.state(server) in ("current", "cut", "stale")

@@ -13,10 +13,9 @@ GROUP = "independent-check"
 
 
 def regroup_a_job(stage, rng):
-    """Takes a job's only role away and gives it back, while one login stays open."""
+    """Takes a job's only role away and gives it back, while a login stays open."""
     job, device = stage.regrouped_job, rng.choice(stage.asking_devices)
-    opened = _open(stage, rng, job, device)
-    while opened and stage.running:
+    while opened := _open(stage, rng, job, device):
         sign_in, login = opened
         _, spare = stage.api.mint(stage.server_for(device, rng), sign_in, device)
         use = spare and Use(spare)

@@ -7,23 +7,27 @@ import threading
 import time
 import traceback
 
-from cluster.fleet import Fleet
 from load import codes, estate, flood, revocations, sessions, watch
 from load.stage import Stage
 
-ARRIVALS_PER_S = {sessions.job_session: 10, revocations.revoke_a_pair: 0.6, revocations.revisit: 30}
+# In each process, beside its share of the plan's sessions.
+ARRIVALS_PER_S = {
+    revocations.revoke_a_pair: 0.6,
+    revocations.revoke_an_expired_shell: 0.3,
+    revocations.revisit: 30,
+}
 
 
 class Load:
     """Starts the load processes, which run until `ends_at` and then finish their stories."""
 
-    def __init__(self, lab_file, folder, seed, ends_at, count, proxy=False):
+    def __init__(self, fleet, folder, plan, ends_at, proxy=False):
         spawn = multiprocessing.get_context("spawn")
         self._ends_at = spawn.Value("d", ends_at, lock=False)
-        shared = (lab_file, folder, seed, self._ends_at, count, proxy)
+        shared = (fleet, folder, plan, self._ends_at, proxy)
         self._processes = [
             spawn.Process(target=_run, args=(number, *shared), daemon=True)
-            for number in range(count)
+            for number in range(plan.processes)
         ]
         for process in self._processes:
             process.start()
@@ -38,11 +42,11 @@ class Load:
             raise RuntimeError("a load process failed")
 
 
-def _run(number, lab_file, folder, seed, ends_at, count, proxy):
+def _run(number, fleet, folder, plan, ends_at, proxy):
     threading.excepthook = _die
     calls_file = folder / f"calls-{number}.jsonl"
-    stage = Stage(Fleet(lab_file), calls_file, proxy, number, count, ends_at)
-    rng = random.Random(f"{seed} load {number}")
+    stage, count = Stage(fleet, calls_file, proxy, number, plan, ends_at), plan.processes
+    rng = random.Random(f"{plan.seed} load {number}")
 
     def begin(story, *arguments):
         own_rng = random.Random(rng.getrandbits(64))
@@ -58,7 +62,9 @@ def _run(number, lab_file, folder, seed, ends_at, count, proxy):
         begin(watch.watch_a_server, server)
         if server in stage.fleet.servers_in(server.region)[:2]:
             begin(watch.watch_the_members, server)
-    stories, rates = zip(*ARRIVALS_PER_S.items())
+    stories, rates = zip(
+        *ARRIVALS_PER_S.items(), (sessions.job_session, plan.sessions_per_s / count)
+    )
     due = time.time()
     while stage.sleep(due - time.time()):
         begin(rng.choices(stories, rates)[0])

@@ -40,6 +40,21 @@ def revoke_a_pair(stage, rng):
             _join_the_line(stage, rng, victims[0][1])
 
 
+def revoke_an_expired_shell(stage, rng) -> None:
+    """The mark comes after the login's expiry, and perhaps after another login has joined it."""
+    opened = stage.job_login(rng.choice(stage.jobs), rng.choice(stage.asking_devices), rng)
+    if opened and stage.sleep(stage.plan.login_lifetime_s + rng.uniform(2, 8)):
+        sign_in, login = opened
+        _fill_caches(stage, rng, login)
+        if login.can_be_barred and rng.random() < 0.5:
+            _log_in_beside(stage, rng, login, login.name)
+        subject = rng.choice([("sign_in", sign_in.id), ("token", login.token.id)])
+        if stage.save([("revoke", *subject)], rng):
+            stage.watched.append(opened)
+            if stage.sleep(rng.uniform(2, 10)):
+                _join_the_line(stage, rng, login)
+
+
 def mark_by_name(stage, rng):
     """In turn: revokes this process's own job and its own device, then locks and unlocks each."""
     job, device = stage.marked_job, stage.marked_device
@@ -87,13 +102,27 @@ def _at_home(stage, logins):
 
 
 def _join_the_line(stage, rng, revoked):
-    """A good login on the revoked one's line would revive it, so the line must be barred."""
-    if revoked.can_be_barred:
-        job = next(job for job in stage.jobs if job.name == revoked.user)
-        server = stage.server_for(revoked.device, rng)
-        if token := stage.job_token(server, job, revoked.device):
-            stage.devices.redeem(server, Use(token, line=revoked.line), joins=revoked.request)
-            stage.devices.command(stage.server_for(revoked.device, rng), revoked)
+    """A good login on the revoked one's line would revive it, so the line must be barred.
+
+    The name that the mint gives must then work from the same address, and revive nothing.
+    """
+    for name in (revoked.name, None) if revoked.can_be_barred else ():
+        if login := _log_in_beside(stage, rng, revoked, name):
+            for each in (login, revoked):
+                stage.devices.command(stage.server_for(revoked.device, rng), each)
+
+
+def _log_in_beside(stage, rng, other: Use, name: str | None) -> Use | None:
+    """Returns the login only if it passed, and has a line of its own."""
+    job = next(job for job in stage.jobs if job.name == other.user)
+    server = stage.server_for(other.device, rng)
+    if token := stage.job_token(server, job, other.device):
+        use = Use(token, line=other.line, name=name)
+        joins = other.request if use.name == other.name else ""
+        if stage.devices.redeem(server, use, joins=joins).answer == YES and not joins:
+            return use
+        stage.devices.command(stage.server_for(other.device, rng), other)
+    return None
 
 
 def _mark(stage, rng, job, device, mark):

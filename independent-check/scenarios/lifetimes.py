@@ -14,7 +14,6 @@ SLACK_S = 2
 
 def credentials_expire_and_locks_do_not(scene):
     server, (_, locked, leaked, *_) = scene.server("west"), scene.fleet.jobs
-    scene.sign_in_as_admin()
     scene.redeem(scene.token("west", sign_in=scene.sign_in("west", leaked)))
     scene.mark("west", ("revoke", "key", scene.key_id(server, leaked)))
     lock = scene.mark("west", ("lock", "principal", locked.name))

@@ -4,51 +4,65 @@ import time
 
 from checker.timeline import DENY_S
 from clients.devices import Use
-from record import YES
 from scenarios.scene import expect
 
 
 def revoked_login_bars_a_shared_line(scene):
     server = scene.server("west")
-    revoked = scene.redeem(scene.token("west", "nxos"))
-    neighbour = scene.redeem(scene.token("west", "nxos"), line=revoked.line)
+    revoked = scene.shell(scene.token("west", "nxos"))
+    neighbour = scene.shell(scene.token("west", "nxos"), line=revoked.line)
     scene.revoke("west", revoked)
     time.sleep(DENY_S)
     for stopped in (revoked, neighbour):
-        newcomer = Use(scene.token("west", "nxos"), line=revoked.line)
-        calls = [scene.devices.redeem(server, newcomer), *scene.commands(neighbour)]
+        token = scene.token("west", "nxos")
+        expect(token.name == f"{token.user}+1", "the first numbered name", token.name)
+        refusal = scene.devices.redeem(server, Use(token, line=revoked.line, name=revoked.name))
+        expect(refusal.is_verdict and token.name in refusal.reason, "the name to use", refusal)
+        scene.expect_permitted(scene.shell(scene.token("west", "nxos"), line=revoked.line))
+        calls = scene.commands(neighbour)
         expect(all(call.is_verdict for call in calls), "the line to be barred", *calls)
-        stop = scene.devices.account(server, stopped, "stop")
-        expect(stop.answer == YES, "the stop record to be kept", stop)
-    scene.expect_permitted(scene.redeem(scene.token("west", "nxos"), line=revoked.line))
-    return "barred until both shells had stopped, then open"
+        scene.account(stopped, "stop")
+    again = scene.shell(scene.token("west", "nxos"), line=revoked.line)
+    expect(again.name == again.user, "the plain name to be back", again.name)
+    scene.expect_permitted(again)
+    return "barred until both shells had stopped; a numbered name worked meanwhile"
 
 
 def closing_a_line_lifts_its_bar(scene):
     revoked = scene.redeem(scene.token("east", "eos"))
     unasked = scene.redeem(scene.token("east", "junos"))
+    outdated = _listed(scene, revoked)["line"]
+    scene.redeem(scene.token("east", "eos"), line=revoked.line)
     for login in (revoked, unasked):
         scene.revoke("west", login)
     time.sleep(DENY_S)
     listed = [_listed(scene, login) for login in (revoked, unasked)]
     states = [each["state"] for each in listed]
     expect(states == ["revoked", "unstoppable"], "each to be listed for what it is", *listed)
-    body = {"line": listed[0]["line"]}
-    reply = scene.api.send(scene.server("east"), "/v1/closed-lines", body, scene.admin.credential)
-    expect(reply[0] == 200, "the line to be closed", reply)
-    scene.expect_permitted(scene.redeem(scene.token("east", "eos"), line=revoked.line))
-    return "listed as revoked and as unstoppable; closed, the line took a new login"
+    for line, status in ((outdated, 409), (listed[0]["line"], 200)):
+        scene.expect_revoked(revoked)
+        body, admin = {"line": line}, scene.admin.credential
+        reply = scene.api.send(scene.server("east"), "/v1/closed-lines", body, admin)
+        expect(reply[0] == status, f"{status} for a close", line, reply)
+    again = scene.redeem(scene.token("east", "eos"), line=revoked.line)
+    expect(again.name == again.user, "the plain name to be back", again.name)
+    scene.expect_permitted(again)
+    return (
+        "listed as revoked and as unstoppable; only a close of the line as it stood lifted the bar"
+    )
 
 
 def own_port_keeps_the_later_token(scene):
-    earliest, first, last = (scene.token("central") for _ in range(3))
+    """Only a token that was minted after a login opened shows that the port has a new shell."""
+    earlier, first, later = (scene.token("central") for _ in range(3))
     revoked = scene.redeem(first)
     scene.revoke("central", revoked)
     time.sleep(DENY_S)
-    scene.devices.redeem(scene.server("central"), Use(earliest, line=revoked.line))
-    scene.expect_revoked(revoked)
-    scene.expect_permitted(scene.redeem(last, line=revoked.line))
-    return "an earlier token did not revive the revoked shell; a later one took its port"
+    for token in (earlier, later):
+        scene.devices.redeem(scene.server("central"), Use(token, line=revoked.line))
+        scene.expect_revoked(revoked)
+    scene.expect_permitted(scene.redeem(scene.token("central"), line=revoked.line))
+    return "tokens from before the login did not revive its shell; a fresh one took its port"
 
 
 def _listed(scene, login):

@@ -1,6 +1,5 @@
 """Revocations and locks in a connected cluster."""
 
-import dataclasses
 import time
 
 from checker.timeline import DENY_S
@@ -72,9 +71,9 @@ def removed_principal_loses_its_login(scene):
 
 def no_spelling_escapes_a_revocation(scene):
     token, server = scene.token("west"), scene.server("west")
-    login = scene.redeem(token, user=token.user.upper())
-    spellings = [token.user, token.user.title(), token.user.upper()]
-    shells = [Use(token, line=login.line, user=each) for each in spellings]
+    login = scene.redeem(token, name=token.name.upper())
+    spellings = [token.name, token.name.title(), token.name.upper()]
+    shells = [Use(token, line=login.line, name=each) for each in spellings]
     for shell in shells:
         scene.expect_permitted(shell)
     call = scene.devices.redeem(server, Use(token, line=login.line))
@@ -93,7 +92,7 @@ def moved_device_loses_its_logins(scene):
     login = scene.redeem(token)
     scene.expect_permitted(login, scene.fleet.servers)
     for region in ("east", device.region):
-        moved = {**dataclasses.asdict(device), "region": region}
+        moved = {**device.as_record(), "region": region}
         call = scene.api.apply(scene.server("west"), scene.admin, {"devices": [moved]})
         expect(call.answer == YES, "the move to be saved", call)
         time.sleep(DENY_S)

@@ -1,10 +1,13 @@
 """Plays groups of scenarios, each group in order on a lab of its own."""
 
+import contextlib
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 from cluster.lab import Lab
 from scenarios import audit, authority, cuts, lifetimes, lines, lost_write, marks, override, races
-from scenarios import shared_lifetimes
+from scenarios import sequences, shared_lifetimes
 from scenarios.scene import Broken, Scene
 
 GROUPS = {
@@ -37,6 +40,7 @@ GROUPS = {
         lost_write.spent_code_and_mark_after_a_rollback,
     ],
     "lifetimes": [
+        sequences.random_sequences,
         shared_lifetimes.each_shell_keeps_its_own_lifetime,
         lifetimes.credentials_expire_and_locks_do_not,
     ],
@@ -45,18 +49,30 @@ GROUPS = {
 LONG_TOKENS = {"token_lifetime": "5m"}
 
 
-def play(group, folder):
-    """Stops at the first failure, which may leave the lab broken. Returns whether all held."""
+def play(groups: dict[str, list[Callable[[Scene], str]]], folder: Path) -> bool:
+    """Starting a lab takes every core, so all are up before any scenario begins."""
+    with contextlib.ExitStack() as labs:
+        scenes = {name: _scene(labs, name, folder) for name in groups}
+        return all(at_once(lambda name: _play(scenes[name], groups[name]), [*groups]))
+
+
+def _scene(labs: contextlib.ExitStack, group: str, folder: Path) -> Scene:
     settings = lifetimes.SETTINGS if group == "lifetimes" else LONG_TOKENS
-    with Lab(folder / group, "--brief", snapshot_interval="2s", **settings) as lab:
-        scene = Scene(lab, folder / f"{group}.jsonl")
-        for scenario in GROUPS[group]:
-            began = time.time()
-            try:
-                scene.settle()
-                figures = scenario(scene)
-            except Broken as failure:
-                print(f"FAILED {scenario.__name__}: {failure}", flush=True)
-                return False
-            print(f"ok {scenario.__name__} ({time.time() - began:.0f} s): {figures}", flush=True)
+    jobs = str(sequences.FIRST_JOB + sequences.SEQUENCES)
+    lab = Lab(folder / group, "--brief", "--jobs", jobs, snapshot_interval="2s", **settings)
+    return Scene(labs.enter_context(lab), folder / f"{group}.jsonl")
+
+
+def _play(scene: Scene, scenarios: list[Callable[[Scene], str]]) -> bool:
+    """Stops at the first failure, which may leave the lab broken. Returns whether all held."""
+    for scenario in scenarios:
+        began = time.time()
+        try:
+            scene.sign_in_as_admin()
+            scene.settle()
+            figures = scenario(scene)
+        except Broken as failure:
+            print(f"FAILED {scenario.__name__}: {failure}", flush=True)
+            return False
+        print(f"ok {scenario.__name__} ({time.time() - began:.0f} s): {figures}", flush=True)
     return True

@@ -51,6 +51,19 @@ class Scene(Users):
         expect(call.answer == YES, "a login", call)
         return use
 
+    def shell(self, token, **how) -> Use:
+        """A login, its exec request and its start record."""
+        use = self.redeem(token, **how)
+        if use.dialect.shell:
+            call = self.devices.open_shell(self.server(token.device.region), use)
+            expect(call.answer == YES, "a shell", call)
+        self.account(use, "start")
+        return use
+
+    def account(self, use: Use, op: str) -> None:
+        call = self.devices.account(self.server(use.device.region), use, op)
+        expect(call.answer == YES, "the record to be kept", call)
+
     def login(self, region):
         return self.redeem(self.token(region))
 

@@ -6,7 +6,6 @@ import time
 from checker.timeline import DENY_S
 from clients.devices import Use
 from cluster.users import at_once
-from record import YES
 from scenarios.lifetimes import LIFE_S, SLACK_S
 from scenarios.scene import Broken, expect
 
@@ -25,39 +24,35 @@ def each_shell_keeps_its_own_lifetime(scene):
         except Broken as broken:
             return f"{story.__name__} on {platform}, with {' and '.join(clues)}: {broken}"
 
-    scene.sign_in_as_admin()
     stories = (_long_beside_short, _late_stop, _late_stop_on_a_new_line, _bar_outlives_its_login)
     cases = list(itertools.product(stories, PLATFORMS, CLUES))
     failures = list(filter(None, at_once(failure, cases)))
     expect(not failures, f"{len(cases)} cases to hold, but {len(failures)} failed", *failures)
-    scene.sign_in_as_admin()  # The first sign-in has expired too.
     return f"{len(cases)} cases: no expiry was inherited, no late stop misplaced, no bar lifted"
 
 
 class _Shell:
     def __init__(self, scene, platform, clues, beside):
-        self._scene, self._clues = scene, clues
-        self.login = scene.redeem(scene.token("west", platform), line=beside and beside.login.line)
-        self._opened = time.time()
-        if "start" in clues:
-            self._account("start")
+        self._scene, self.has_start = scene, "start" in clues
+        same_line = {"line": beside.login.line, "name": beside.login.name} if beside else {}
+        self.login = scene.redeem(scene.token("west", platform), **same_line)
+        self.login.tells_elapsed = "elapsed" in clues
+        self.login.note("start")
+        if self.has_start:
+            scene.account(self.login, "start")
 
     @property
     def age_s(self):
-        return time.time() - self._opened
+        return time.time() - self.login.times["start"]
 
     def wait_until_aged(self, seconds):
         time.sleep(max(0, seconds - self.age_s))
 
     def stop(self):
-        self._account("stop", self.age_s if "elapsed" in self._clues else None)
+        self._scene.account(self.login, "stop")
 
     def expect_unexpired(self):
         expect(self.age_s < LIFE_S - 1, "the scenario to keep to its times")
-
-    def _account(self, *record):
-        call = self._scene.devices.account(self._scene.server("west"), self.login, *record)
-        expect(call.answer == YES, "the record to be kept", call)
 
 
 def _long_beside_short(scene, open_shell):
@@ -101,9 +96,19 @@ def _bar_outlives_its_login(scene, open_shell):
     neighbour.stop()
     for age_s in (JOINS_AFTER_S, EXPIRED_S + SHORT_SHELL_S):
         revoked.wait_until_aged(age_s)
-        newcomer = Use(scene.token("west", revoked.login.device.platform), line=revoked.login.line)
-        calls = [scene.devices.redeem(scene.server("west"), newcomer)]
-        calls += scene.commands(revoked.login)
-        expect(all(call.is_verdict for call in calls), "the line to be barred", *calls)
+        _expect_barred(scene, revoked.login)
     revoked.stop()
-    scene.expect_permitted(open_shell(revoked).login)
+    if revoked.has_start:
+        scene.expect_permitted(open_shell(revoked).login)
+    else:  # A stop that matches no start is no evidence of which shell has ended.
+        _expect_barred(scene, revoked.login)
+
+
+def _expect_barred(scene, revoked: Use) -> None:
+    """Its own name is refused, and a login under the mint's name works and revives nothing."""
+    old, new = (scene.token("west", revoked.device.platform) for _ in range(2))
+    newcomer = Use(old, line=revoked.line, name=revoked.name)
+    calls = [scene.devices.redeem(scene.server("west"), newcomer)]
+    scene.expect_permitted(scene.redeem(new, line=revoked.line))
+    calls += scene.commands(revoked)
+    expect(all(call.is_verdict for call in calls), "the line to be barred", *calls)

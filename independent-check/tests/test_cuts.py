@@ -39,7 +39,9 @@ class WestIsCut(Story):
         self.revoke(10, "t", "u", server="west", answer=UNDECIDED)
         self.command(70, **REVOKED)
         self.holds("P8b")
-        self.command(70, "q", "u")
+        self.command(71, "q", "u")
+        self.holds("P8b")
+        self.command(73, "q", "u")
         self.breaks("P8b")
 
     def test_a_stall_in_a_heal_flood_breaks_p10(self):
@@ -59,3 +61,11 @@ class Ceiling(Story):
         self.holds("P7b")
         self.command(110.5)
         self.breaks("P7b")
+
+    def test_a_token_from_the_heal_must_not_be_refused_as_stale(self) -> None:
+        self.fault("cut", "west", 10, 200)
+        self.log_in(203, "u", "q")
+        self.holds("P7c")
+        self.mint(200.5, "v", server="east")
+        self.redeem(200.7, "p", "v", answer=NO, reason="This region has been cut off for too long.")
+        self.breaks("P7c", "S1")

@@ -1,4 +1,4 @@
-from record import NO, YES
+from record import NO, SILENT, YES, Fault
 from tests.stories import NO_LEASE, REVOKED, Story
 
 
@@ -31,6 +31,36 @@ class Deadlines(Story):
         self.revoke(10)
         self.command(20, **NO_LEASE)
         self.assertEqual(0, self.tally("P6a").cases)
+
+    def test_silence_or_a_late_denial_from_a_running_server_is_a_permit(self) -> None:
+        self.revoke(10)
+        self.fault("pause", "west-server", 20, 22)
+        self.command(21, answer=SILENT)
+        self.breaks()
+        self.fault("isolate", "west-server", 30, 40)
+        self.command(31, answer=SILENT)
+        self.command(50, took=2.5, **REVOKED)
+        self.assertEqual(2, len(self.tally("P6a").violations))
+
+    def test_expiry_before_the_mark_excuses_no_permit(self) -> None:
+        self.record.run.login_lifetime_s = 30
+        self.mint(40, "u")
+        self.redeem(41, "q", "u", joins="r")
+        self.revoke(45)
+        self.command(50, answer=NO, reason="There is no live login on this line.")
+        self.assertEqual(0, self.tally("P6a").cases)
+        self.command(51)
+        self.breaks("P6a")
+
+    def test_a_heal_to_one_region_that_has_the_mark_is_enough(self) -> None:
+        self.fault("cut", "west", 5, 40)
+        self.revoke(20)
+        self.record.faults.append(Fault("cut_link", ["west", "east"], 40, 40, 90, 90, 90))
+        self.fault("wipe", "central-directory", 35, 36, recovered=90)
+        self.command(49.9)
+        self.breaks()
+        self.command(50.1)
+        self.breaks("P5", "P6b")
 
     def test_a_receipt_outlives_the_mark(self):
         self.revoke(10)
@@ -120,3 +150,12 @@ class Blocks(Story):
         self.holds("M5")
         self.record.calls[-1].answer = YES
         self.breaks("M5")
+
+    def test_a_mint_must_not_give_the_name_of_a_barred_line(self) -> None:
+        self.record.run.shared = ["router"]
+        self.revoke(10)
+        self.mint(11, "raced")
+        self.mint(15, "u", name="alice+1")
+        self.holds("M6")
+        self.mint(16, "v")
+        self.breaks("M6")

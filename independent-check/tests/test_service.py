@@ -23,13 +23,14 @@ class Service(Story):
             self.assertFalse(report.judge(self.record))
         self.assertIn("UNTESTED", printed.getvalue())
 
-    def test_one_lost_member_excuses_an_election_and_no_more(self):
+    def test_an_election_excuses_a_denial_only_beside_a_second_fault(self):
         self.fault("kill", "west-store-0", 10, 40)
+        self.fault("pause", "east-directory", 9, 40)
         self.command(11, **NO_LEASE)
         self.command(20)
         self.holds("S1", "P11a")
         self.command(21, **NO_LEASE)
-        self.breaks("S1")
+        self.breaks("S1", "P12a")
 
     def test_a_healthy_server_may_repeat_only_a_stale_ones_refusal(self):
         self.fault("cut", "east", 10, 200)
@@ -103,7 +104,7 @@ class Service(Story):
     def test_no_fault_excuses_a_forgotten_login(self):
         self.fault("wipe", "west-store-0", 10, 11)
         self.command(11, answer=NO, reason="There is no live login on this line.")
-        self.breaks("S1", "P11a")
+        self.breaks("S1", "P11a", "P12a")
 
     def test_a_member_must_come_back(self):
         self.fault("wipe", "west-store-0", 10, 11, recovered=math.inf)
@@ -138,6 +139,16 @@ class Devices(Story):
         self.breaks()
         self.command(8)
         self.breaks("D2")
+
+    def test_a_login_must_expire_unless_a_later_one_shares_its_line(self) -> None:
+        self.record.run.login_lifetime_s = 30
+        self.command(32, answer=NO)
+        self.holds("T2")
+        self.command(40)
+        self.breaks("T2")
+        self.mint(35, "u")
+        self.redeem(36, "q", "u", joins="r")
+        self.breaks()
 
     def test_a_late_answer_counts_as_silence(self):
         self.command(2, took=2.5)

@@ -1,0 +1,338 @@
+"""Seeded random sequences of all that can happen to one user's shells on one device.
+
+The test knows which shells are really open, and has no model of how Latchkey counts them.
+"""
+
+import random
+import time
+from dataclasses import replace
+
+from checker.entitled import EXPIRY_SLACK_S
+from checker.timeline import DENY_S
+from clients.api import SignIn, Token
+from clients.devices import DIALECTS, Use
+from cluster.fleet import Device, Server
+from cluster.users import at_once, poll
+from record import NO, YES, Call
+from scenarios.box import TASK_ID_REST_S, Box, Login, Shell
+from scenarios.lifetimes import LIFE_S
+from scenarios.scene import RECOVERY_S, Broken, Scene, expect
+
+SEQUENCES, STEPS, FIRST_JOB = 42, 32, 20
+STAGGER_S = 0.25
+# The platforms with shared lines come twice, since that is where a bar can go wrong.
+KINDS = (*DIALECTS, "radius", "ios", "iosxr", "nxos", "eos", "linux", "nxos", "eos")
+CALLERS = (0xC6336409,) * 4 + (0xC633640A,)
+RULES = {
+    "revoked": "a revoked shell is denied",
+    "expired": "a shell is denied once every login on its line has expired",
+    "fresh": "a fresh login works",
+    "good": "a good shell goes on working",
+    "plain": "the plain name comes back",
+}
+
+
+def random_sequences(scene: Scene, seed: int = 1) -> str:
+    sequences = [_Sequence(scene, seed, number) for number in range(SEQUENCES)]
+    sequences[0].edit({"devices": [each.box.device.as_record() for each in sequences]})
+    at_once(_Sequence.play, sequences)
+    lines, failures = [], []
+    for rule, promise in RULES.items():
+        cases = sum(each.cases[rule] for each in sequences)
+        broken = [each for each in sequences if rule in each.failures]
+        lines.append(f"{promise}: {cases} cases, broken in {len(broken)} sequences")
+        failures += [each.failures[rule] for each in broken[:2]]
+        failures += [f"no case of: {promise}"] * (not cases)
+    failures += [each.failures["step"] for each in sequences if "step" in each.failures]
+    expect(not failures, f"{SEQUENCES} sequences of seed {seed} to hold", *lines, *failures)
+    return f"seed {seed}; " + "; ".join(lines)
+
+
+class _Sequence:
+    def __init__(self, scene: Scene, seed: int, number: int) -> None:
+        self._scene, self._number = scene, number
+        self._rng = rng = random.Random(f"{seed} {number}")
+        self._job = scene.fleet.jobs[FIRST_JOB + number]
+        self._kind = KINDS[number % len(KINDS)]
+        device = Device(
+            name=f"box-{seed}-{number}",
+            address=f"127.210.{number}.1",
+            platform="ios" if self._kind == "radius" else self._kind,
+            region=rng.choice(scene.fleet.regions),
+            secret=f"{rng.getrandbits(96):x}",
+        )
+        self.box = Box(device, rng, loses_records=rng.random() < 0.6)
+        self._logins: list[Login] = []
+        self._marks = 0
+        self._told = [f"sequence {number} on {self._kind}"]
+        self.cases, self.failures = dict.fromkeys(RULES, 0), {}
+
+    def play(self) -> None:
+        weights = {
+            self._log_in: 7,
+            self._log_in_under_an_old_name: 3,
+            self._give_up_on_a_login: 1,
+            self._resend_a_login: 1,
+            self._open_another_shell: 2,
+            self._record_a_command: 1,
+            self._log_out: 7,
+            self._deliver_a_record: 4,
+            self._revoke: 3,
+            self._close_lines: 1.5,
+            self._edit_the_device: 1,
+            self._restart: 0.5,
+        }
+        steps = self._rng.choices(list(weights), list(weights.values()), k=STEPS)
+        steps.insert(self._rng.randrange(STEPS), self._let_logins_expire)
+        time.sleep(self._number * STAGGER_S)
+        try:
+            for step in [self._log_in, *steps, self._clear_up]:
+                step()
+                for shell in self.box.shells:
+                    self._type_in(shell)
+        except Broken as failure:
+            self.failures["step"] = f"{'; '.join(self._told)}: {failure}"
+
+    def _log_in(self) -> None:
+        login = self._new_login()
+        call = self._redeem(login)
+        if call.answer == YES and login.use.dialect.shell and not login.use.over_radius:
+            call = self._devices.open_shell(self._server(), login.use)
+        if call.answer == YES and login.use.asks_per_command:
+            call = self._devices.command(self._server(), login.use)
+        self._tell("log in", login)
+        self._judge("fresh", call.answer == YES, call)
+        if call.answer == YES:
+            self._open(login, login.use)
+
+    def _log_in_under_an_old_name(self) -> None:
+        """A client that ignores the mint's name. It may be refused."""
+        login = self._new_login(self._rng.choice(self._logins).use.name)
+        answer = self._redeem(login).answer
+        self._tell(f"log in under an old name ({answer})", login)
+        if answer == YES:
+            self._ask_for_a_shell(login, login.use)
+
+    def _give_up_on_a_login(self) -> None:
+        """The request waits somewhere and arrives later, so it opens a login and no shell."""
+        if self.box.loses_records:
+            login = self._new_login()
+            self._tell("hold up the request of", login)
+            self.box.in_flight.append(lambda: self._redeem(login))
+            self.box.all_accounted_for = False
+
+    def _resend_a_login(self) -> None:
+        login = self._rng.choice([each for each in self._logins if each.got])
+        self._tell("resend", login)
+        self._devices.redeem(self._server(), self._here(login.use))
+
+    def _open_another_shell(self) -> None:
+        if self.box.shells and self._kind in ("iosxr", "nxos", "eos"):
+            login = self._rng.choice(self.box.shells).login
+            use = self._here(login.use).another_shell()
+            use.terminal = self.box.free_terminal()
+            self._tell("ask for another shell on", login)
+            self._ask_for_a_shell(login, use)
+
+    def _record_a_command(self) -> None:
+        if self.box.shells and self._kind != "radius":
+            use = self._rng.choice(self.box.shells).use
+            self._told.append(f"record a command of task {use.task_id}")
+            self._kept(self._devices.account_command(self._server(), self._here(use)))
+
+    def _log_out(self) -> None:
+        if self.box.shells:
+            shell = self._rng.choice(self.box.shells)
+            self.box.end(shell)
+            self._account(shell, "stop")
+
+    def _deliver_a_record(self) -> None:
+        if self.box.in_flight:
+            self.box.deliver_one()
+
+    def _revoke(self) -> None:
+        target = self._rng.choice([each.login for each in self.box.shells] * 2 + self._logins)
+        subjects = [("token", target.use.token.id), ("sign_in", target.sign_in)] * 2
+        subjects += [("principal", self._job.name), ("device", self.box.device.name)]
+        field, name = self._rng.choice(subjects)
+        self._tell(f"revoke the {field} of", target)
+        call = self._scene.api.mark(self._server(), self._admin(), [("revoke", field, name)])
+        expect(call.answer == YES, "the mark to be saved", call)
+        time.sleep(DENY_S)
+        self._end_rights([target] if field in ("token", "sign_in") else self._logins)
+
+    def _close_lines(self) -> None:
+        """An admin looks at the device, and closes the lines that have no shell."""
+        path = f"/v1/logins?principal={self._job.name}&limit=1000"
+        admin = self._admin().credential
+        _, page = self._scene.api.send(self._server(), path, None, admin)
+        lines = {str(row["line"]): row["line"] for row in page["logins"]}
+        for line in lines.values():
+            if not any(_may_be_on(shell.use, line) for shell in self.box.shells):
+                self._told.append(f"close {line.get('login_name', 'the plain name')}")
+                body = {"line": line}
+                reply = self._scene.api.send(self._server(), "/v1/closed-lines", body, admin)
+                expect(reply[0] == 200, "a line to be closed as it was listed", line, reply)
+
+    def _edit_the_device(self) -> None:
+        old, turn = self.box.device, len(self._told)
+        regions = [each for each in self._scene.fleet.regions if each != old.region]
+        what, new = self._rng.choice(
+            [
+                ("rename", replace(old, name=f"{old.name}-{turn}")),
+                ("move", replace(old, region=self._rng.choice(regions))),
+                ("rename and move", replace(old, name=f"{old.name}-{turn}", region=regions[0])),
+                ("readdress", replace(old, address=f"127.210.{self._number}.{turn + 1}")),
+                ("remove and add", old),
+            ]
+        )
+        self._told.append(what)
+        if what == "remove and add":
+            self.edit({"remove": {"devices": [old.name]}})
+        gone = [old.name] * (new.name != old.name)
+        self.edit({"devices": [new.as_record()], "remove": {"devices": gone}})
+        self.box.device = new
+        if what != "readdress":
+            self._end_rights(self._logins)
+
+    def _restart(self) -> None:
+        """Every shell ends, with no stop record. The device's own record may come late."""
+        if self._kind != "radius":
+            time.sleep(TASK_ID_REST_S)
+            self.box.all_accounted_for &= not self.box.in_flight
+            for shell in list(self.box.shells):
+                self.box.end(shell)
+            at = time.time()
+
+            def send() -> None:
+                self._told.append("the restart's record arrives")
+                self._kept(self._devices.account_restart(self._server(), self.box.device, at))
+
+            self._told.append("restart")
+            self.box.emit(send)
+
+    def _let_logins_expire(self) -> None:
+        self._told.append("wait for expiry")
+        time.sleep(LIFE_S + 2 * EXPIRY_SLACK_S)
+
+    def _clear_up(self) -> None:
+        """Where no record was lost, the plain name must come back with no help from an admin."""
+        while self.box.shells:
+            self._log_out()
+        while self.box.in_flight:
+            self.box.deliver_one()
+        if not self.box.all_accounted_for:
+            self._close_lines()
+        _, token = self._mint()
+        self._judge("plain", token.name == token.user, token.name)
+        self._log_in()
+
+    def _type_in(self, shell: Shell) -> None:
+        if not shell.use.asks_per_command:
+            return
+        call = self._devices.command(self._server(), self._here(shell.use))
+        line = (shell.use.name, shell.use.line)
+        newest = max(each.got for each in self._logins if (each.use.name, each.use.line) == line)
+        evidence = (f"task {shell.use.task_id}", call)
+        if shell.login.revoked:
+            self._judge("revoked", call.answer == NO, *evidence)
+        elif call.sent > newest + LIFE_S + EXPIRY_SLACK_S:
+            self._judge("expired", call.answer == NO, *evidence)
+        elif call.got < shell.login.sent + LIFE_S - EXPIRY_SLACK_S:
+            # A later mark may have barred its line. A stop with no start may be taken for its own.
+            if shell.marks_before == self._marks and shell.start_was_prompt:
+                self._judge("good", call.answer == YES, *evidence)
+
+    def _ask_for_a_shell(self, login: Login, use: Use) -> None:
+        if use.dialect.shell and not use.over_radius:
+            call = self._devices.open_shell(self._server(), use)
+            if login.revoked:
+                self._judge("revoked", call.answer == NO, call)
+            if call.answer != YES:
+                self.box.all_accounted_for &= use is not login.use
+                return
+        self._open(login, use)
+
+    def _open(self, login: Login, use: Use) -> None:
+        shell = Shell(login, use, self._marks)
+        self.box.open(shell)
+        shell.start_was_prompt = self._account(shell, "start") in ("prompt", "repeated")
+
+    def _account(self, shell: Shell, op: str) -> str:
+        def send() -> None:
+            self._told.append(f"{op} {shell.use.task_id} arrives")
+            self._kept(self._devices.account(self._server(), self._here(shell.use), op))
+
+        self._told.append(f"task {shell.use.task_id} {op}s")
+        return self.box.emit(send)
+
+    def _new_login(self, name: str | None = None) -> Login:
+        sign_in, token = self._mint()
+        use = Use(token, self._kind == "radius", self._rng.choice(CALLERS), name)
+        use.terminal = self.box.free_terminal()
+        self._logins.append(Login(use, sign_in.id))
+        return self._logins[-1]
+
+    def _mint(self) -> tuple[SignIn, Token]:
+        server = self._server()
+        sign_in = self._scene.sign_in(server.region, self._job)
+        call, token = self._scene.api.mint(server, sign_in, self.box.device)
+        return sign_in, expect(token, "a token", call)
+
+    def _redeem(self, login: Login) -> Call:
+        call = self._devices.redeem(self._server(), self._here(login.use))
+        login.sent, login.got = call.sent, call.got
+        return call
+
+    def edit(self, records: dict) -> None:
+        """Other sequences' edits may overtake this one, and it is then sent again."""
+
+        def saved() -> bool:
+            return self._scene.api.apply(self._scene.server("west"), self._admin(), records).index
+
+        expect(poll(saved, RECOVERY_S), "the edit to be saved", records)
+        time.sleep(DENY_S)
+
+    def _end_rights(self, logins: list[Login]) -> None:
+        self._marks += 1
+        for login in logins:
+            login.revoked = True
+
+    def _here(self, use: Use) -> Use:
+        """The box is the same, whatever the inventory now says of it."""
+        use.device = self.box.device
+        return use
+
+    def _server(self) -> Server:
+        fleet, away = self._scene.fleet, self._rng.random() < 0.2
+        return self._rng.choice(fleet.servers if away else fleet.servers_in(self.box.device.region))
+
+    def _admin(self) -> SignIn:
+        return self._scene.sign_in("west", self._scene.fleet.admin)
+
+    @property
+    def _devices(self):
+        return self._scene.devices
+
+    def _kept(self, call: Call) -> None:
+        expect(call.answer == YES, "the record to be kept", call)
+
+    def _tell(self, what: str, login: Login) -> None:
+        where = f"{login.use.name} from .{login.use.line & 255} on {login.use.terminal}"
+        self._told.append(f"{what} #{self._logins.index(login)} ({where})")
+
+    def _judge(self, rule: str, held: bool, *evidence: object) -> None:
+        self.cases[rule] += 1
+        if not held and rule not in self.failures:
+            story = "; ".join(self._told)
+            self.failures[rule] = f"NOT '{RULES[rule]}': {story}: {' '.join(map(str, evidence))}"
+
+
+def _may_be_on(use: Use, line: dict) -> bool:
+    """A listed line leaves out whatever does not name it."""
+    who = use.who("{}" if use.over_radius else None)
+    named = {"remote_address": who.remote_address, "port": who.port}
+    if "remote_address" in line:
+        named["login_name"] = who.user
+        line = {"login_name": line["user"], **line}
+    return all(line.get(key, value) == value for key, value in named.items())
