@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cluster.lab import Lab
+from cluster.users import at_once
 from scenarios import audit, authority, cuts, lifetimes, lines, lost_write, marks, override, races
 from scenarios import sequences, shared_lifetimes
 from scenarios.scene import Broken, Scene
