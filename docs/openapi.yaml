@@ -550,6 +550,13 @@ components:
         seen_from: {type: string}
         regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
         level: {$ref: "#/components/schemas/LevelReply"}
+        audit_shortages: {type: array, items: {$ref: "#/components/schemas/Shortage"}}
+    Shortage:
+      type: object
+      required: [where, room]
+      properties:
+        where: {type: string, description: "A store member, or the region of the server that answers."}
+        room: {type: string, enum: [low, full]}
     Region:
       type: object
       required: [name, state, processes]

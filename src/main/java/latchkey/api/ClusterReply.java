@@ -8,7 +8,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param level absent if that server's release knows no feature levels
  */
-public record ClusterReply(String seenFrom, List<Region> regions, @Nullable LevelReply level) {
+public record ClusterReply(
+    String seenFrom,
+    List<Region> regions,
+    @Nullable LevelReply level,
+    @Nullable List<Shortage> auditShortages) {
+  /**
+   * Too little room for audit records.
+   *
+   * @param where a store member, or the region of the server that answers
+   * @param room "low" or "full"
+   */
+  public record Shortage(String where, String room) {}
+
   /**
    * A region, as its witness describes it.
    *

@@ -2,7 +2,9 @@ package latchkey.audit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import latchkey.link.Link;
@@ -31,21 +33,39 @@ public record ClusterSearch(Layout layout, Loop loop, Link link) {
           var results = new Results(search.limit());
           var silent = new TreeSet<String>();
           var asked = new ArrayList<CompletableFuture<?>>();
-          for (Layout.Shard shard : layout.shards()) {
-            for (String id : layout.members(shard)) {
-              silent.add(id);
-              if (!skipped.contains(id)) {
-                asked.add(
-                    new RemoteHolder(link, id)
-                        .search(search)
-                        .thenAccept(found -> merge(found, results))
-                        .thenRun(() -> silent.remove(id)));
-              }
+          for (RemoteHolder member : members()) {
+            silent.add(member.id());
+            if (!skipped.contains(member.id())) {
+              asked.add(
+                  member
+                      .search(search)
+                      .thenAccept(found -> merge(found, results))
+                      .thenRun(() -> silent.remove(member.id())));
             }
           }
           return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
               .handle((_, _) -> new Answer(results.page(), silent, unanswered(silent)));
         });
+  }
+
+  /** The room on the disk of each store member that answers. Never fails. */
+  public CompletableFuture<Map<String, Health.Room>> rooms() {
+    return loop.call(
+        () -> {
+          var rooms = new TreeMap<String, Health.Room>();
+          return CompletableFuture.allOf(
+                  members().stream()
+                      .map(it -> it.stock().thenAccept(stock -> rooms.put(it.id(), stock.room())))
+                      .toArray(CompletableFuture<?>[]::new))
+              .handle((_, _) -> rooms);
+        });
+  }
+
+  private List<RemoteHolder> members() {
+    return layout.shards().stream()
+        .flatMap(shard -> layout.members(shard).stream())
+        .map(id -> new RemoteHolder(link, id))
+        .toList();
   }
 
   private static void merge(Found found, Results results) {

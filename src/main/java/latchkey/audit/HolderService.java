@@ -11,7 +11,8 @@ import latchkey.link.Identity;
 import latchkey.link.Service;
 
 /**
- * A store member's side of the audit lane. Any server may search. All else is for its own region.
+ * A store member's side of the audit lane. Any server may search and take stock. All else is for
+ * its own region.
  *
  * @param holds is told what each server's exporters have delivered
  */
@@ -21,9 +22,9 @@ public record HolderService(
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] bytes) {
     AuditRequest request = AuditRequest.CODEC.decode(bytes);
-    if (request instanceof AuditRequest.Find
-        ? caller.kind() != Identity.Kind.SERVER
-        : !caller.region().equals(region)) {
+    boolean asksOnly =
+        request instanceof AuditRequest.Find || request instanceof AuditRequest.TakeStock;
+    if (!caller.region().equals(region) && !(asksOnly && caller.kind() == Identity.Kind.SERVER)) {
       return failedFuture(new IllegalArgumentException(caller.id() + " may not ask for that"));
     }
     return switch (request) {

@@ -14,6 +14,10 @@ public record Stock(Ranges held, long roomBytes, long diskBytes, boolean leads) 
     return roomBytes <= 0;
   }
 
+  Health.Room room() {
+    return isFull() ? Health.Room.FULL : isLow() ? Health.Room.LOW : Health.Room.OK;
+  }
+
   public boolean isLow() {
     return roomBytes < LOW_SHARE * diskBytes;
   }

@@ -1,7 +1,10 @@
 package latchkey.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import latchkey.api.ClusterReply;
 import latchkey.api.LevelReply;
@@ -76,6 +79,12 @@ final class StatusCommand implements Callable<Integer> {
                 .formatted(level.supported()));
       }
       text.append('\n');
+    }
+    for (var shortage :
+        requireNonNullElse(cluster.auditShortages(), List.<ClusterReply.Shortage>of())) {
+      text.append(shortage.where())
+          .append(shortage.room().equals("full") ? " has no room" : " has little room")
+          .append(" for audit records.\n");
     }
     return text + majorityNote(cluster) + "Seen from " + cluster.seenFrom() + ".";
   }

@@ -152,6 +152,10 @@ public final class Broker {
     return core.settings;
   }
 
+  public String region() {
+    return core.around.self().region();
+  }
+
   public Layout layout() {
     return core.around.layout();
   }

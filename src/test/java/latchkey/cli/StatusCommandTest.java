@@ -18,7 +18,8 @@ class StatusCommandTest {
             new Region("east", "unreachable", null, null, null, List.of()));
 
     assertThat(
-            StatusCommand.describe(new ClusterReply("west-server-0", regions, new LevelReply(1, 2)))
+            StatusCommand.describe(
+                    new ClusterReply("west-server-0", regions, new LevelReply(1, 2), null))
                 .lines())
         .containsExactly(
             "west: cut, mark index 7, confirmed 1m30s ago, 3h58m to the ceiling",
@@ -27,5 +28,16 @@ class StatusCommandTest {
             "Feature level 1. Level 2 is due: once every process runs the new release, run 'latchkey upgrade'.",
             "The directory has no majority that this server can reach, so it can save no mark or change, and sign in no code.",
             "Seen from west-server-0.");
+  }
+
+  @Test
+  void aShortageOfRoomForAuditRecordsIsNamed() {
+    var shortages =
+        List.of(
+            new ClusterReply.Shortage("east-store-0-1", "low"),
+            new ClusterReply.Shortage("west", "full"));
+    assertThat(
+            StatusCommand.describe(new ClusterReply("west-server-0", List.of(), null, shortages)))
+        .contains("east-store-0-1 has little room for audit", "west has no room for audit");
   }
 }

@@ -47,15 +47,16 @@ final class Volume {
     return hasUnnumbered;
   }
 
-  /** Reads what a closed file holds. One that starts without numbers is not read yet. */
+  /** Reads what a closed file holds. One that starts and ends without numbers is not read yet. */
   void load() throws IOException {
     if (isCompressed()) {
       extent = Archive.extentOf(path);
       return;
     }
     try (FileChannel file = FileChannel.open(path)) {
-      var start = Pages.readAt(file, 0, (int) Math.min(Page.BYTES, file.size()));
-      hasUnnumbered = new String(start, ISO_8859_1).lines().limit(1).anyMatch(Stored::lacksNumber);
+      int length = (int) Math.min(Page.BYTES, file.size());
+      hasUnnumbered =
+          lacksNumbers(file, 0, length) && lacksNumbers(file, file.size() - length, length);
       loadStart(hasUnnumbered ? 0 : file.size());
     }
   }
@@ -132,6 +133,12 @@ final class Volume {
       pages.clear();
     }
     Files.delete(plain);
+  }
+
+  private static boolean lacksNumbers(FileChannel file, long offset, int length)
+      throws IOException {
+    String lines = new String(Pages.readAt(file, offset, length), ISO_8859_1);
+    return Stored.parseAll(lines).isEmpty() && lines.lines().anyMatch(Stored::lacksNumber);
   }
 
   private synchronized FileChannel openFile() throws IOException {

@@ -38,7 +38,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new AuditEndpoints(broker, auditSearch).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());
     endpoints.addAll(new UpgradeEndpoints(broker).all());
-    endpoints.addAll(new StatusEndpoints(broker, processId, metrics).all());
+    endpoints.addAll(new StatusEndpoints(broker, auditSearch, processId, metrics).all());
     return new ApiServer(
         changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));
   }

@@ -1,9 +1,11 @@
 package latchkey.server.api;
 
 import java.util.ArrayList;
+import java.util.Map;
 import latchkey.api.ClusterReply;
 import latchkey.api.ClusterReply.Node;
 import latchkey.api.LevelReply;
+import latchkey.audit.Health;
 import latchkey.consensus.MemberStatus;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
@@ -16,11 +18,15 @@ import latchkey.wire.Level;
 record ClusterPicture(Layout layout, Settings settings, Survey survey) {
   private static final String UNREACHABLE = "unreachable";
 
-  ClusterReply seenFrom(String processId, int level) {
+  ClusterReply seenFrom(String processId, int level, Map<String, Health.Room> auditRooms) {
     return new ClusterReply(
         processId,
         layout.regions().stream().map(region -> region(region.name())).toList(),
-        new LevelReply(level, Level.NEWEST));
+        new LevelReply(level, Level.NEWEST),
+        auditRooms.entrySet().stream()
+            .filter(it -> it.getValue() != Health.Room.OK)
+            .map(it -> new ClusterReply.Shortage(it.getKey(), it.getValue().label()))
+            .toList());
   }
 
   private ClusterReply.Region region(String name) {

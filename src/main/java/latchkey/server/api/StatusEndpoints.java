@@ -3,18 +3,25 @@ package latchkey.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import latchkey.audit.ClusterSearch;
+import latchkey.audit.Copies;
+import latchkey.audit.Health;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
+import latchkey.server.Survey;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 
 /** What operators, load balancers and Prometheus ask. */
-record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
+record StatusEndpoints(
+    Broker broker, ClusterSearch auditSearch, String processId, Metrics metrics) {
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/status", _ -> completedFuture(status())),
@@ -48,11 +55,18 @@ record StatusEndpoints(Broker broker, String processId, Metrics metrics) {
     return broker
         .signIns()
         .judge(call.bearer())
-        .thenCompose(_ -> broker.survey())
-        .thenApplyAsync(
-            survey ->
-                Bodies.reply(
-                    new ClusterPicture(broker.layout(), broker.settings(), survey)
-                        .seenFrom(processId, broker.view().level())));
+        .thenCompose(_ -> broker.survey().thenCombineAsync(auditRooms(), this::picture));
+  }
+
+  private Reply picture(Survey survey, Map<String, Health.Room> auditRooms) {
+    var rooms = new TreeMap<>(auditRooms);
+    rooms.put(broker.region(), broker.audit().room());
+    return Bodies.reply(
+        new ClusterPicture(broker.layout(), broker.settings(), survey)
+            .seenFrom(processId, broker.view().level(), rooms));
+  }
+
+  private CompletableFuture<Map<String, Health.Room>> auditRooms() {
+    return broker.view().level() >= Copies.LEVEL ? auditSearch.rooms() : completedFuture(Map.of());
   }
 }

@@ -68,7 +68,7 @@ class NeverConfirmedTest {
             Map.of(),
             Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs)));
     return new ClusterPicture(layout, SETTINGS, survey)
-        .seenFrom("east-server-0", Level.NEWEST)
+        .seenFrom("east-server-0", Level.NEWEST, Map.of())
         .regions()
         .getFirst();
   }

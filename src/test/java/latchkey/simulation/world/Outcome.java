@@ -34,6 +34,7 @@ public enum Outcome {
 
   NO_LEASE,
   NO_STORE,
+  NO_AUDIT,
   NO_MAJORITY,
   UNKNOWN_OUTCOME,
 

@@ -42,6 +42,7 @@ public final class Server extends Node {
 
   private final MemoryStorage snapshots = new MemoryStorage();
   private final Set<Attempt<?>> unanswered = new LinkedHashSet<>();
+  private final SimulatedAudit audit = new SimulatedAudit();
   private Consumer<Server> afterEachStep = _ -> {};
   private Broker broker;
   private Clients tacacs;
@@ -60,14 +61,7 @@ public final class Server extends Node {
     var mirror = new Mirror();
     mirror.jumpTo(keeper.restore());
     keeper.follow(mirror, around.loop(), around.settings().snapshotInterval(), otherThread);
-    broker =
-        Broker.start(
-            around,
-            Population.KEYRING,
-            (_, _) -> completedFuture(null),
-            mirror,
-            otherThread,
-            () -> true);
+    broker = Broker.start(around, Population.KEYRING, audit, mirror, otherThread, () -> true);
     tacacs = TacacsPort.of(broker);
     process().afterEachStep(() -> afterEachStep.accept(this));
   }
@@ -91,6 +85,10 @@ public final class Server extends Node {
   /** Counts its starts. */
   public long runs() {
     return runs;
+  }
+
+  public SimulatedAudit audit() {
+    return audit;
   }
 
   public MemoryStorage snapshots() {
