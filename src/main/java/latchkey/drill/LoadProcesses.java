@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.History;
 import latchkey.drill.load.plan.Part;
@@ -15,13 +16,25 @@ import latchkey.drill.load.plan.Part;
 /** The parts of a load as child processes, each with its own descriptors, heap and history file. */
 final class LoadProcesses implements AutoCloseable {
 
-  private final List<Process> processes = new ArrayList<>();
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final List<Path> histories = new ArrayList<>();
 
-  /** Launches a JVM with this one's flags. The arguments are a main class and what it takes. */
+  /** Ctrl-C does not reach another session. */
+  private final Thread killAtExit = new Thread(() -> processes.forEach(Process::destroyForcibly));
+
+  LoadProcesses() {
+    Runtime.getRuntime().addShutdownHook(killAtExit);
+  }
+
+  /**
+   * Launches a JVM with this one's flags. The arguments are a main class and what it takes.
+   *
+   * <p>Each gets a session of its own, as each process of a lab has. Linux may share CPUs out by
+   * session, and the whole load would then weigh no more than one idle follower.
+   */
   void launch(List<String> arguments, Part part, Path folder) throws IOException {
     histories.add(folder.resolve("load-" + part.number() + ".history"));
-    var command = new ArrayList<String>();
+    var command = new ArrayList<>(List.of("setsid"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
@@ -59,6 +72,11 @@ final class LoadProcesses implements AutoCloseable {
   @Override
   public void close() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
+    try {
+      Runtime.getRuntime().removeShutdownHook(killAtExit);
+    } catch (IllegalStateException exiting) {
+      // The hook has started, and finds them gone.
+    }
   }
 
   private static void requireSuccess(Process ended) {
