@@ -41,6 +41,12 @@ class BadMemberTest {
   }
 
   @InWorlds
+  void aLeaderWhoseLinksAreSlowHandsOver(long seed) {
+    assertReplacedInTime(seed, machine -> machine.setLinkDelay(100));
+    assertReplacedInTime(seed, machine -> machine.setLinkDelay(170));
+  }
+
+  @InWorlds
   void aLeaderWhoseMessagesToItsPeersAreLostIsReplaced(long seed) {
     assertReplacedInTime(
         seed, machine -> machine.isolate(other -> other.id().contains("-store-"), true, false));

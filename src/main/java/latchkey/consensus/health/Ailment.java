@@ -15,6 +15,7 @@ record Ailment(Kind kind, long size) {
     STARVED(true, "it is starved of CPU, and could not run for %d%% of the time"),
     SLOW_SYNCS(false, "each of its last writes to the log took %d ms or more"),
     SHORT_OF_CPU(false, "it is short of CPU, and could not run for %d%% of the time"),
+    SLOW_LINKS(false, "both its peers take %d ms or more to answer it"),
     STUCK(false, "its main loop has been stuck for %d ms");
 
     final boolean acute;
@@ -32,6 +33,7 @@ record Ailment(Kind kind, long size) {
         switch (kind) {
           case OVERDUE_SYNC, SLOW_SYNCS -> follower.longestSyncMs();
           case STARVED, SHORT_OF_CPU -> follower.stalledPercent();
+          case SLOW_LINKS -> follower.roundTripMs();
           case STUCK -> follower.stuckMs();
         };
     return MARGIN * theirs <= size;

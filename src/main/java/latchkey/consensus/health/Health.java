@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import latchkey.consensus.health.Ailment.Kind;
 import latchkey.runtime.Loop;
 import org.slf4j.Logger;
@@ -60,8 +62,11 @@ public final class Health {
   /** Of the short window. A starved process takes long to ask, so it begins before it is sure. */
   private static final int SUSPECT_PERCENT = 25;
 
-  /** A well leader asks too, since one that is starved has no CPU to spare for a first use. */
-  private static final long ROUTINE_QUESTION_MS = 1000;
+  /** A well leader asks too: that times its links, and a starved one has no CPU for a first use. */
+  private static final long ROUTINE_QUESTION_MS = 250;
+
+  /** A follower asks only to time its links. */
+  private static final long FOLLOWERS_QUESTION_MS = 1000;
 
   private static final long URGENT_QUESTION_MS = 40;
 
@@ -80,10 +85,12 @@ public final class Health {
   private final Member member;
   private final long electionMs;
   private final long overdueMs;
+  private final long slowRoundTripMs;
   private final long shortWindowMs;
   private final long longWindowMs;
   private final Vitals vitals;
-  private final Map<String, Report> reports = new HashMap<>();
+  private final Map<String, Report> reports = new TreeMap<>();
+  private final Map<String, RoundTrip> roundTrips = new HashMap<>();
   private final Set<String> unanswered = new HashSet<>();
 
   private long askedAtMs = NEVER;
@@ -91,6 +98,8 @@ public final class Health {
   private long ailingAtMs = NEVER;
   private long resignedTerm;
   private boolean unwell;
+  private long lastRoundTripMs;
+  private volatile long usualRoundTripMs;
   private volatile long stuckMs;
   private volatile long resignedAtMs = NEVER;
   private volatile long leaderHeardAtMs = NEVER;
@@ -106,6 +115,8 @@ public final class Health {
     this.member = member;
     this.electionMs = electionMs;
     overdueMs = Math.min(electionMs * 3 / 4, 750);
+    slowRoundTripMs = electionMs * 3 / 8;
+    peers.forEach(peer -> roundTrips.put(peer, new RoundTrip()));
     shortWindowMs = electionMs * 3 / 2;
     longWindowMs = electionMs * 5;
     vitals = new Vitals(loop.monotonicMs(), longWindowMs);
@@ -143,6 +154,7 @@ public final class Health {
         vitals.longestSyncMs(nowMs, shortWindowMs),
         vitals.stalledPercent(nowMs, shortWindowMs),
         stuckMs,
+        usualRoundTripMs,
         member.isAble() && !recovering,
         nowMs - resignedAtMs > REST_MS);
   }
@@ -153,16 +165,22 @@ public final class Health {
     stuckMs = member.stuckMs();
     List<Ailment> ailments = ailments(nowMs);
     boolean calm =
-        ailments.isEmpty() && vitals.stalledPercent(nowMs, shortWindowMs) < SUSPECT_PERCENT;
+        ailments.isEmpty()
+            && vitals.stalledPercent(nowMs, shortWindowMs) < SUSPECT_PERCENT
+            && lastRoundTripMs < slowRoundTripMs;
     if (calm) {
       calmAtMs = nowMs;
     }
     long term = member.leadingTerm();
     if (term > resignedTerm) {
       handOverIfBetter(term, ailments, nowMs);
-      if (nowMs - askedAtMs >= (calm ? ROUTINE_QUESTION_MS : URGENT_QUESTION_MS)) {
-        askFollowers(nowMs);
-      }
+    }
+    long gapMs =
+        term <= resignedTerm
+            ? FOLLOWERS_QUESTION_MS
+            : calm ? ROUTINE_QUESTION_MS : URGENT_QUESTION_MS;
+    if (nowMs - askedAtMs >= gapMs) {
+      askPeers(nowMs);
     }
     note(ailments, nowMs);
   }
@@ -180,6 +198,7 @@ public final class Health {
             vitals.stalledPercent(nowMs, shortWindowMs)),
         SHORT_OF_CPU_PERCENT);
     check(found, Kind.SLOW_SYNCS, vitals.usualSyncMs(), overdueMs / 4);
+    check(found, Kind.SLOW_LINKS, usualRoundTripMs, slowRoundTripMs);
     check(found, Kind.STUCK, stuckMs, 2 * electionMs);
     return found;
   }
@@ -190,23 +209,37 @@ public final class Health {
     }
   }
 
-  private void askFollowers(long nowMs) {
+  private void askPeers(long nowMs) {
     askedAtMs = nowMs;
     for (String peer : peers) {
       if (unanswered.add(peer)) {
         member
-            .ask(peer, 2 * electionMs)
+            .ask(peer, longWindowMs)
             .whenCompleteAsync(
                 (condition, failure) -> {
                   unanswered.remove(peer);
                   if (failure == null) {
+                    timed(peer, loop.monotonicMs() - nowMs);
                     reports.put(peer, new Report(peer, condition, nowMs));
                     decide();
+                  } else {
+                    reports.remove(peer);
                   }
                 },
                 loop);
       }
     }
+  }
+
+  /** An entry commits as soon as the quicker peer has answered, so only that one counts. */
+  private void timed(String peer, long tookMs) {
+    Objects.requireNonNull(roundTrips.get(peer)).took(tookMs);
+    lastRoundTripMs = quickest(RoundTrip::lastMs);
+    usualRoundTripMs = quickest(RoundTrip::usualMs);
+  }
+
+  private long quickest(ToLongFunction<RoundTrip> measure) {
+    return roundTrips.values().stream().mapToLong(measure).min().orElseThrow();
   }
 
   private void decide() {
@@ -226,20 +259,21 @@ public final class Health {
     if (ailments.isEmpty() || nowMs - resignedAtMs < 10 * electionMs) {
       return;
     }
-    List<Report> sound =
-        peers.stream()
-            .map(reports::get)
-            .filter(Objects::nonNull)
-            .filter(report -> report.askedAtMs() > Math.max(calmAtMs, nowMs - 2 * electionMs))
-            .filter(report -> isSound(report.condition()))
-            .toList();
-    if (sound.size() < peers.size()) {
+    if (reports.size() < peers.size()
+        || !reports.values().stream().allMatch(report -> isSound(report.condition()))) {
       return;
     }
-    Report best = Collections.min(sound, BEST_FIRST);
+    Report best = Collections.min(reports.values(), BEST_FIRST);
     for (Ailment ailment : ailments) {
+      // Over slow links no report is fresh, and it was the last reports that showed them slow.
+      long sinceMs =
+          ailment.kind() == Kind.SLOW_LINKS
+              ? nowMs - longWindowMs
+              : Math.max(calmAtMs, nowMs - 2 * electionMs);
       if ((ailment.kind().acute || best.condition().rested())
-          && sound.stream().allMatch(report -> ailment.spares(report.condition()))) {
+          && reports.values().stream()
+              .allMatch(
+                  report -> report.askedAtMs() > sinceMs && ailment.spares(report.condition()))) {
         resignedTerm = term;
         resignedAtMs = nowMs;
         leaderHeardAtMs = nowMs;

@@ -20,6 +20,7 @@ public final class Machine {
   private SimulatedProcess process;
   private long clockErrorMs;
   private long slownessMs;
+  private long linkDelayMs;
   private boolean unplugged;
   private boolean estranged;
   private long slowSyncMs;
@@ -64,6 +65,15 @@ public final class Machine {
   /** Each message, sync and turn of applying takes up to this much longer. */
   public void setSlowness(long mostMs) {
     slownessMs = mostMs;
+  }
+
+  /** Each message to or from it takes this much longer. */
+  public void setLinkDelay(long delayMs) {
+    linkDelayMs = delayMs;
+  }
+
+  long linkDelayMs() {
+    return linkDelayMs + lagMs();
   }
 
   /** While unplugged, it reaches no other machine. Its clients still reach it. */
@@ -131,7 +141,7 @@ public final class Machine {
   }
 
   public boolean isWellConnected() {
-    return !unplugged && slownessMs == 0 && !isolated && cpuShare == 1;
+    return !unplugged && slownessMs == 0 && linkDelayMs == 0 && !isolated && cpuShare == 1;
   }
 
   public boolean isHealthy() {
