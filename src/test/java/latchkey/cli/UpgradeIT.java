@@ -213,8 +213,9 @@ class UpgradeIT {
   }
 
   /**
-   * At level 1 a bar locks good users out, which the checker does not allow. So one load has marks
-   * and no lines that can be barred, and the other the reverse. Each has half of the principals.
+   * At level 1 a bar locks good users out, which the checker does not allow. So one load revokes
+   * shells and has no lines that can be barred. The other has those lines, and only marks from
+   * before its start. Each has half of the principals.
    */
   private CheckedLoad load(boolean marked, Duration length)
       throws IOException, InterruptedException {
@@ -231,6 +232,7 @@ class UpgradeIT {
     var workload = (ObjectNode) JSON.readTree(WORKLOAD);
     workload.put("name", marked ? "marked" : "sharing").put("duration_s", length.toSeconds());
     workload.put("sessions_per_s", 10).put("code_sign_ins_per_s", 0.25);
+    workload.withObjectProperty("fleet").put("standing_marks", 10);
     workload.put("revocations_per_s", marked ? 0.5 : 0);
 
     Path folder = Files.createDirectory(dir.resolve(name(workload)));
