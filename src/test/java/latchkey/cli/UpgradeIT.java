@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.Patience;
@@ -83,6 +82,8 @@ class UpgradeIT {
         sharing.check(operator, "P1", "P2", "P11");
         assertThat(allUnderLoad).as("the load outlasted the upgrade").isTrue();
       }
+      assertThat(operator.run("audit", "--event", "upgrade", "--json", "--lab", dir))
+          .contains("conflict", "\"ok\"", ":admin");
       checkThatTheEarlierReleaseIsTurnedAway();
       checkShells();
     }
@@ -107,7 +108,6 @@ class UpgradeIT {
     assertThat(refusedUpgrade()).contains("east-directory supports only level 1");
     restart(memberTurns(), newer);
     assertThat(operator.run("upgrade", "--lab", dir)).contains("Feature level 2 is committed.");
-    new AuditLog(lab.file().servers()).await(1, "\"upgrade\",\"outcome\":\"ok\"", ":admin");
     assertThat(operator.run("status", "--lab", dir)).contains("Feature level 2.\n");
     checkShells();
   }

@@ -15,6 +15,7 @@ import latchkey.consensus.floor.Standing;
 import latchkey.formats.Samples;
 import latchkey.runtime.StillLoop;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
 
 /** A state machine and its data directory, with no peers and a clock that stands still. */
 public final class StoredMember<C> {
@@ -25,10 +26,12 @@ public final class StoredMember<C> {
   private static final long TERM = 3;
   private static final long SEGMENT_BYTES = 1 << 20;
 
+  private final StateMachine<C> machine;
   private final Replica<C> replica;
   private DataDirectory data;
 
   public StoredMember(StateMachine<C> machine, Codec<C> codec) {
+    this.machine = machine;
     var pace = new Replica.Pace(1, 0, 1000);
     replica =
         new Replica<>(new StillLoop(NOW_MS), new LoneLog(), machine, codec, pace, new Random(1));
@@ -43,11 +46,11 @@ public final class StoredMember<C> {
       data.log().append(List.of(new Entry(new Position(TERM, 1), true, new byte[0])));
       replica.clock().heard("peer", new GroupClock.Reading(NOW_MS, 0), 0);
       replica.leading(true);
-      before.forEach(command -> replica.submit(command).resultNow());
+      before.forEach(this::commit);
       Path draft = data.snapshots().newDraft();
       data.snapshots().write(draft, data.position(), replica.freeze());
       data.snapshots().publish(draft);
-      after.forEach(command -> replica.submit(command).resultNow());
+      after.forEach(this::commit);
     }
     Files.delete(folder.resolve("lock"));
   }
@@ -74,6 +77,10 @@ public final class StoredMember<C> {
         }
       }
     }
+  }
+
+  private void commit(C command) {
+    replica.submit(command, Math.max(machine.level(), Level.of(command.getClass()))).resultNow();
   }
 
   private final class LoneLog implements ReplicatedLog {

@@ -38,18 +38,27 @@ class StoredDirectoryTest {
   @MethodSource("samples")
   void everyReleasesDataOpensWhole(Path sample, @TempDir Path scratch) throws IOException {
     for (boolean fromSnapshot : List.of(true, false)) {
-      var state = new DirectoryState();
-      new StoredMember<>(state, DirectoryCommand.CODEC).open(sample, scratch, fromSnapshot);
-
-      Sample.checkHeldBy(state.mirror().view());
-      assertThat(state.mirror().view().estate().isAdmin("admin")).isTrue();
-      assertThat(state.mirror().view().chunksOf(BULK)).containsExactly(Sample.EDITS);
-      assertThat(state.apply(marking(Sample.REVOCATION))).as("a retry").isEqualTo(new Saved(3));
-      assertThatExceptionOfType(Refused.class)
-          .as("a spent code")
-          .isThrownBy(() -> state.apply(spend("again", STEP)));
-      assertThat(state.apply(spend("next", STEP + 1))).isInstanceOf(SignIn.class);
+      check(sample, scratch, fromSnapshot, Level.FIRST);
+      check(sample, scratch, fromSnapshot, Level.NEWEST);
     }
+  }
+
+  private static void check(Path sample, Path scratch, boolean fromSnapshot, int raisedTo)
+      throws IOException {
+    var state = new DirectoryState();
+    new StoredMember<>(state, DirectoryCommand.CODEC).open(sample, scratch, fromSnapshot);
+    long lockIndex = state.mirror().index();
+    state.apply(new DirectoryCommand.Raise(raisedTo));
+
+    assertThat(state.level()).isGreaterThanOrEqualTo(raisedTo);
+    Sample.checkHeldBy(state.mirror().view(), lockIndex);
+    assertThat(state.mirror().view().estate().isAdmin("admin")).isTrue();
+    assertThat(state.mirror().view().chunksOf(BULK)).containsExactly(Sample.EDITS);
+    assertThat(state.apply(marking(Sample.REVOCATION))).as("a retry").isEqualTo(new Saved(3));
+    assertThatExceptionOfType(Refused.class)
+        .as("a spent code")
+        .isThrownBy(() -> state.apply(spend("again", STEP)));
+    assertThat(state.apply(spend("next", STEP + 1))).isInstanceOf(SignIn.class);
   }
 
   private static void write(Path folder) throws IOException {
@@ -66,6 +75,7 @@ class StoredDirectoryTest {
                 new DirectoryCommand.Proposed(
                     new Proposal.ApplyEdits(origin("edits"), Sample.EDITS)),
                 marking(Sample.REVOCATION),
+                new DirectoryCommand.Raise(Level.NEWEST),
                 spend("first", STEP),
                 new DirectoryCommand.Proposed(new Proposal.Stage(ADMIN, BULK, 0, Sample.EDITS)),
                 new DirectoryCommand.Prune(60_000)),

@@ -73,6 +73,10 @@ public final class Sample {
 
   /** The view has these records, with secrets that open, and both marks. The lock came last. */
   public static void checkHeldBy(View view) {
+    checkHeldBy(view, view.index());
+  }
+
+  public static void checkHeldBy(View view, long lockIndex) {
     Estate estate = view.estate();
     assertThat(EDITS).noneMatch(estate::differs);
     Device device = estate.deviceAt(Prefix.parse("192.0.2.3"));
@@ -86,6 +90,6 @@ public final class Sample {
     long serial = REVOKED_SIGN_IN.serial();
     assertThat(marks.against(new SignIn("alice", serial, 0, 1, 0))).isEqualTo(Refusal.REVOKED);
     assertThat(marks.against(new SignIn("alice", serial + 1, 0, 1, 0))).isNull();
-    assertThat(marks.lockOn(LOCKED_JOB)).isEqualTo(view.index());
+    assertThat(marks.lockOn(LOCKED_JOB)).isEqualTo(lockIndex);
   }
 }

@@ -13,13 +13,16 @@ import latchkey.consensus.StoredMember;
 import latchkey.feed.Delta;
 import latchkey.feed.Sample;
 import latchkey.formats.Samples;
+import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Minted;
+import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredShardTest {
   private static final long LIFETIME_MS = 60_000;
   private static final Promise PROMISE = new Promise(5, new Position(4, 99));
+  private static final Prefix ADDRESS = Prefix.parse("192.0.2.1");
   private static final long LIVE_SIGN_IN = 1;
 
   // Each token is used from an address of its own, and so has a line of its own.
@@ -44,24 +48,37 @@ class StoredShardTest {
   @MethodSource("samples")
   void everyReleasesDataOpensWhole(Path sample, @TempDir Path scratch) throws IOException {
     for (boolean fromSnapshot : List.of(true, false)) {
-      var state = new StoreState(_ -> true);
-      new StoredMember<>(state, StoreCommand.CODEC).open(sample, scratch, fromSnapshot);
-
-      Sample.checkHeldBy(state.mirror.view());
-      assertThat(state.confirmedAtMs()).isEqualTo(NOW_MS - 7);
-      for (int token : List.of(SPENT, SPENT_AFTER_THE_SNAPSHOT)) {
-        assertThat(refusalOf(state, redeem(token, "first"))).as("a resend").isEmpty();
-        assertThat(refusalOf(state, redeem(token, "second"))).contains(Refusal.ALREADY_USED);
-        assertThat(state.lines().summary(line(token), NOW_MS).liveForMs()).isEqualTo(LIFETIME_MS);
-      }
-      assertThat(refusalOf(state, redeem(UNSPENT, "first"))).isEmpty();
-      assertThat(state.lines().summary(line(REVOKED), NOW_MS).refusal()).contains(Refusal.REVOKED);
-      assertThat(state.lines().admits(line(REVOKED), fresh(state), Long.MAX_VALUE, 0)).isFalse();
-      assertThat(state.lines().summary(line(LOGGED_OUT), NOW_MS).refusal())
-          .contains(Refusal.NO_LOGIN);
-      assertThat(((PromiseKeeper.Run) state.apply(new StoreCommand.BeginRun())).promise())
-          .contains(PROMISE);
+      check(sample, scratch, fromSnapshot, Level.FIRST);
+      check(sample, scratch, fromSnapshot, Level.NEWEST);
     }
+  }
+
+  private static void check(Path sample, Path scratch, boolean fromSnapshot, int raisedTo)
+      throws IOException {
+    var state = new StoreState(_ -> true);
+    new StoredMember<>(state, StoreCommand.CODEC).open(sample, scratch, fromSnapshot);
+    long lockIndex = state.mirror.index();
+    state.apply(accept(lockIndex + 1, new Delta.Raised(raisedTo)));
+
+    int level = state.level();
+    assertThat(level).isGreaterThanOrEqualTo(raisedTo);
+    Sample.checkHeldBy(state.mirror.view(), lockIndex);
+    assertThat(state.confirmedAtMs()).isEqualTo(NOW_MS - 7);
+    for (int token : List.of(SPENT, SPENT_AFTER_THE_SNAPSHOT)) {
+      assertThat(refusalOf(state, redeem(token, "first", level))).as("a resend").isEmpty();
+      assertThat(refusalOf(state, redeem(token, "second", level))).contains(Refusal.ALREADY_USED);
+      assertThat(state.lines().summary(line(token, level), NOW_MS).liveForMs())
+          .isEqualTo(LIFETIME_MS);
+    }
+    assertThat(refusalOf(state, redeem(UNSPENT, "first", level))).isEmpty();
+    assertThat(state.lines().summary(line(REVOKED, level), NOW_MS).refusal())
+        .contains(Refusal.REVOKED);
+    assertThat(state.lines().admits(line(REVOKED, level), fresh(state), Long.MAX_VALUE, 0))
+        .isFalse();
+    assertThat(state.lines().summary(line(LOGGED_OUT, level), NOW_MS).refusal())
+        .contains(Refusal.NO_LOGIN);
+    assertThat(((PromiseKeeper.Run) state.apply(new StoreCommand.BeginRun())).promise())
+        .contains(PROMISE);
   }
 
   private static void write(Path folder) throws IOException {
@@ -70,24 +87,29 @@ class StoredShardTest {
             folder,
             List.of(
                 accept(1, new Delta.Edited(Sample.EDITS)),
+                accept(2, new Delta.Raised(Level.NEWEST)),
                 new StoreCommand.Confirm(NOW_MS - 7),
                 mint(SPENT, LIVE_SIGN_IN),
-                redeem(SPENT, "first"),
-                new StoreCommand.Start(line(SPENT), "task", StoreCommand.Stamp.NONE),
+                redeem(SPENT, "first", Level.NEWEST),
+                new StoreCommand.Start(line(SPENT, Level.NEWEST), "task", stamp()),
                 mint(UNSPENT, LIVE_SIGN_IN),
                 mint(REVOKED, Sample.REVOKED_SIGN_IN.serial()),
-                redeem(REVOKED, "first"),
-                accept(2, new Delta.Marked(List.of(Sample.REVOCATION))),
-                new StoreCommand.Inspect(line(REVOKED)),
+                redeem(REVOKED, "first", Level.NEWEST),
+                accept(3, new Delta.Marked(List.of(Sample.REVOCATION))),
+                new StoreCommand.Inspect(line(REVOKED, Level.NEWEST)),
                 mint(LOGGED_OUT, LIVE_SIGN_IN),
-                redeem(LOGGED_OUT, "first"),
-                new StoreCommand.Stop(line(LOGGED_OUT), "task", Digest.of("stop"), 0),
+                redeem(LOGGED_OUT, "first", Level.NEWEST),
+                new StoreCommand.End(
+                    new StoreCommand.Stop(
+                        line(LOGGED_OUT, Level.NEWEST), "task", Digest.of("stop"), 0),
+                    false,
+                    stamp()),
                 new StoreCommand.BeginRun(),
                 new StoreCommand.KeepPromise(NOW_MS, 1, PROMISE)),
             List.of(
                 mint(SPENT_AFTER_THE_SNAPSHOT, LIVE_SIGN_IN),
-                redeem(SPENT_AFTER_THE_SNAPSHOT, "first"),
-                accept(3, new Delta.Marked(List.of(Sample.LOCK)))));
+                redeem(SPENT_AFTER_THE_SNAPSHOT, "first", Level.NEWEST),
+                accept(4, new Delta.Marked(List.of(Sample.LOCK)))));
   }
 
   private static Optional<Refusal> refusalOf(StoreState state, StoreCommand redeem) {
@@ -103,21 +125,25 @@ class StoredShardTest {
     return new StoreCommand.Mint(Digest.of("token " + token), token, signIn, "core-1", LIFETIME_MS);
   }
 
-  private static StoreCommand redeem(int token, String request) {
+  private static StoreCommand redeem(int token, String request, int level) {
     return new StoreCommand.Redeem(
         Digest.of("token " + token),
         Digest.of(request),
-        line(token),
+        line(token, level),
         Standing.CURRENT,
         LIFETIME_MS,
         Optional.empty());
   }
 
-  private static Line line(int token) {
+  private static StoreCommand.Stamp stamp() {
+    return new StoreCommand.Stamp(0, DeviceTimes.NONE, ADDRESS);
+  }
+
+  private static Line line(int token, int level) {
     return Line.of(
         Sample.DEVICE.name(),
         Sample.DEVICE.platform().lineKind(),
-        "",
+        level == Level.FIRST ? "" : ADDRESS.toString(),
         new LoginName("alice", 0),
         "198.51.100." + token,
         "0");

@@ -29,7 +29,7 @@ class StoredSnapshotsTest {
     Union union = Union.of(new Folder(sample), SEAL);
 
     assertThat(union.unopened()).isEmpty();
-    assertThat(union.view().index()).isEqualTo(3);
+    assertThat(union.view().index()).isEqualTo(union.view().level() == Level.FIRST ? 3 : 4);
     Sample.checkHeldBy(union.view());
   }
 
@@ -37,8 +37,9 @@ class StoredSnapshotsTest {
     var mirror = new Mirror();
     mirror.accept(page(1, new Delta.Edited(Sample.EDITS)));
     mirror.accept(page(2, new Delta.Marked(List.of(Sample.REVOCATION))));
-    write(folder, Span.base(2), new Image(mirror.view()).allParts());
-    write(folder, Span.increment(2, 3), List.of(page(3, new Delta.Marked(List.of(Sample.LOCK)))));
+    mirror.accept(page(3, new Delta.Raised(Level.NEWEST)));
+    write(folder, Span.base(3), new Image(mirror.view()).allParts());
+    write(folder, Span.increment(3, 4), List.of(page(4, new Delta.Marked(List.of(Sample.LOCK)))));
   }
 
   private static void write(Path folder, Span span, List<? extends Page> pages) throws IOException {
