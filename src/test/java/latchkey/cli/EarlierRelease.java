@@ -1,14 +1,19 @@
 package latchkey.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The last release of feature level 1, built from this repository's history and kept in target. */
-final class EarlierRelease {
+public final class EarlierRelease {
   private static final String COMMIT = "2775af4";
   private static final Path CHECKOUT = Path.of("target", "release-" + COMMIT).toAbsolutePath();
 
@@ -16,8 +21,12 @@ final class EarlierRelease {
 
   /** Runs that release's launcher, which builds it the first time. */
   static String run(Object... arguments) throws IOException, InterruptedException {
-    if (!Files.exists(CHECKOUT)) {
-      unpack();
+    // Tests in two JVMs may want it at once.
+    try (var channel = FileChannel.open(Path.of(CHECKOUT + ".lock"), CREATE, WRITE);
+        var _ = channel.lock()) {
+      if (!Files.exists(CHECKOUT)) {
+        unpack();
+      }
     }
     var launcher = new ProcessBuilder(CHECKOUT.resolve("latchkey").toString());
     for (Object argument : arguments) {
@@ -27,9 +36,17 @@ final class EarlierRelease {
     return succeed(launcher);
   }
 
+  /** Loads that release's classes and libraries, and none of this one's. */
+  public static URLClassLoader classes() throws IOException, InterruptedException {
+    run("--version");
+    URL jar = CHECKOUT.resolve("target/latchkey.jar").toUri().toURL();
+    return new URLClassLoader(new URL[] {jar}, ClassLoader.getPlatformClassLoader());
+  }
+
   /** A copy of the sources has no history. There a test skips, or fails if CI is "true". */
   private static void unpack() throws IOException, InterruptedException {
-    Path archive = Path.of(CHECKOUT + ".tar");
+    Path draft = Files.createTempDirectory(CHECKOUT.getParent(), "unpacking");
+    Path archive = Path.of(draft + ".tar");
     Launcher.Result export =
         resultOf(
             new ProcessBuilder("sh", "-c", "git archive -o \"$0\" " + COMMIT, archive.toString()));
@@ -38,8 +55,8 @@ final class EarlierRelease {
       assertThat(System.getenv("CI")).withFailMessage(missing).isNotEqualTo("true");
       abort(missing);
     }
-    Path draft = Files.createTempDirectory(CHECKOUT.getParent(), "unpacking");
     succeed(new ProcessBuilder("tar", "-xf", archive.toString(), "-C", draft.toString()));
+    Files.delete(archive);
     Files.move(draft, CHECKOUT);
   }
 

@@ -3,6 +3,7 @@ package latchkey.simulation.log;
 import static latchkey.simulation.Invariant.P11_NO_COMMITTED_ENTRY_IS_LOST;
 import static latchkey.simulation.Invariant.REPLICAS_AGREE;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import latchkey.simulation.machine.Network;
 
 /** Three members' logs: how they find each other, and the check that they agree. */
 public final class Group {
+  public record Committed(Position position, byte[] data) {}
+
   final Network network;
   final List<String> members;
   final Timing timing;
@@ -32,6 +35,7 @@ public final class Group {
   private final NavigableMap<Long, Long> committedTerms = new TreeMap<>(Map.of(0L, 0L));
 
   private final Map<Position, Long> states = new HashMap<>();
+  private final List<Committed> committed = new ArrayList<>();
   private long committedIndex;
 
   public Group(Network network, List<String> members, Timing timing, Tally tally) {
@@ -47,6 +51,12 @@ public final class Group {
   public void giveUpEntriesBeyond(MemberDisk disk) {
     committedIndex = Math.min(committedIndex, disk.lastIndex());
     committedTerms.tailMap(committedIndex, false).clear();
+    committed.removeIf(entry -> entry.position().index() > committedIndex);
+  }
+
+  /** Every committed entry that holds data, in order. */
+  public List<Committed> entries() {
+    return committed;
   }
 
   void join(String member, RaftModel run) {
@@ -59,12 +69,12 @@ public final class Group {
   }
 
   void elected(String member, MemberDisk disk) {
-    var committed = new Position(committedTerms.lastEntry().getValue(), committedIndex);
-    if (committedIndex > 0 && disk.standing().term() > committed.term()) {
+    var last = new Position(committedTerms.lastEntry().getValue(), committedIndex);
+    if (committedIndex > 0 && disk.standing().term() > last.term()) {
       tally.check(
           P11_NO_COMMITTED_ENTRY_IS_LOST,
-          disk.holds(committed),
-          () -> member + " was elected with " + disk.last() + ", without " + committed);
+          disk.holds(last),
+          () -> member + " was elected with " + disk.last() + ", without " + last);
     }
   }
 
@@ -72,7 +82,9 @@ public final class Group {
     long term = committedTerms.floorEntry(position.index()).getValue();
     if (position.index() > committedIndex) {
       committedIndex = position.index();
-      if (data != null) {}
+      if (data != null) {
+        committed.add(new Committed(position, data));
+      }
       if (position.term() != term) {
         committedTerms.put(committedIndex, position.term());
       }

@@ -81,6 +81,27 @@ public final class RandomRun {
 
     var checker = new Checker(world);
     var stage = new Stage(world, shortLives || stalls ? 5 * FAULTS_MS / 2 : FAULTS_MS, story);
+    List<Terminals> boxes = play(stage, checker, stalls);
+
+    stage.tell("the faults end");
+    recover();
+    tempt(boxes);
+    checker.checkHistory();
+    return this;
+  }
+
+  /** A world that never leaves the first feature level, after its traffic and faults. */
+  public World runAtTheFirstLevel() {
+    var settings = new TreeMap<String, String>(chance.oneIn(2) ? SHORT_LIVES : Map.of());
+    settings.put("wrong_code_limit", Long.toString(chance.between(1, 3)));
+    world = new World(chance, Settings.parse(settings), tally);
+    world.foundAtTheFirstLevel();
+    world.boot();
+    play(new Stage(world, 2 * FAULTS_MS, story), new Checker(world), false);
+    return world;
+  }
+
+  private List<Terminals> play(Stage stage, Checker checker, boolean stalls) {
     List<Terminals> boxes = Terminals.some(stage);
     var operators = new Operators(stage, checker);
     new Users(stage, boxes).start();
@@ -96,12 +117,7 @@ public final class RandomRun {
       startFaults(stage, operators);
     }
     chance.runUntil(stage::isOver, Long.MAX_VALUE / 2);
-
-    stage.tell("the faults end");
-    recover();
-    tempt(boxes);
-    checker.checkHistory();
-    return this;
+    return boxes;
   }
 
   public Tally tally() {

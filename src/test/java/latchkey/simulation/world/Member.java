@@ -91,6 +91,10 @@ public final class Member extends Node {
     return disk.snapshotIndex();
   }
 
+  public Group group() {
+    return group;
+  }
+
   public void backUp() {
     backup = disk.copy();
   }
