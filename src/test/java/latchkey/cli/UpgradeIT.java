@@ -117,15 +117,15 @@ class UpgradeIT {
       assertThat(fleet.logIn(job, fleet.device(DEVICE), PORT)).isEqualTo("yes");
     }
     EarlierRelease.run("revoke", REVOKED, "--lab", dir);
-    assertThat(fleet.logIn(REVOKED, fleet.device(DEVICE), PORT)).isEqualTo("no (barred)");
+    assertThat(fleet.logIn(REVOKED, fleet.device(DEVICE), PORT))
+        .startsWith("no (A revoked login shares this line");
   }
 
   /** Without its bar, a new login under the same name would revive the revoked shell. */
   private void checkShells() {
     LabFile.Device device = fleet.device(DEVICE);
     assertThat(fleet.logIn(REVOKED, device, PORT)).startsWith("no");
-    assertThat(fleet.run(REVOKED, device, PORT, "show version"))
-        .matches("no \\((revoked|barred)\\)");
+    assertThat(fleet.run(REVOKED, device, PORT, "show version")).matches("no .*(revoked|barred).*");
     assertThat(fleet.run(IN_GOOD_STANDING, device, PORT, "show version")).isEqualTo("yes");
   }
 
