@@ -33,6 +33,8 @@ interface. The simulation cannot test that, because it runs a model of Raft. Eac
 | It interrupts no thread that reads our files, which would close them | each `cancel(true)` in `Replicator` and `NodeImpl`; `DefaultTimer` | Holds: those timers only pass work to a pool |
 | A call with no time-out of its own gets one | `AbstractClientService.invokeWithDone` | Holds: 5 s |
 | A snapshot's copy ends within its call | `RpcOptions` | Holds up to 5 min. A slower copy starts again |
+| A follower that gets a TimeoutNow of its own term stands without a pre-vote, whoever sent it | `handleTimeoutNowRequest` | Holds. A leader that has stepped down [uses this](one-bad-member.md) |
+| A leader whose appends all fail steps down | `checkDeadNodes`, which also runs during a transfer | Holds |
 | `apply` never blocks the process's loop | `NodeImpl.apply` | Holds, in the default mode |
 
 ## The hang

@@ -1,0 +1,79 @@
+# One bad member
+
+## The problem
+
+Raft replaces a leader that is silent. On separate machines, a store leader whose disk was capped at 20 operations a second
+kept sending heartbeats, and its region denied 1,221 good commands with nothing in any log. A leader that servers could not
+reach, but its peers could, denied everything until the link healed.
+
+With [the lab's new faults](half-failures-without-root.md) at 7454a4e, a drill of seven such faults at a tenth of the peak had 24,256
+wrong denials, and one region gave no answer for 20 s. With 711a70d it had none, and the longest gap was 647 ms.
+
+## Why a slow disk stops a leader whose followers are fast
+
+JRaft commits an entry on the two followers alone. But we apply it only once the leader's own [promise record](floor.md) covers it, so that a
+later run cannot think itself caught up while it lacks something that this one revealed. Every lease waits for an applied entry.
+
+The design suggested that a lease need not wait for the leader's disk. We did not build that. It would need a second kind of
+barrier that proves a majority without applying anything, and logins would still stall. A lease has 1.35 s or more left when the
+disk hangs, and the hand-over takes about 0.4 s, so it would have gained nothing while only one member is bad.
+
+## Who decides that the leader is unwell
+
+| Option | Outcome |
+|---|---|
+| The leader, by a fixed limit on itself | Rejected on paper. A lab's members share a disk and CPUs, so all would pass the limit together and the lead would go round |
+| The followers, by how slowly the leader answers | Rejected on paper. One follower cannot tell the leader's trouble from its own link's, and none can see the leader's disk |
+| The leader, by the lateness of its main loop | Rejected on paper as the measure of CPU. A leader has more work than its followers, so under load it always looks worse |
+| **The leader, after asking both followers for the same measurements** | Chosen (711a70d) |
+
+A lack of CPU is measured by a thread that does nothing but wake every 20 ms. It is late only if the whole process could not run. One
+stall counts for at most a third of the window, so a single pause hands nothing over. A follower's report counts only if it was asked for
+after the trouble began, since an older one would not show that the follower shares it.
+
+In the drills at a tenth of the peak, on a host with a load average of 47 to 95 on 32 CPUs, every election followed a fault of the drill's.
+
+## Handing over through JRaft
+
+We read `NodeImpl.transferLeadershipTo` in 1.4.1, and it is not enough by itself.
+
+| What JRaft does | What we do |
+|---|---|
+| It announces the end of a leadership on its applying thread, which is waiting for the hung disk | The replica is told directly, so that it fails its callers and they look for the new leader |
+| It refuses a transfer until the term's first entry is applied, and goes back to leading if a transfer times out | The member also sends nothing more in that term. An ordinary election follows if the transfer does not |
+| It saves a new term on the Raft loop, under its lock, so a hung member's loop stops at the next election | The watching runs on a thread of its own and takes no lock of JRaft's |
+
+## Through a follower
+
+Making the leader step down when servers cannot reach it was rejected on paper: the leader cannot know who has lost it, and different
+servers may each have lost a different member. So the client chooses its route.
+
+The danger is sending a slow leader everything twice, since the follower's connection has a shorter queue. A client therefore changes route only when the
+leader has answered two questions in a row through a follower, and nothing at all directly. In the drill, the region's own servers changed
+route about 0.57 s after the cut.
+
+The first version used a follower only once the feature level was committed. A server that starts with no snapshot does not know the level, and
+so could never begin. The relay and the question about health hold no state, so since 0616642 each goes by what the peer supports.
+
+## What the simulation then found
+
+Our scenarios passed on their four seeds, and we took that for enough. Forty seeds, and then random runs, showed four more things.
+
+| Finding | Change |
+|---|---|
+| The two members that were left split their votes in about one directory election in seven (16 of 20 runs of ten elections), which costs another time-out. A real lab showed it too: 3.7 s to replace a starved directory leader | When two pre-votes cross, the lower id refuses (0616642). No split in 1,000 elections |
+| The Raft model waited up to two time-outs to stand, and failed one transfer in four by a dice roll. That was harmless while it tested only safety | The model keeps JRaft's timing and its rule for a transfer (0616642) |
+| A leader that is heard but hears nobody costs two time-outs in a row, up to 1.15 s of a command's 1.5 s | On stepping down it tells a follower to stand (e51e609). The successor led 67 to 127 ms later. In the directory the link has usually stopped sending by then, so it gains nothing there |
+| A leader whose messages all lag keeps its followers, and denies commands for as long as that lasts | It times its questions, and hands over (effa435) |
+
+For the last, we made each message, sync and applying step of a store leader lag by a random time up to a limit, for 10 s, with 25 seeds for each limit. The
+cells count the seeds with a request that was refused or took over 2 s, and in brackets such requests that began more than 2 s after the fault.
+
+| Limit, ms | 150 | 300 | 450 | 700 | 1,000 | 1,500 |
+|---|---|---|---|---|---|---|
+| Before | 0 | 4 (10) | 18 (319) | 7 (330) | 3 (0) | 5 (0) |
+| Timing the links, and asking for fresh reports | 0 | 0 | 2 (4) | 4 (42) | 4 (126) | 1 (0) |
+| Taking the slow reports themselves (effa435) | 0 | 0 | 0 | 3 (0) | 4 (3) | 0 |
+
+What is left is a miss. It takes two answers to see slow links, and at those lags a command's 1.5 s are over by then. Acting on one answer would
+let any pause of the Raft loop cause an election.
