@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,17 @@ class ArchitectureTest {
                 "it reads a machine",
                 (JavaAccess<?> call) ->
                     MACHINE_CALLS.matcher(call.getTarget().getFullName()).matches()))
+        .check(PRODUCT);
+  }
+
+  /** Otherwise a lab's slow disk would miss it. */
+  @Test
+  void everySyncGoesThroughOnePlace() {
+    noClasses()
+        .that()
+        .doNotHaveFullyQualifiedName("latchkey.linux.Syncs")
+        .should()
+        .callMethod(FileChannel.class, "force", boolean.class)
         .check(PRODUCT);
   }
 
