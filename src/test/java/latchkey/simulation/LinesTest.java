@@ -26,6 +26,7 @@ import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
+import latchkey.simulation.world.Habits;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
@@ -255,6 +256,23 @@ class LinesTest {
     assertThat(expired.stop()).isEqualTo(DONE);
 
     assertThat(later.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void norDoesItOnceThatShellIsKnownOnlyCoarsely(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(SWITCH).setHabits(new Habits(true, true, false, true, true));
+    var expired = west.logIn(alice, SWITCH);
+    west.logIn(BOB, SWITCH);
+    world.runFor(ofSeconds(15));
+    var unannounced = west.connect(alice, SWITCH);
+    assertThat(unannounced.redeem()).isEqualTo(ACCEPTED);
+
+    assertThat(expired.stop()).isEqualTo(DONE);
+
+    assertThat(unannounced.run("show version")).isEqualTo(PERMITTED);
   }
 
   @InWorlds

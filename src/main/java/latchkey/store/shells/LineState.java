@@ -93,7 +93,7 @@ public record LineState(
   }
 
   public LineState stop(LineKind kind, Report stop) {
-    ShellCount left = count.stop(stop, expiresAtMs);
+    ShellCount left = count.stop(stop, expiresAtMs, kind == LineKind.SHARED && logins.anyToken());
     LineState after = counted(left, stop.arrivedAtMs());
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
       after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));

@@ -122,7 +122,8 @@ public record ShellCount(
             Lists.replacing(shells, waiting, shells.get(waiting).startedBy(start, newestExpiryMs)));
   }
 
-  ShellCount stop(Report stop, long newestExpiryMs) {
+  /** With {@code besideUnknown}, the stop may be that of a shell which is not counted here. */
+  ShellCount stop(Report stop, long newestExpiryMs, boolean besideUnknown) {
     int matched = match(stop);
     if (matched != NOWHERE) {
       // If several have this task, the stop may be another's, whose place then stands for this one.
@@ -137,7 +138,7 @@ public record ShellCount(
         earlyStops.size() < MAX_EARLY_STOPS ? earlyStops : Lists.without(earlyStops, 0);
     // Where there are start records, the place of this stop's shell may have been taken by another.
     boolean anyStarted = untracked > 0 || find(Shell::started) != NOWHERE;
-    int guessed = anyStarted ? NOWHERE : guess(stop);
+    int guessed = anyStarted || besideUnknown ? NOWHERE : guess(stop);
     List<Shell> after =
         guessed == NOWHERE
             ? shells
