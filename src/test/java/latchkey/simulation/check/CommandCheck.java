@@ -86,7 +86,7 @@ record CommandCheck(Judge judge, Bars bars) {
         .anyMatch(move -> move.kind != Move.Kind.NEW_ADDRESS)) {
       return;
     }
-    boolean mayBeLost = !login.box().hasOwnPorts() && line.mayHaveLostItsRights(shell, byMs);
+    boolean mayBeLost = line.mayHaveLostItsRights(shell, byMs);
     if (!mayBeLost && line.hasAnothersStop(shell, byMs)) {
       judge
           .tally()

@@ -71,7 +71,10 @@ final class LineHistory {
   /** Whether a command that was decided between these times can have found no rights here. */
   boolean isSurelyOver(long fromMs, long toMs) {
     List<Login> sent = logins.stream().filter(login -> login.firstSentMs() <= toMs).toList();
-    boolean coarse = sent.stream().anyMatch(login -> mayBeCoarsened(login, toMs));
+    boolean coarse =
+        sent.stream()
+            .filter(login -> mayBeCoarsened(login, toMs))
+            .anyMatch(login -> startedMs(login) >= earliestExpiryMs(login));
     return sent.stream()
         .allMatch(login -> (coarse ? latestExpiryMs(login) : rightsEndMs.get(login)) < fromMs);
   }
@@ -89,6 +92,9 @@ final class LineHistory {
    * rights of an older login.
    */
   boolean mayHaveLostItsRights(Shell shell, long byMs) {
+    if (shell.login().box().hasOwnPorts()) {
+      return mayMeetAForgottenStop(shell, byMs);
+    }
     return shell.login().box().habits().givesElapsed()
         && othersThan(shell)
             .filter(other -> firstSentMs(other.stops) <= byMs)
@@ -96,6 +102,14 @@ final class LineHistory {
             .filter(other -> firstSentMs(other.stops) <= acknowledgedMs(other.starts))
             .filter(other -> firstSentMs(other.stops) <= acknowledgedMs(shell.starts))
             .anyMatch(other -> !pointsToItsOwnLogin(other));
+  }
+
+  /** A port's former shell takes its own late stop, unless it was dropped to save memory. */
+  private boolean mayMeetAForgottenStop(Shell shell, long byMs) {
+    return othersThan(shell)
+        .filter(other -> mayBeCoarsened(other.login(), byMs))
+        .filter(other -> firstSentMs(other.stops) <= byMs)
+        .anyMatch(other -> acknowledgedMs(other.stops) >= shell.login().firstSentMs());
   }
 
   private long firstEmptyMs(Login first) {
@@ -110,8 +124,7 @@ final class LineHistory {
 
   /** A shell that is not yet accounted for may have the expiry of any login before its start. */
   private long lastRightsMs(Login login) {
-    long startedMs =
-        login.shells.stream().mapToLong(shell -> acknowledgedMs(shell.starts)).max().orElseThrow();
+    long startedMs = startedMs(login);
     boolean startless = !login.box().habits().sendsStarts();
     boolean plain = startless && logins.stream().allMatch(other -> other.shells.size() == 1);
     long expiryMs =
@@ -126,6 +139,14 @@ final class LineHistory {
       endedMs = Math.min(endedMs, acknowledgedMs(first.stops));
     }
     return endedMs == NEVER ? expiryMs : Math.min(expiryMs, endedMs + CACHE_MS + SLACK_MS);
+  }
+
+  /** When the last of its shells' start records had surely arrived, or NEVER. */
+  private static long startedMs(Login login) {
+    return login.shells.stream()
+        .mapToLong(shell -> acknowledgedMs(shell.starts))
+        .max()
+        .orElseThrow();
   }
 
   private boolean pointsToItsOwnLogin(Shell shell) {

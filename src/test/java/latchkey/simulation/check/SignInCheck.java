@@ -6,6 +6,7 @@ import static latchkey.simulation.Invariant.P4_NO_CODE_SIGN_IN_WITHOUT_A_MAJORIT
 import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.STALE;
 
@@ -146,7 +147,10 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
     SignIn signIn = mint.signIn();
     String subject = "a mint by " + signIn.subject().id() + " on " + mint.device().name();
     Box box = judge.boxOf(mint);
-    judge.served(attempt, mint, box, subject);
+    // A shard that is past the ceiling takes no token, and says so in this way.
+    if (attempt.outcome() != NO_STORE || !judge.mayBeStale(attempt, attempt.endedMs())) {
+      judge.served(attempt, mint, box, subject);
+    }
     if (!attempt.outcome().isDecided()) {
       return;
     }

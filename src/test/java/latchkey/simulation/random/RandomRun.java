@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.model.Platform;
 import latchkey.model.Settings;
+import latchkey.model.Totp;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.Tally;
 import latchkey.simulation.check.Canaries;
@@ -25,12 +26,14 @@ import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.tacacs.Caller;
+import latchkey.wire.Level;
 
 /** One seed: its settings, its traffic and faults, the recovery, and every check. */
 public final class RandomRun {
@@ -211,7 +214,13 @@ public final class RandomRun {
   private void expectService(Region region) {
     History history = world.history();
     Server first = world.region(region).server();
-    expectYes(history.signIn(first, world.code(Population.onCall(region), 0)));
+    var onCall = history.signIn(first, world.code(Population.onCall(region), 0));
+    if (onCall.await() == Outcome.BAD_CREDENTIALS && world.firstLevel() < Level.NEWEST) {
+      // An upgrade may count the steps around it as spent for everyone.
+      chance.runFor(2 * Totp.STEP_MS);
+      onCall = history.signIn(first, world.code(Population.onCall(region), 0));
+    }
+    expectYes(onCall);
     expectYes(Canaries.marks(history, List.of()).sendTo(first));
     for (Server server : world.servers(region)) {
       SignedIn monitor = expectYes(history.signIn(server, MONITOR));
