@@ -27,6 +27,8 @@ machine with a load average of 37 from other work.
 | 3 | 24% | 7 ms | 18 ms |
 | 4 | 41% | 14 ms | 106 ms |
 
+[Audit copies](audit-copies.md) later moved the write and the sync off this thread, and reversed the second decision below.
+
 ## Smaller decisions
 
 - **Tokens are found by checksum, in every value.** A pattern of 25 letters and digits would also hide
