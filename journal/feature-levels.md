@@ -34,6 +34,12 @@ The checker holds a cluster to this release's promises, and at level 1 a bar sti
 loads instead: one with marks, on devices whose lines are never barred, and one without marks on the others. So a bar that is raised *during* the
 upgrade is not under load. One that 2775af4 raised before it is checked at every stage.
 
+A mixed cluster can diverge without any client noticing for hours, so `ReleasesAgreeIT` replays simulated logs in both releases'
+state machines and compares their snapshots. Seeds 1 to 120 agreed. To see whether it could fail, we removed three things that keep level 1 as it was,
+one at a time. Of its 12 seeds, 11 caught a bar that a command no longer prolongs, and 1 caught the new marks that an edit implies. None
+caught the new numbering of wrong-code locks, because no run had reached that lock. With a lower limit of wrong codes in these runs, 10 do.
+It compares states, and not the answers to commands, and only for what the simulation does.
+
 ## Wrong guesses
 
 - We first had a new directory publish its level before its first admin. Servers take "index 0" to mean "not founded yet", so for a

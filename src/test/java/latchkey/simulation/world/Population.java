@@ -68,6 +68,10 @@ public final class Population {
 
   private Population() {}
 
+  public static SignIn adminSignIn() {
+    return SignIn.verify(ADMIN_CREDENTIAL, KEYRING).orElseThrow();
+  }
+
   public static Device device(Region region, Platform platform) {
     String name = region.label() + "-" + platform.label();
     return device(name, Prefix.ofIpv4(name.hashCode()), region, platform);

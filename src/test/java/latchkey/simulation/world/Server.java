@@ -103,11 +103,17 @@ public final class Server extends Node {
     return broker.view();
   }
 
+  /** Asks for the newest feature level as {@code latchkey upgrade} does. */
+  public Attempt<Saved> upgradeIfAllAnswer(SignIn by) {
+    return ask(broker -> broker.upgrades().commit(by, "test"), _ -> Outcome.SAVED);
+  }
+
   /** Commits the newest feature level, without first asking whether every process is up. */
   public Attempt<Saved> upgrade() {
-    SignIn admin = SignIn.verify(Population.ADMIN_CREDENTIAL, Population.KEYRING).orElseThrow();
     return ask(
-        _ -> new DirectoryClient(around().sendingAt(Level.NEWEST)).raise(admin, Level.NEWEST),
+        _ ->
+            new DirectoryClient(around().sendingAt(Level.NEWEST))
+                .raise(Population.adminSignIn(), Level.NEWEST),
         _ -> Outcome.SAVED);
   }
 

@@ -1,0 +1,93 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import latchkey.model.Settings;
+import latchkey.model.SignIn;
+import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.World;
+import latchkey.wire.Level;
+
+/** The commit of a feature level. */
+class UpgradesTest {
+  private static final SignIn ADMIN = Population.adminSignIn();
+
+  @InWorlds
+  void aLevelWaitsForEveryMemberAndKnownServer(long seed) {
+    World world = atTheFirstLevel(seed);
+    var shell = world.region(WEST).logIn(ALICE, ROUTER);
+
+    for (Node node : List.of(world.witness(EAST).getLast(), world.servers(EAST).getLast())) {
+      node.kill();
+      world.runFor(ofSeconds(5));
+      assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
+      node.start();
+      world.runFor(ofSeconds(5));
+    }
+    assertThat(levels(world)).containsOnly(Level.FIRST);
+
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    assertThat(upgrade(world, ADMIN)).as("a second time").isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(levels(world)).containsOnly(Level.NEWEST);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aRefusedRequestLeavesNothingOfTheNewLevelInTheLog(long seed) {
+    World world = atTheFirstLevel(seed);
+    var expired =
+        new SignIn(ADMIN.principal(), ADMIN.serial(), ADMIN.keySerial(), ADMIN.epoch(), 1);
+
+    assertThat(upgrade(world, expired)).isEqualTo(SIGN_IN_EXPIRED);
+
+    world.runFor(ofSeconds(2));
+    // An entry starts with its level, and a small number is written doubled.
+    assertThat(world.directory().getFirst().group().entries())
+        .isNotEmpty()
+        .allMatch(entry -> entry.data()[0] == 2 * Level.FIRST);
+  }
+
+  @InWorlds
+  void aWitnessWithANewLeaderIsGivenTimeToHearFromItsServers(long seed) {
+    World world = atTheFirstLevel(seed);
+    world.leaderOf(world.witness(EAST)).restart();
+    world.runUntil(() -> world.witness(EAST).stream().anyMatch(Member::leads));
+    long electedMs = world.scheduler().nowMs();
+
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+
+    assertThat(world.scheduler().nowMs() - electedMs).isGreaterThan(ofSeconds(2).toMillis());
+  }
+
+  private static World atTheFirstLevel(long seed) {
+    var world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    world.foundAtTheFirstLevel();
+    world.boot();
+    world.runFor(ofSeconds(10));
+    return world;
+  }
+
+  private static Outcome upgrade(World world, SignIn by) {
+    return world.servers(WEST).getFirst().upgradeIfAllAnswer(by).await();
+  }
+
+  private static List<Integer> levels(World world) {
+    return world.servers().stream().map(server -> server.view().level()).toList();
+  }
+}
