@@ -116,7 +116,9 @@ public final class GroupService<Q> implements Service {
         replica.term(),
         handler.markIndex(),
         Optional.ofNullable(replica.waitingFor())
-            .or(() -> Optional.ofNullable(replica.clock().waitingFor())));
+            .or(() -> Optional.ofNullable(replica.clock().waitingFor())),
+        replica.slowestCommitMs(),
+        replica.slowestSyncMs());
   }
 
   private Q allowed(Identity caller, Call.Ask ask, int level) {

@@ -12,12 +12,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Loop;
+import latchkey.runtime.Slowest;
 import latchkey.wire.AboveLevelException;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
@@ -48,6 +48,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   /** With no command, a barrier. */
   private record Offered(byte @Nullable [] command, int level, CompletableFuture<Object> result) {}
 
+  private record Batch(long appendedAtMs, List<Offered> offers) {}
+
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
   private static final int ENTRY_BYTES = 512 << 10;
   private static final int MAX_QUEUED = 20_000;
@@ -61,7 +63,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private final long run;
   private final GroupClock clock;
   private final Deque<Offered> queue = new ArrayDeque<>();
-  private final Map<Long, List<Offered>> inFlight = new LinkedHashMap<>();
+  private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
+  private final Slowest commits = new Slowest(MemberStatus.WINDOW_MS);
 
   private Runnable onProgress = () -> {};
   private Position applied = Position.START;
@@ -156,6 +159,17 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     return log.leader();
   }
 
+  long slowestCommitMs() {
+    long nowMs = loop.monotonicMs();
+    long pendingMs =
+        inFlight.isEmpty() ? 0 : nowMs - inFlight.values().iterator().next().appendedAtMs();
+    return Math.max(pendingMs, commits.msSince(nowMs - MemberStatus.WINDOW_MS));
+  }
+
+  long slowestSyncMs() {
+    return log.slowestSyncMs();
+  }
+
   GroupClock clock() {
     return clock;
   }
@@ -182,10 +196,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
         results.add(refused);
       }
     }
-    List<Offered> waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
+    Batch waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
     if (waiting != null) {
       servingReign = reign;
-      for (Offered offered : waiting) {
+      commits.add(waiting.appendedAtMs(), loop.monotonicMs());
+      for (Offered offered : waiting.offers()) {
         Object result = offered.command() == null ? Done.DONE : results.remove();
         if (result instanceof Refused refused) {
           offered.result().completeExceptionally(refused);
@@ -203,7 +218,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     elected = leading;
     reign++;
     var dropped = new ArrayList<Offered>();
-    inFlight.values().forEach(dropped::addAll);
+    inFlight.values().forEach(batch -> dropped.addAll(batch.offers()));
     dropped.addAll(queue);
     inFlight.clear();
     queue.clear();
@@ -293,12 +308,14 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     }
     queuedBytes -= bytes;
     long number = ++lastBatch;
-    inFlight.put(number, batch);
     appendedAtMs = loop.monotonicMs();
+    inFlight.put(number, new Batch(appendedAtMs, batch));
     log.append(
         ENTRIES.encode(new Entry(level, run, number, clock.nowMs(), encoded)),
         () -> {
-          fail(Objects.requireNonNullElse(inFlight.remove(number), List.of()));
+          if (inFlight.remove(number) != null) {
+            fail(batch);
+          }
           flushSoon();
         });
     flushSoon();

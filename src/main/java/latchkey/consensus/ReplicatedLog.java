@@ -26,6 +26,11 @@ public interface ReplicatedLog {
    */
   @Nullable String waitingFor();
 
+  /** See {@link MemberStatus#slowestSyncMs}. */
+  default long slowestSyncMs() {
+    return 0;
+  }
+
   /** What the log drives. */
   interface Listener {
     /** A committed entry, in log order. */

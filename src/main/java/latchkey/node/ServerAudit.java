@@ -3,6 +3,7 @@ package latchkey.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
@@ -21,7 +22,6 @@ import latchkey.audit.disk.Space;
 import latchkey.config.Endpoint;
 import latchkey.config.ServerOptions;
 import latchkey.linux.DurableFile;
-import latchkey.runtime.Metrics;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.metrics.AuditMetrics;
 
@@ -35,7 +35,7 @@ final class ServerAudit implements Trail, Retention {
   private final Copies copies;
   private final int mostFiles;
 
-  ServerAudit(Node node, ServerOptions options, Metrics metrics) throws IOException {
+  ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
     Path dir = node.config.auditDir();
     mostFiles = options.auditFiles() == 0 ? Integer.MAX_VALUE : options.auditFiles();
     claim(node, dir);
@@ -52,8 +52,7 @@ final class ServerAudit implements Trail, Retention {
         node.own(new AuditWriter(node.id(), copies::keep, () -> copies.health().room(), syslog));
     AuditLane searching = AuditLane.open(node, "audit-search");
     search = new ClusterSearch(node.config.layout(), searching.loop(), searching.link());
-    var processes = node.config.layout().membersIn(node.config.identity().region());
-    AuditMetrics.register(metrics, writer, copies::health, node.id(), processes);
+    AuditMetrics.register(metrics, writer, copies::health, lane.loop());
   }
 
   /** Call it once the level is known from the snapshots, and every exporter has held back. */

@@ -1,5 +1,6 @@
 package latchkey.node;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -16,7 +17,6 @@ import latchkey.feed.Mirror;
 import latchkey.linux.Priority;
 import latchkey.model.Keyring;
 import latchkey.model.Prefix;
-import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
 import latchkey.server.api.ApiServer;
 import latchkey.server.audit.AuditWriter;
@@ -25,6 +25,8 @@ import latchkey.server.device.WarmUp;
 import latchkey.server.disconnect.Disconnector;
 import latchkey.server.metrics.BrokerMetrics;
 import latchkey.server.metrics.CountingAudit;
+import latchkey.server.metrics.MemberMetrics;
+import latchkey.server.metrics.RequestMetrics;
 import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
@@ -46,7 +48,7 @@ public final class ServerNode {
   private final ServerConfig config;
   private final Node node;
   private final Keyring keyring;
-  private final Metrics metrics = new Metrics();
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
   private volatile boolean devicePortsOpen;
 
   private ServerNode(ServerConfig config) throws IOException {
@@ -67,7 +69,9 @@ public final class ServerNode {
             node.around, keyring, audit, restoreMirror(), passwordPool(), () -> devicePortsOpen);
     log.start();
     String region = node.config.identity().region();
-    BrokerMetrics.register(metrics, broker, node.loop, region);
+    BrokerMetrics.register(metrics, broker, audit, region);
+    MemberMetrics.register(metrics, broker, node.loop, region);
+    var requests = new RequestMetrics(metrics);
     node.own(
         ApiServer.start(
             config.api().resolve(),
@@ -75,12 +79,13 @@ public final class ServerNode {
             broker,
             log.search,
             node.id(),
-            metrics));
+            metrics,
+            requests));
     broker.whenOpen().join();
     if (WARMS_UP) {
       warmUp(broker, region);
     }
-    node.own(DevicePorts.open(devicePorts(), broker));
+    node.own(DevicePorts.open(devicePorts(), broker, requests));
     devicePortsOpen = true;
     node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
@@ -90,7 +95,7 @@ public final class ServerNode {
   /** A server that cannot finish this still serves, if slowly at first. */
   private void warmUp(Broker broker, String region) {
     try (AuditWriter log = AuditWriter.discarding(node.id())) {
-      WarmUp.run(broker.auditedTo(new CountingAudit(log, new Metrics())), region);
+      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
     } catch (IOException e) {
       LOG.info("The warm-up ended early: {}", e.getMessage());
     }

@@ -82,20 +82,20 @@ class OperationsIT {
 
     assertThat(metrics("west").lines())
         .contains(
-            "latchkey_redemptions_total{outcome=\"ok\"} 1",
-            "latchkey_redemptions_total{outcome=\"already_used\"} 1",
-            "latchkey_authorizations_total{outcome=\"ok\"} 2",
-            "latchkey_authorizations_total{outcome=\"rule\"} 1");
+            "latchkey_redemptions_total{outcome=\"ok\"} 1.0",
+            "latchkey_redemptions_total{outcome=\"already_used\"} 1.0",
+            "latchkey_authorizations_total{outcome=\"ok\"} 2.0",
+            "latchkey_authorizations_total{outcome=\"rule\"} 1.0");
   }
 
   @Test
   void aCutAndAWaitingMemberShowInTheMetrics() throws Exception {
     LabFile.Member member = lab.file().region("east").directory();
-    String state = "latchkey_member_state{member=\"" + member.id() + "\",state=\"%s\"} 1";
+    String state = "latchkey_member_state{member=\"" + member.id() + "\",state=\"%s\"} 1.0";
     lab.cut("east");
     try {
       lab.kill(List.of(member.id()), true);
-      awaitMetric("east", "latchkey_state{region=\"east\",state=\"cut\"} 1");
+      awaitMetric("east", "latchkey_state{region=\"east\",state=\"cut\"} 1.0");
       awaitMetric("east", state.formatted("unreachable"));
 
       Files.move(Path.of(member.dataDir()), dir.resolve("lost-disk"));
@@ -139,7 +139,7 @@ class OperationsIT {
               "NAS-Port=7",
               "Event-Timestamp",
               "NAS-IP-Address='" + device.address() + "'");
-      awaitMetric("central", "latchkey_disconnects_total{outcome=\"ok\"} 1");
+      awaitMetric("central", "latchkey_disconnects_total{outcome=\"ok\"} 1.0");
     } finally {
       port.destroy();
     }

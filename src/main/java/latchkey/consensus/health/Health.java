@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import latchkey.consensus.MemberStatus;
 import latchkey.consensus.health.Ailment.Kind;
 import latchkey.runtime.Loop;
 import org.slf4j.Logger;
@@ -119,7 +120,7 @@ public final class Health {
     peers.forEach(peer -> roundTrips.put(peer, new RoundTrip()));
     shortWindowMs = electionMs * 3 / 2;
     longWindowMs = electionMs * 5;
-    vitals = new Vitals(loop.monotonicMs(), longWindowMs);
+    vitals = new Vitals(loop.monotonicMs(), Math.max(longWindowMs, MemberStatus.WINDOW_MS));
   }
 
   public void start() {
@@ -134,6 +135,10 @@ public final class Health {
   /** Follows once that write is synced and in the promise record. */
   public void syncEnded() {
     vitals.syncEnded(loop.monotonicMs());
+  }
+
+  public long slowestSyncMs() {
+    return vitals.longestSyncMs(loop.monotonicMs(), MemberStatus.WINDOW_MS);
   }
 
   public void heardLeader() {

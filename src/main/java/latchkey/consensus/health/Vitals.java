@@ -2,6 +2,7 @@ package latchkey.consensus.health;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import latchkey.runtime.Slowest;
 
 /**
  * A member's recent syncs, and the times at which its process could not run. Any thread may call.
@@ -18,10 +19,6 @@ final class Vitals {
   private static final int SYNCS_IN_A_RUN = 4;
 
   private record Span(long fromMs, long toMs) {
-    long lengthMs() {
-      return toMs - fromMs;
-    }
-
     long msSince(long sinceMs) {
       return Math.max(0, toMs - Math.max(fromMs, sinceMs));
     }
@@ -30,8 +27,7 @@ final class Vitals {
   private final long memoryMs;
   private final Deque<Span> stalls = new ArrayDeque<>();
 
-  /** Each is longer than all that follow it, so the first is the longest. */
-  private final Deque<Span> longSyncs = new ArrayDeque<>();
+  private final Slowest syncs;
 
   private final long[] lastSyncsMs = new long[SYNCS_IN_A_RUN];
   private int nextSync;
@@ -42,6 +38,7 @@ final class Vitals {
   /** No question may reach back further than {@code memoryMs}. */
   Vitals(long nowMs, long memoryMs) {
     this.memoryMs = memoryMs;
+    syncs = new Slowest(memoryMs);
     pulseAtMs = nowMs;
   }
 
@@ -52,14 +49,10 @@ final class Vitals {
   }
 
   synchronized void syncEnded(long nowMs) {
-    var sync = new Span(syncBeganAtMs, nowMs);
     syncing = false;
-    lastSyncsMs[nextSync] = sync.lengthMs();
+    lastSyncsMs[nextSync] = nowMs - syncBeganAtMs;
     nextSync = (nextSync + 1) % SYNCS_IN_A_RUN;
-    while (!longSyncs.isEmpty() && longSyncs.getLast().lengthMs() <= sync.lengthMs()) {
-      longSyncs.removeLast();
-    }
-    longSyncs.add(sync);
+    syncs.add(syncBeganAtMs, nowMs);
   }
 
   /** Comes from a thread that has nothing else to do, so a late one means that none could run. */
@@ -68,8 +61,9 @@ final class Vitals {
       stalls.add(new Span(pulseAtMs, nowMs));
     }
     pulseAtMs = nowMs;
-    forget(stalls, nowMs);
-    forget(longSyncs, nowMs);
+    while (!stalls.isEmpty() && stalls.getFirst().toMs() < nowMs - memoryMs) {
+      stalls.removeFirst();
+    }
   }
 
   /** How long the present sync has taken, or 0 if there is none. */
@@ -88,12 +82,7 @@ final class Vitals {
 
   /** Of the present sync, and those that ended within the window. */
   synchronized long longestSyncMs(long nowMs, long windowMs) {
-    for (Span sync : longSyncs) {
-      if (sync.toMs() >= nowMs - windowMs) {
-        return Math.max(sync.lengthMs(), pendingSyncMs(nowMs));
-      }
-    }
-    return pendingSyncMs(nowMs);
+    return Math.max(syncs.msSince(nowMs - windowMs), pendingSyncMs(nowMs));
   }
 
   /**
@@ -107,11 +96,5 @@ final class Vitals {
       stalledMs += Math.min(mostMs, stall.msSince(nowMs - windowMs));
     }
     return (int) (100 * stalledMs / windowMs);
-  }
-
-  private void forget(Deque<Span> spans, long nowMs) {
-    while (!spans.isEmpty() && spans.getFirst().toMs() < nowMs - memoryMs) {
-      spans.removeFirst();
-    }
   }
 }

@@ -178,6 +178,11 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     return floor.waitingFor();
   }
 
+  @Override
+  public long slowestSyncMs() {
+    return health.slowestSyncMs();
+  }
+
   /** See {@link Floor#vouchForDisk}. Any thread may call it. */
   public CompletableFuture<Void> vouchForDisk(Consumer<String> audit) {
     return floor.vouchForDisk(audit);

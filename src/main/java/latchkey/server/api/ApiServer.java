@@ -1,15 +1,18 @@
 package latchkey.server.api;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Map;
 import latchkey.audit.ClusterSearch;
 import latchkey.link.CertifiedKey;
-import latchkey.runtime.Metrics;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.HttpsListener;
 import latchkey.server.api.http.Limits;
+import latchkey.server.metrics.RequestMetrics;
+import org.jspecify.annotations.Nullable;
 
 /** A server's HTTPS API. {@code docs/openapi.yaml} describes it. */
 public final class ApiServer implements AutoCloseable {
@@ -28,7 +31,8 @@ public final class ApiServer implements AutoCloseable {
       Broker broker,
       ClusterSearch auditSearch,
       String processId,
-      Metrics metrics)
+      PrometheusRegistry metrics,
+      RequestMetrics requests)
       throws IOException {
     var changes = new ChangeEndpoints(broker);
     var endpoints = new ArrayList<Endpoint>(changes.all());
@@ -39,8 +43,20 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new PolicyEndpoints(broker).all());
     endpoints.addAll(new UpgradeEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, auditSearch, processId, metrics).all());
+    var waits = Map.of("/v1/tokens", requests.mint, "/v1/marks", requests.mark);
+    endpoints.replaceAll(each -> timed(each, waits.get(each.path())));
     return new ApiServer(
         changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));
+  }
+
+  private static Endpoint timed(Endpoint endpoint, RequestMetrics.@Nullable Wait wait) {
+    return wait == null
+        ? endpoint
+        : new Endpoint(
+            endpoint.method(),
+            endpoint.path(),
+            endpoint.bodyLimit(),
+            call -> wait.time(() -> endpoint.answer().apply(call)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package latchkey.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,7 +12,7 @@ import latchkey.audit.Copies;
 import latchkey.audit.Health;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
-import latchkey.runtime.Metrics;
+import latchkey.runtime.Series;
 import latchkey.server.Broker;
 import latchkey.server.Survey;
 import latchkey.server.api.http.Call;
@@ -21,14 +22,14 @@ import latchkey.server.api.http.StreamedJson;
 
 /** What operators, load balancers and Prometheus ask. */
 record StatusEndpoints(
-    Broker broker, ClusterSearch auditSearch, String processId, Metrics metrics) {
+    Broker broker, ClusterSearch auditSearch, String processId, PrometheusRegistry metrics) {
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/status", _ -> completedFuture(status())),
         Endpoint.get("/v1/cluster", this::cluster),
         Endpoint.get("/healthz", _ -> completedFuture(Reply.text("alive\n"))),
         Endpoint.get("/readyz", _ -> completedFuture(readiness())),
-        Endpoint.get("/metrics", _ -> completedFuture(Reply.text(metrics.scrape()))));
+        Endpoint.get("/metrics", _ -> completedFuture(Reply.text(Series.scrape(metrics)))));
   }
 
   private Reply status() {

@@ -10,6 +10,7 @@ import latchkey.linux.Linux;
 import latchkey.radius.RadiusListener;
 import latchkey.radius.Responder;
 import latchkey.server.Broker;
+import latchkey.server.metrics.RequestMetrics;
 import latchkey.tacacs.TacacsListener;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,8 @@ public final class DevicePorts implements AutoCloseable {
   private final TacacsListener tacacs;
   private final List<RadiusListener> radius = new ArrayList<>();
 
-  private DevicePorts(Options options, Broker broker) throws IOException {
-    var clients = new Inventory.OverTacacs(broker, options.balancers());
+  private DevicePorts(Options options, Broker broker, RequestMetrics metrics) throws IOException {
+    var clients = new Inventory.OverTacacs(broker, metrics, options.balancers());
     try {
       tacacs = TacacsListener.open(options.tacacs(), clients, maxConnections(), options.threads());
     } catch (IOException e) {
@@ -43,10 +44,11 @@ public final class DevicePorts implements AutoCloseable {
   }
 
   /** Listens from now on, so call it after {@link Broker#whenOpen}. It blocks while it binds. */
-  public static DevicePorts open(Options options, Broker broker) throws IOException {
-    var ports = new DevicePorts(options, broker);
+  public static DevicePorts open(Options options, Broker broker, RequestMetrics metrics)
+      throws IOException {
+    var ports = new DevicePorts(options, broker, metrics);
     try {
-      var clients = new Inventory.OverRadius(broker, options.balancers());
+      var clients = new Inventory.OverRadius(broker, metrics, options.balancers());
       ports.bindRadius(
           options.radius(), new Responder(clients, Responder.Port.AUTHENTICATION_AND_ACCOUNTING));
       if (options.radiusAccounting() != null) {

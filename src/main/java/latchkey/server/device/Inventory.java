@@ -1,5 +1,6 @@
 package latchkey.server.device;
 
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
@@ -11,28 +12,31 @@ import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Prefix;
 import latchkey.server.Broker;
+import latchkey.server.metrics.RequestMetrics;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the sender of each packet in the broker's current view. */
 abstract sealed class Inventory<D extends KnownDevice> {
   static final class OverTacacs extends Inventory<TacacsDevice> implements latchkey.tacacs.Clients {
-    OverTacacs(Broker broker, Predicate<InetAddress> balancers) {
+    OverTacacs(Broker broker, RequestMetrics metrics, Predicate<InetAddress> balancers) {
       super(
           "TACACS+",
+          metrics.droppedTacacs,
           broker,
           balancers,
           (device, address, keys, estate) ->
-              new TacacsDevice(broker, device, address, keys, estate));
+              new TacacsDevice(broker, metrics, device, address, keys, estate));
     }
   }
 
   static final class OverRadius extends Inventory<RadiusDevice> implements latchkey.radius.Clients {
-    OverRadius(Broker broker, Predicate<InetAddress> balancers) {
+    OverRadius(Broker broker, RequestMetrics metrics, Predicate<InetAddress> balancers) {
       super(
           "RADIUS",
+          metrics.droppedRadius,
           broker,
           balancers,
-          (device, address, keys, _) -> new RadiusDevice(broker, device, address, keys));
+          (device, address, keys, _) -> new RadiusDevice(broker, metrics, device, address, keys));
     }
   }
 
@@ -56,13 +60,19 @@ abstract sealed class Inventory<D extends KnownDevice> {
   private final Predicate<InetAddress> balancers;
   private final Maker<D> maker;
   private final Complaints complaints;
+  private final CounterDataPoint dropped;
   private volatile Found<D> found = new Found<>(Estate.EMPTY);
 
   private Inventory(
-      String protocol, Broker broker, Predicate<InetAddress> balancers, Maker<D> maker) {
+      String protocol,
+      CounterDataPoint dropped,
+      Broker broker,
+      Predicate<InetAddress> balancers,
+      Maker<D> maker) {
     this.broker = broker;
     this.balancers = balancers;
     this.maker = maker;
+    this.dropped = dropped;
     this.complaints = Complaints.logged(protocol);
   }
 
@@ -91,7 +101,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
     }
     List<byte[]> keys = broker.secretsOf(device);
     if (keys.isEmpty()) {
-      complain(address, "this server's keyring does not open the secret of " + device.name());
+      complaints.add(address, "this server's keyring does not open the secret of " + device.name());
       return null;
     }
     return maker.make(device, host, keys, weakly);
@@ -106,6 +116,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
   }
 
   public void complain(InetAddress sender, String problem) {
+    dropped.inc();
     complaints.add(sender, problem);
   }
 }

@@ -11,19 +11,23 @@ import latchkey.model.Refusal;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
 import latchkey.server.Logins;
+import latchkey.server.metrics.RequestMetrics;
 import latchkey.store.Redemption;
 
 /** A device as one version of the inventory has it, and what both protocols do alike for it. */
 abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   final Broker broker;
+  final RequestMetrics metrics;
   final Device device;
   final Profile profile;
   private final Prefix address;
   private final List<byte[]> keys;
 
-  KnownDevice(Broker broker, Device device, Prefix address, List<byte[]> keys) {
+  KnownDevice(
+      Broker broker, RequestMetrics metrics, Device device, Prefix address, List<byte[]> keys) {
     this.address = address;
     this.broker = broker;
+    this.metrics = metrics;
     this.device = device;
     this.profile = Profile.of(device.platform());
     this.keys = keys;
@@ -47,8 +51,17 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   }
 
   /** Completes once the record is kept and, if it counts shells, the device's shard has it. */
-  CompletableFuture<?> keep(Asker asker, Activity activity) {
-    CompletableFuture<?> kept =
+  CompletableFuture<Void> keep(Asker asker, Activity activity) {
+    return metrics.accounting.time(() -> recordAndCount(asker, activity));
+  }
+
+  CompletableFuture<Redemption> redeem(
+      Asker asker, String password, byte[] protocolId, byte[] offered) {
+    return metrics.login.time(() -> broker.logins().redeem(asker, password, protocolId, offered));
+  }
+
+  private CompletableFuture<Void> recordAndCount(Asker asker, Activity activity) {
+    CompletableFuture<Void> kept =
         broker
             .audit()
             .record(

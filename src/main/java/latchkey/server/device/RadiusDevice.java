@@ -14,6 +14,7 @@ import latchkey.radius.Packet;
 import latchkey.radius.Reply;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
+import latchkey.server.metrics.RequestMetrics;
 import latchkey.store.Redemption;
 import latchkey.wire.Codec;
 import latchkey.wire.Level;
@@ -34,8 +35,9 @@ final class RadiusDevice extends KnownDevice implements Client {
 
   private static final Codec<Acceptance> ACCEPTANCES = Codec.of(Acceptance.class);
 
-  RadiusDevice(Broker broker, Device device, Prefix address, List<byte[]> keys) {
-    super(broker, device, address, keys);
+  RadiusDevice(
+      Broker broker, RequestMetrics metrics, Device device, Prefix address, List<byte[]> keys) {
+    super(broker, metrics, device, address, keys);
   }
 
   @Override
@@ -56,9 +58,7 @@ final class RadiusDevice extends KnownDevice implements Client {
         rights == null
             ? new byte[0]
             : ACCEPTANCES.encode(acceptance(rights.privilege(), rights), Level.FIRST);
-    return broker
-        .logins()
-        .redeem(asker, password, protocolId, offered)
+    return redeem(asker, password, protocolId, offered)
         .thenApply(
             it ->
                 it.refusal()

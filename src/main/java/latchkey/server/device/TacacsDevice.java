@@ -18,6 +18,7 @@ import latchkey.model.Rights;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
 import latchkey.server.Broker;
+import latchkey.server.metrics.RequestMetrics;
 import latchkey.tacacs.AccountingReply;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
@@ -44,8 +45,13 @@ final class TacacsDevice extends KnownDevice implements Client {
   private final Reference<Estate> foundIn;
 
   TacacsDevice(
-      Broker broker, Device device, Prefix address, List<byte[]> keys, Reference<Estate> foundIn) {
-    super(broker, device, address, keys);
+      Broker broker,
+      RequestMetrics metrics,
+      Device device,
+      Prefix address,
+      List<byte[]> keys,
+      Reference<Estate> foundIn) {
+    super(broker, metrics, device, address, keys);
     this.foundIn = foundIn;
   }
 
@@ -64,9 +70,7 @@ final class TacacsDevice extends KnownDevice implements Client {
       Caller caller, String password, int sessionId) {
     byte[] protocolId = ByteBuffer.allocate(Integer.BYTES).putInt(sessionId).array();
     Asker asker = asker(caller);
-    return broker
-        .logins()
-        .redeem(asker, password, protocolId, new byte[0])
+    return redeem(asker, password, protocolId, new byte[0])
         .thenApply(
             it ->
                 it.refusal()
@@ -107,9 +111,11 @@ final class TacacsDevice extends KnownDevice implements Client {
       CompletableFuture<Authorization> decision, Function<Rights, AuthorizationReply> permit) {
     return decision.isDone()
         ? completedFuture(reply(decision.join(), permit))
-        : decision
-            .thenApply(authorization -> reply(authorization, permit))
-            .completeOnTimeout(refusal(Refusal.OVERLOADED), DENY_ANYWAY_MS, MILLISECONDS);
+        : metrics.authorization.time(
+            () ->
+                decision
+                    .thenApply(authorization -> reply(authorization, permit))
+                    .completeOnTimeout(refusal(Refusal.OVERLOADED), DENY_ANYWAY_MS, MILLISECONDS));
   }
 
   private AuthorizationReply reply(

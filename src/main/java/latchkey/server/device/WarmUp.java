@@ -2,6 +2,7 @@ package latchkey.server.device;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import latchkey.model.Prefix;
 import latchkey.model.Standing;
 import latchkey.model.Token;
 import latchkey.server.Broker;
+import latchkey.server.metrics.RequestMetrics;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
 import latchkey.tacacs.AuthenticationStart;
@@ -52,6 +54,7 @@ public final class WarmUp implements Clients {
   private final SecureRandom random = new SecureRandom();
   private final byte[] key = new byte[16];
   private final Broker broker;
+  private final RequestMetrics unseen = new RequestMetrics(new PrometheusRegistry());
   private final Device device;
   private final long endNs = System.nanoTime() + MILLISECONDS.toNanos(LIMIT_MS);
 
@@ -95,7 +98,12 @@ public final class WarmUp implements Clients {
   @Override
   public Client at(InetAddress address) {
     return new TacacsDevice(
-        broker, device, device.prefix(), List.of(key), new WeakReference<>(broker.view().estate()));
+        broker,
+        unseen,
+        device,
+        device.prefix(),
+        List.of(key),
+        new WeakReference<>(broker.view().estate()));
   }
 
   @Override

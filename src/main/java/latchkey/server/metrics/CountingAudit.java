@@ -1,12 +1,14 @@
 package latchkey.server.metrics;
 
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import latchkey.audit.Health;
 import latchkey.model.Refusal;
-import latchkey.runtime.Metrics;
+import latchkey.runtime.Series;
 import latchkey.server.Audit;
 
 /**
@@ -14,65 +16,40 @@ import latchkey.server.Audit;
  * program's own, such as an outcome, so the series are few.
  */
 public final class CountingAudit implements Audit {
-  private final class Family {
-    private final String name;
-    private final String help;
-    private final String label;
-    private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
-
-    /**
-     * Prometheus sees no rise in a series that starts at 1, so those that alerts use start at 0.
-     */
-    Family(String name, String help, String label, String... fromTheStart) {
-      this.name = name;
-      this.help = help;
-      this.label = label;
-      for (String value : fromTheStart) {
-        counter(value);
-      }
-    }
-
-    LongAdder counter(String value) {
-      LongAdder known = counters.get(value);
-      return known != null
-          ? known
-          : counters.computeIfAbsent(value, _ -> metrics.counter(name, help, label, value));
-    }
-  }
-
-  static final String AUTHORIZATIONS = "latchkey_authorizations_total";
-  static final String AUTHORIZATIONS_HELP = "Requests for a shell or a command.";
+  /** By outcome. Permits are seldom audited, so the authorizer counts them itself. */
+  final Map<String, LongAdder> denials = new ConcurrentHashMap<>();
 
   private final Audit log;
-  private final Metrics metrics;
-  private final Map<String, Family> families;
 
-  public CountingAudit(Audit log, Metrics metrics) {
+  private final Map<String, Counter> families;
+
+  public CountingAudit(Audit log, PrometheusRegistry metrics) {
     this.log = log;
-    this.metrics = metrics;
+
     families =
         Map.of(
             "sign_in",
-            new Family("latchkey_sign_ins_total", "Attempts to sign in.", "outcome", "ok"),
+            family(metrics, "latchkey_sign_ins_total", "Attempts to sign in.", "outcome", "ok"),
             "mint",
-            new Family("latchkey_mints_total", "Requests for a token.", "outcome", "ok"),
+            family(metrics, "latchkey_mints_total", "Requests for a token.", "outcome", "ok"),
             "redeem",
-            new Family(
+            family(
+                metrics,
                 "latchkey_redemptions_total",
                 "Devices' login requests.",
                 "outcome",
                 "ok",
                 Refusal.ALREADY_USED.code()),
-            "authorize",
-            new Family(AUTHORIZATIONS, AUTHORIZATIONS_HELP, "outcome"),
             "account",
-            new Family(
+            family(
+                metrics,
                 "latchkey_accounting_records_total",
                 "Devices' accounting records.",
                 "record",
                 "stop"),
             "disconnect",
-            new Family(
+            family(
+                metrics,
                 "latchkey_disconnects_total",
                 "RADIUS Disconnect-Requests, without their resends.",
                 "outcome",
@@ -113,11 +90,22 @@ public final class CountingAudit implements Audit {
   }
 
   private void count(String event, String[] fields) {
-    Family family = families.get(event);
-    // Permits are seldom audited, so the authorizer counts them itself.
-    if (family != null && !(event.equals("authorize") && fields[1].equals("ok"))) {
-      family.counter(event.equals("sign_in") ? publicOutcome(fields[1]) : fields[1]).increment();
+    Counter family = families.get(event);
+    if (family != null) {
+      family.labelValues(event.equals("sign_in") ? publicOutcome(fields[1]) : fields[1]).inc();
+    } else if (event.equals("authorize") && !fields[1].equals("ok")) {
+      denials.computeIfAbsent(fields[1], _ -> new LongAdder()).increment();
     }
+  }
+
+  /** Prometheus sees no rise in a series that starts at 1, so those that alerts use start at 0. */
+  private static Counter family(
+      PrometheusRegistry metrics, String name, String help, String label, String... fromTheStart) {
+    Counter counter = Series.counter(metrics, name, help, label);
+    for (String value : fromTheStart) {
+      counter.initLabelValues(value);
+    }
+    return counter;
   }
 
   /** Anyone may read metrics, and a lock counted apart would confirm a guessed password. */

@@ -1,11 +1,12 @@
 package latchkey.server.snapshot;
 
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.feed.Image;
@@ -13,7 +14,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.runtime.Loop;
-import latchkey.runtime.Metrics;
+import latchkey.runtime.Series;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,20 +31,20 @@ public final class Snapshots {
 
   private final Storage storage;
   private final Seal seal;
-  private final LongAdder failures;
-  private final LongAdder skipped;
+  private final Counter failures;
+  private final Counter skipped;
   private final Unwritten unwritten = new Unwritten();
   private volatile boolean writing;
 
-  public Snapshots(Storage storage, Seal seal, Metrics metrics) {
+  public Snapshots(Storage storage, Seal seal, PrometheusRegistry metrics) {
     this.storage = storage;
     this.seal = seal;
     failures =
-        metrics.counter(
-            "latchkey_snapshot_failures_total", "Times that the snapshot folder failed.");
+        Series.counter(
+            metrics, "latchkey_snapshot_failures_total", "Times that the snapshot folder failed.");
     skipped =
-        metrics.counter(
-            "latchkey_snapshots_skipped_total", "Snapshots that a start could not use.");
+        Series.counter(
+            metrics, "latchkey_snapshots_skipped_total", "Snapshots that a start could not use.");
   }
 
   /** The view to start from. This blocks. Snapshots that do not open are reported and deleted. */
@@ -53,7 +54,7 @@ public final class Snapshots {
       Union union = Union.of(storage, seal);
       view = union.view();
       LOG.info("snapshots reach mark index {}", view.index());
-      skipped.add(union.unopened().size() + union.beyondGap().size());
+      skipped.inc(union.unopened().size() + union.beyondGap().size());
       if (!union.beyondGap().isEmpty()) {
         LOG.warn("skipped snapshots beyond a gap: {}", union.beyondGap());
       }
@@ -110,7 +111,7 @@ public final class Snapshots {
   }
 
   private void failed(IOException cause) {
-    failures.increment();
+    failures.inc();
     LOG.warn("the snapshot folder failed, so a restart will fetch more: {}", cause.toString());
   }
 

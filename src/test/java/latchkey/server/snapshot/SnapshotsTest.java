@@ -3,6 +3,7 @@ package latchkey.server.snapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ import latchkey.model.Keyring;
 import latchkey.model.Mark;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
-import latchkey.runtime.Metrics;
+import latchkey.runtime.Series;
 import latchkey.runtime.StillLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +39,7 @@ class SnapshotsTest {
   private static final Seal SEAL = new Seal(KEYRING, "cluster", "west");
 
   private final MemoryStorage storage = new MemoryStorage();
-  private final Metrics metrics = new Metrics();
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final List<View> history = new ArrayList<>(List.of(View.EMPTY));
   private final StillLoop loop = new StillLoop(0);
   private Random random = new Random(1);
@@ -109,7 +110,7 @@ class SnapshotsTest {
     storage.files.get(bases.getLast().name())[40] ^= 1;
     assertThat(image(start(storage))).isEqualTo(image(history.getLast()));
     assertThat(storage.files).doesNotContainKey(bases.getLast().name());
-    assertThat(metrics.scrape()).contains("latchkey_snapshots_skipped_total 1\n");
+    assertThat(Series.scrape(metrics)).contains("latchkey_snapshots_skipped_total 1.0\n");
   }
 
   @Test
@@ -146,7 +147,7 @@ class SnapshotsTest {
     storage.full = false;
     intervalPasses();
 
-    assertThat(metrics.scrape()).contains("latchkey_snapshot_failures_total 1\n");
+    assertThat(Series.scrape(metrics)).contains("latchkey_snapshot_failures_total 1.0\n");
     assertThat(Union.of(storage, SEAL).view().index()).isEqualTo(1);
   }
 

@@ -2,6 +2,7 @@ package latchkey.simulation.world;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,7 +22,6 @@ import latchkey.model.Device;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
-import latchkey.runtime.Metrics;
 import latchkey.server.Arrival;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
@@ -57,7 +57,7 @@ public final class Server extends Node {
     runs++;
     Executor otherThread = task -> around.loop().schedule(world.scheduler().between(1, 50), task);
     var seal = new Seal(Population.KEYRING, "simulation", region().label());
-    var keeper = new Snapshots(snapshots, seal, new Metrics());
+    var keeper = new Snapshots(snapshots, seal, new PrometheusRegistry());
     var mirror = new Mirror();
     mirror.jumpTo(keeper.restore());
     keeper.follow(mirror, around.loop(), around.settings().snapshotInterval(), otherThread);

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -27,7 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import latchkey.link.CertifiedKey;
 import latchkey.link.Transport;
-import latchkey.runtime.Metrics;
+import latchkey.runtime.Series;
 
 /**
  * Serves endpoints over HTTP/1.1 and TLS. The public-key work of handshakes runs on threads of its
@@ -52,7 +53,7 @@ public final class HttpsListener implements AutoCloseable {
       CertifiedKey certificate,
       List<Endpoint> endpoints,
       Limits limits,
-      Metrics metrics)
+      PrometheusRegistry metrics)
       throws IOException {
     this.tls = new ServerTls(certificate);
     this.router = new Router(endpoints, metrics);
@@ -87,7 +88,7 @@ public final class HttpsListener implements AutoCloseable {
     }
     long periodMs = limits.requestMs() / SWEEPS_PER_LIMIT;
     threads.scheduleWithFixedDelay(this::dropOverdue, periodMs, periodMs, TimeUnit.MILLISECONDS);
-    metrics.gauge("latchkey_api_connections", "Open HTTPS connections.", connections::size);
+    Series.gauge(metrics, "latchkey_api_connections", "Open HTTPS connections.", connections::size);
   }
 
   public int port() {

@@ -10,28 +10,27 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import latchkey.model.Refused;
-import latchkey.runtime.Metrics;
+import latchkey.runtime.Series;
 
 /** Finds a request's endpoint, and turns whatever that does into a counted reply. */
 final class Router {
 
-  private record Series(String path, int status) {}
-
   private final Map<String, Endpoint> endpoints = new HashMap<>();
-  private final Map<Series, LongAdder> counters = new ConcurrentHashMap<>();
-  private final Metrics metrics;
+  private final Counter requests;
 
-  Router(List<Endpoint> endpoints, Metrics metrics) {
+  Router(List<Endpoint> endpoints, PrometheusRegistry metrics) {
     endpoints.forEach(endpoint -> this.endpoints.put(endpoint.path(), endpoint));
-    this.metrics = metrics;
+    requests =
+        Series.counter(
+            metrics, "latchkey_api_requests_total", "HTTPS requests answered.", "path", "status");
   }
 
   Endpoint find(HttpMethod method, Call call) {
@@ -66,7 +65,8 @@ final class Router {
 
   FullHttpResponse respond(Call call, Reply reply) {
     Endpoint endpoint = endpoints.get(call.path());
-    count(new Series(endpoint == null ? "other" : endpoint.path(), reply.status()));
+    String path = endpoint == null ? "other" : endpoint.path();
+    requests.labelValues(path, Integer.toString(reply.status())).inc();
     var response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -83,14 +83,5 @@ final class Router {
       response.headers().set(HttpHeaderNames.ALLOW, endpoint.method());
     }
     return response;
-  }
-
-  private void count(Series series) {
-    counters.computeIfAbsent(series, this::counter).increment();
-  }
-
-  private LongAdder counter(Series series) {
-    String[] labels = {"path", series.path(), "status", Integer.toString(series.status())};
-    return metrics.counter("latchkey_api_requests_total", "HTTPS requests answered.", labels);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,7 +23,7 @@ import latchkey.client.NoAnswerException;
 import latchkey.client.Transport.Request;
 import latchkey.link.Authority;
 import latchkey.link.Pem;
-import latchkey.runtime.Metrics;
+import latchkey.runtime.Series;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +35,7 @@ class HttpsListenerTest {
   private static final String CLOSING = "GET /hello HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   @TempDir Path dir;
-  private final Metrics metrics = new Metrics();
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
   private HttpsListener listener;
 
   @AfterEach
@@ -52,11 +53,11 @@ class HttpsListenerTest {
       assertThat(status(transport, "/nothing", "good", 10)).isEqualTo(404);
       assertThat(status(transport, "/hello", "good", 10)).isEqualTo(405);
       assertThat(status(transport, "/echo", "good", 0)).isEqualTo(200);
-      assertThat(metrics.scrape())
+      assertThat(Series.scrape(metrics))
           .contains(
-              "latchkey_api_connections 1\n",
-              "{path=\"/echo\",status=\"200\"} 2\n",
-              "{path=\"other\",status=\"404\"} 1\n");
+              "latchkey_api_connections 1.0\n",
+              "{path=\"/echo\",status=\"200\"} 2.0\n",
+              "{path=\"other\",status=\"404\"} 1.0\n");
     }
   }
 

@@ -1,0 +1,85 @@
+package latchkey.server.metrics;
+
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import latchkey.consensus.MemberStatus;
+import latchkey.runtime.Loop;
+import latchkey.runtime.Series;
+import latchkey.server.Broker;
+
+/**
+ * Members have no HTTP port, so each server speaks for those of its region.
+ *
+ * <p>The histograms take one figure from each member in each period, and not one for each entry. A
+ * right password makes an entry and a wrong one does not, so their number must stay private.
+ */
+public final class MemberMetrics {
+  private static final String UNREACHABLE = "unreachable";
+  private static final List<String> STATES = List.of("leader", "follower", "waiting", UNREACHABLE);
+
+  /** From this feature level on, members say how long their work takes. */
+  private static final int TIMES_LEVEL = 2;
+
+  private final Broker broker;
+  private final Map<String, String> states = new ConcurrentHashMap<>();
+  private final Histogram commits;
+  private final Histogram syncs;
+
+  private MemberMetrics(PrometheusRegistry metrics, Broker broker, List<String> members) {
+    this.broker = broker;
+    Series.gauges(
+        metrics,
+        "latchkey_member_state",
+        "1 for the state that a member of this region is in.",
+        gauge -> {
+          for (String member : members) {
+            String present = states.get(member);
+            STATES.forEach(state -> gauge.call(state.equals(present) ? 1 : 0, member, state));
+          }
+        },
+        "member",
+        "state");
+    commits =
+        Series.seconds(
+            metrics,
+            "latchkey_member_commit_seconds",
+            "The slowest commit of a leading member in each 5 s.",
+            "member");
+    syncs =
+        Series.seconds(
+            metrics,
+            "latchkey_member_sync_seconds",
+            "The slowest write to a member's log in each 5 s.",
+            "member");
+    members.forEach(commits::initLabelValues);
+    members.forEach(syncs::initLabelValues);
+  }
+
+  public static void register(PrometheusRegistry metrics, Broker broker, Loop loop, String region) {
+    List<String> members = broker.layout().membersIn(region);
+    var all = new MemberMetrics(metrics, broker, members);
+    loop.every(MemberStatus.WINDOW_MS, () -> members.forEach(all::ask));
+  }
+
+  private void ask(String member) {
+    boolean timed = broker.view().level() >= TIMES_LEVEL;
+    broker
+        .describe(member)
+        .whenComplete(
+            (status, failure) -> {
+              states.put(member, failure == null ? status.state() : UNREACHABLE);
+              if (failure == null && timed) {
+                syncs.labelValues(member).observe(Unit.millisToSeconds(status.slowestSyncMs()));
+                if (status.leader()) {
+                  commits
+                      .labelValues(member)
+                      .observe(Unit.millisToSeconds(status.slowestCommitMs()));
+                }
+              }
+            });
+  }
+}
