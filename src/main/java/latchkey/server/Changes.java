@@ -3,6 +3,7 @@ package latchkey.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +88,8 @@ public final class Changes {
                   .waitFor(core.directory.checkMajority())
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
                   .thenApply(named -> new Proposal.WriteMarks(origin, named));
-            });
+            },
+            _ -> completedFuture(true));
     var marksKept =
         result
             .handle(
@@ -133,6 +135,8 @@ public final class Changes {
    * @param content a hash of the request as it came, which a retry repeats though its diff may not
    * @param basis the index of the view that the edits were planned on. If another plan was saved
    *     since, the result is {@link Refusal#CONFLICT}, and the request id stays unused
+   * @param records what the edits do, as the fields of audit records. The change is made only once
+   *     they are kept
    */
   public CompletableFuture<Saved> apply(
       String credential,
@@ -140,6 +144,7 @@ public final class Changes {
       Digest content,
       long basis,
       List<Edit> edits,
+      Iterator<List<String>> records,
       String source) {
     Optional<SignIn> by = SignIn.verify(credential, core.keyring);
     CompletableFuture<Saved> result;
@@ -152,7 +157,19 @@ public final class Changes {
               requestId,
               content,
               origin ->
-                  core.directory.checkMajority().thenCompose(_ -> prepare(origin, basis, chunks)));
+                  core.directory.checkMajority().thenCompose(_ -> prepare(origin, basis, chunks)),
+              origin ->
+                  EditTrail.write(
+                      core.loop,
+                      core.audit,
+                      records,
+                      List.of(
+                          "sign_in",
+                          origin.by().subject().id(),
+                          "request_id",
+                          requestId,
+                          "basis",
+                          Long.toString(basis))));
     } catch (Refused invalid) {
       result = failedFuture(invalid);
     }
@@ -185,13 +202,17 @@ public final class Changes {
     return core.loop.call(() -> core.directory.locksOn(subject));
   }
 
-  /** Until {@code prepare} has completed, nothing that could take effect has left this server. */
+  /**
+   * Until {@code prepare} and then {@code record} have completed, nothing that could take effect
+   * has left this server. The second says whether its audit records are kept.
+   */
   private CompletableFuture<Saved> change(
       Stake stake,
       Optional<SignIn> by,
       String requestId,
       Digest content,
-      Function<Proposal.Origin, CompletableFuture<Proposal>> prepare) {
+      Function<Proposal.Origin, CompletableFuture<Proposal>> prepare,
+      Function<Proposal.Origin, CompletableFuture<Boolean>> record) {
     return core.loop.call(
         () -> {
           SignIn signIn = by.orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));
@@ -203,9 +224,21 @@ public final class Changes {
           Refusal ifUnsent =
               inDoubt.contains(origin.id()) ? Refusal.UNKNOWN_OUTCOME : Refusal.NO_MAJORITY;
           return Refused.ifUndecided(prepare.apply(origin), ifUnsent)
-              .thenCompose(proposal -> propose(origin.id(), proposal))
+              .thenCompose(
+                  proposal ->
+                      record
+                          .apply(origin)
+                          .thenCompose(
+                              kept ->
+                                  kept || !core.keepsCopies()
+                                      ? propose(origin.id(), proposal)
+                                      : failedFuture(unrecorded(origin))))
               .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved));
         });
+  }
+
+  private Refused unrecorded(Proposal.Origin origin) {
+    return new Refused(inDoubt.contains(origin.id()) ? Refusal.UNKNOWN_OUTCOME : Refusal.NO_AUDIT);
   }
 
   private CompletableFuture<Saved> propose(Digest id, Proposal proposal) {

@@ -8,6 +8,8 @@ import java.security.DigestInputStream;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +60,7 @@ final class ChangeEndpoints implements AutoCloseable {
   private record Editing(
       String requestId, Digest content, boolean dryRun, Function<View, Planned> planner) {}
 
-  private record Planned(List<Edit> edits, Diff diff) {}
+  private record Planned(List<Edit> edits, Diff diff, Iterator<List<String>> auditRecords) {}
 
   private final Broker broker;
   private final ExecutorService markWorker = worker("api-marks", 4096);
@@ -151,7 +153,7 @@ final class ChangeEndpoints implements AutoCloseable {
                 ChangeRules.checkAnAdminRemains(
                     new View(view.index() + 1, view.level(), plan.after(), view.marks(), Map.of()));
               }
-              return new Planned(plan.edits(), plan.diff(view.marks()));
+              return new Planned(plan.edits(), plan.diff(view.marks()), plan.auditRecords());
             }));
   }
 
@@ -167,7 +169,8 @@ final class ChangeEndpoints implements AutoCloseable {
               var plan = Resealing.of(view.estate(), broker.keyring());
               return new Planned(
                   plan.edits(),
-                  new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of(), List.of()));
+                  new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of(), List.of()),
+                  Collections.emptyIterator());
             }));
   }
 
@@ -210,6 +213,7 @@ final class ChangeEndpoints implements AutoCloseable {
             editing.content(),
             basis.index(),
             plan.edits(),
+            plan.auditRecords(),
             call.source())
         .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), diff, null))
         .exceptionallyCompose(

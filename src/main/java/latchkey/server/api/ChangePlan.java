@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ final class ChangePlan {
   private final Map<Prefix, String> addresses = new HashMap<>();
   private final SecretWarnings warnings;
   private final Estate after;
+  private final Differences differences;
   private long givenSteps;
 
   ChangePlan(ChangesRequest request, Estate before, Specs specs, LocalDate today) {
@@ -77,6 +79,7 @@ final class ChangePlan {
     after = editor.done();
     checkPolicySize();
     checkCodeSecrets(request, specs);
+    differences = new Differences(before, after, kind -> names(kind).keySet());
   }
 
   /** Only those that change something, so the estate must have been the latest. */
@@ -99,7 +102,12 @@ final class ChangePlan {
     List<String> dead = given.stream().filter(marks::isRevokedForGood).map(Subject::id).toList();
     var all = new ArrayList<>(warnings.in(after, dead));
     all.addAll(NameWarnings.in(after, edits));
-    return Differences.between(before, after, kind -> names(kind).keySet(), all);
+    return differences.diff(all);
+  }
+
+  /** What the edits do to each record, for the audit log. */
+  Iterator<List<String>> auditRecords() {
+    return differences.auditRecords();
   }
 
   /** Each record that is given, removed or pruned counts, whether or not it changes anything. */

@@ -67,7 +67,14 @@ public final class Change {
       Digest content = Digest.of(requestId);
       return broker
           .changes()
-          .apply(ADMIN_CREDENTIAL, requestId, content, Long.MAX_VALUE, edits, "desk");
+          .apply(
+              ADMIN_CREDENTIAL,
+              requestId,
+              content,
+              Long.MAX_VALUE,
+              edits,
+              Collections.emptyIterator(),
+              "desk");
     }
     List<String> reasons = Collections.nCopies(marks.size(), "");
     return broker.changes().mark(ADMIN_CREDENTIAL, requestId, marks, reasons, "desk", arrival);
