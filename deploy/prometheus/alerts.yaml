@@ -67,3 +67,75 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A revoked RADIUS shell may still be open. See 'latchkey logins --unstoppable'."
+
+      - alert: LatchkeyAuditFull
+        expr: latchkey_audit_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for audit records, and refuses new sign-ins, tokens and changes."
+
+      - alert: LatchkeyAuditDiskLow
+        expr: latchkey_audit_low == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An audit disk in the region of {{ $labels.instance }} is full or nearly so."
+
+      - alert: LatchkeyAuditDiskFilling
+        expr: min by (process) (latchkey_audit_until_full_seconds) < 24 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit disk of {{ $labels.process }} will be full in {{ $value | humanizeDuration }}."
+
+      - alert: LatchkeyAuditDiskBad
+        expr: latchkey_audit_own_disk_bad == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit disk of {{ $labels.instance }} is full, failing or slow."
+
+      - alert: LatchkeyEventsUnrecorded
+        expr: increase(latchkey_audit_unrecorded_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} could not keep some audit records. Its log says why."
+
+      - alert: LatchkeyAuditCopiesOwed
+        expr: latchkey_audit_copies_owed > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some audit records of {{ $labels.instance }} have had only one copy for 15 minutes."
+
+      - alert: LatchkeyRequestsSlow
+        expr: histogram_quantile(0.99, rate(latchkey_wait_seconds_bucket[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "At {{ $labels.instance }}, over 1% of {{ $labels.request }} requests wait more than a second."
+
+      - alert: LatchkeyCommitsSlow
+        expr: >-
+          histogram_quantile(0.5, sum by (member, le) (rate(latchkey_member_commit_seconds_bucket[5m])))
+          > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} keeps taking over half a second to commit."
+
+      - alert: LatchkeySyncsSlow
+        expr: >-
+          histogram_quantile(0.5, sum by (member, le) (rate(latchkey_member_sync_seconds_bucket[5m])))
+          > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} keeps taking over 250 ms to write its log."
+
+      - alert: LatchkeyPacketsDropped
+        expr: rate(latchkey_dropped_packets_total[5m]) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps dropping {{ $labels.protocol }} packets. Its log says whose, and why."

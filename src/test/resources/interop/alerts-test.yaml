@@ -43,3 +43,61 @@ tests:
       - expr: count(max_over_time(ALERTS{alertstate="firing"}[10m]))
         eval_time: 5m
         exp_samples: []
+
+  - name: disks and waits that stay bad
+    interval: 1m
+    input_series:
+      - {series: 'latchkey_audit_full{instance="a"}', values: 1x40}
+      - {series: 'latchkey_audit_low{instance="a"}', values: 1x40}
+      - {series: 'latchkey_audit_until_full_seconds{instance="a",process="a"}', values: 7200x40}
+      - {series: 'latchkey_audit_own_disk_bad{instance="a"}', values: 1x40}
+      - {series: 'latchkey_audit_unrecorded_total{instance="a"}', values: 0+1x40}
+      - {series: 'latchkey_audit_copies_owed{instance="a"}', values: 9x40}
+      - {series: 'latchkey_wait_seconds_bucket{instance="a",request="login",le="1.0"}', values: 0+2x40}
+      - {series: 'latchkey_wait_seconds_bucket{instance="a",request="login",le="2.0"}', values: 0+12x40}
+      - {series: 'latchkey_wait_seconds_bucket{instance="a",request="login",le="+Inf"}', values: 0+12x40}
+      - {series: 'latchkey_member_commit_seconds_bucket{instance="a",member="m",le="0.5"}', values: 0+2x40}
+      - {series: 'latchkey_member_commit_seconds_bucket{instance="a",member="m",le="2.0"}', values: 0+12x40}
+      - {series: 'latchkey_member_commit_seconds_bucket{instance="a",member="m",le="+Inf"}', values: 0+12x40}
+      - {series: 'latchkey_member_sync_seconds_bucket{instance="a",member="m",le="0.25"}', values: 0+2x40}
+      - {series: 'latchkey_member_sync_seconds_bucket{instance="a",member="m",le="2.0"}', values: 0+12x40}
+      - {series: 'latchkey_member_sync_seconds_bucket{instance="a",member="m",le="+Inf"}', values: 0+12x40}
+      - {series: 'latchkey_dropped_packets_total{instance="a",protocol="radius"}', values: 0+60x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyAuditFull"}', value: 1}
+          - {labels: '{alertname="LatchkeyAuditDiskLow"}', value: 1}
+          - {labels: '{alertname="LatchkeyAuditDiskFilling"}', value: 1}
+          - {labels: '{alertname="LatchkeyAuditDiskBad"}', value: 1}
+          - {labels: '{alertname="LatchkeyEventsUnrecorded"}', value: 1}
+          - {labels: '{alertname="LatchkeyAuditCopiesOwed"}', value: 1}
+          - {labels: '{alertname="LatchkeyRequestsSlow"}', value: 1}
+          - {labels: '{alertname="LatchkeyCommitsSlow"}', value: 1}
+          - {labels: '{alertname="LatchkeySyncsSlow"}', value: 1}
+          - {labels: '{alertname="LatchkeyPacketsDropped"}', value: 1}
+
+  - name: disks and waits that are bad for a moment
+    interval: 1m
+    input_series:
+      - {series: 'latchkey_audit_full{instance="a"}', values: 0x40}
+      - {series: 'latchkey_audit_low{instance="a"}', values: 0 1 1 0x37}
+      - {series: 'latchkey_audit_until_full_seconds{instance="a",process="a"}', values: 7200x10 +Inf +Inf 900000x27}
+      - {series: 'latchkey_audit_own_disk_bad{instance="a"}', values: 0 1 1 0x37}
+      - {series: 'latchkey_audit_unrecorded_total{instance="a"}', values: 3x40}
+      - {series: 'latchkey_audit_copies_owed{instance="a"}', values: 9x10 0 9x10 0x18}
+      - {series: 'latchkey_wait_seconds_bucket{instance="a",request="login",le="1.0"}', values: 0+1000x40}
+      - {series: 'latchkey_wait_seconds_bucket{instance="a",request="login",le="2.0"}', values: 0+1001x40}
+      - {series: 'latchkey_wait_seconds_bucket{instance="a",request="login",le="+Inf"}', values: 0+1001x40}
+      - {series: 'latchkey_member_commit_seconds_bucket{instance="a",member="m",le="0.5"}', values: 0+1000x40}
+      - {series: 'latchkey_member_commit_seconds_bucket{instance="a",member="m",le="2.0"}', values: 0+1001x40}
+      - {series: 'latchkey_member_commit_seconds_bucket{instance="a",member="m",le="+Inf"}', values: 0+1001x40}
+      - {series: 'latchkey_member_sync_seconds_bucket{instance="a",member="m",le="0.25"}', values: 0+1000x40}
+      - {series: 'latchkey_member_sync_seconds_bucket{instance="a",member="m",le="2.0"}', values: 0+1001x40}
+      - {series: 'latchkey_member_sync_seconds_bucket{instance="a",member="m",le="+Inf"}', values: 0+1001x40}
+      - {series: 'latchkey_dropped_packets_total{instance="a",protocol="radius"}', values: 0+1x40}
+    promql_expr_test:
+      - expr: count(max_over_time(ALERTS{alertstate="firing"}[40m]))
+        eval_time: 35m
+        exp_samples: []

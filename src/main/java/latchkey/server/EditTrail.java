@@ -50,13 +50,11 @@ final class EditTrail {
       return;
     }
     writeSlice()
-        .whenCompleteAsync(
-            (_, failure) -> {
-              if (failure == null) {
-                proceed();
-              } else {
-                allKept.complete(false);
-              }
+        .thenRunAsync(this::proceed, loop)
+        .exceptionallyAsync(
+            _ -> {
+              allKept.complete(false);
+              return null;
             },
             loop);
   }

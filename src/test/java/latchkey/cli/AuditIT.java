@@ -1,5 +1,6 @@
 package latchkey.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,9 +9,14 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import latchkey.api.AuditQuery;
 import latchkey.api.AuditReply;
+import latchkey.api.ChangeReply;
+import latchkey.api.ChangesRequest;
+import latchkey.api.Json;
+import latchkey.api.PrincipalSpec;
 import latchkey.audit.Records;
 import latchkey.client.Client;
 import latchkey.lab.Folders;
@@ -72,6 +78,34 @@ class AuditIT {
       run(0, "status --wait 60");
     }
     assertThat(search("--user job-0 --device east-ios-0")).isEqualTo(found);
+  }
+
+  @Test
+  void anEditIsFoundByItsPrincipalAndItsValuesCanBeAppliedAgain() throws Exception {
+    Client client = fleet.client(fleet.device("central-ios-0"));
+    String admin = TestFleet.signIn(client, lab.file().adminKey());
+    Function<String, ChangeReply> put =
+        values -> {
+          var spec = Json.readReply(values.getBytes(UTF_8), PrincipalSpec.class);
+          return client
+              .apply(
+                  admin,
+                  ChangesRequest.upserting(
+                      Client.newRequestId(), List.of(spec), List.of(), List.of(), List.of()))
+              .join();
+        };
+    put.apply("{\"name\": \"mallory\", \"kind\": \"job\"}");
+    put.apply("{\"name\": \"mallory\", \"kind\": \"job\", \"admin\": true}");
+
+    JsonNode promotion = search("--user mallory --event edit").getLast();
+    assertThat(promotion.get("changed").asString()).isEqualTo("admin");
+    assertThat(promotion.get("sign_in").asString()).endsWith(":admin");
+    assertThat(put.apply(promotion.get("after").asString()).diff().unchanged()).isOne();
+    assertThat(put.apply(promotion.get("before").asString()).diff().changed()).isOne();
+    assertThat(search("--device west-ios-0 --event edit"))
+        .singleElement()
+        .asString()
+        .doesNotContain(fleet.device("west-ios-0").secret());
   }
 
   @Test

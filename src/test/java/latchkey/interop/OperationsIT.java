@@ -3,15 +3,19 @@ package latchkey.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.api.MarkSpec;
 import latchkey.api.MarksRequest;
 import latchkey.api.SubjectKind;
 import latchkey.client.Client;
+import latchkey.config.Endpoint;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -86,6 +90,37 @@ class OperationsIT {
             "latchkey_redemptions_total{outcome=\"already_used\"} 1.0",
             "latchkey_authorizations_total{outcome=\"ok\"} 2.0",
             "latchkey_authorizations_total{outcome=\"rule\"} 1.0");
+    awaitMetric("west", "latchkey_wait_seconds_count{request=\"mint\"} 1");
+    awaitMetric("west", "latchkey_wait_seconds_count{request=\"login\"} 2");
+  }
+
+  @Test
+  void whatADevicePortDropsIsCounted() throws Exception {
+    LabFile.Server server = lab.file().region("east").servers().getFirst();
+    try (var socket = new DatagramSocket()) {
+      socket.send(new DatagramPacket(new byte[3], 3, Endpoint.parse(server.radius()).resolve()));
+    }
+    awaitMetric("east", "latchkey_dropped_packets_total{protocol=\"radius\"} 1.0");
+  }
+
+  @Test
+  void aMembersSlowDiskShowsInTheTimesOfItsSyncs() throws Exception {
+    String member = lab.file().region("east").stores().getFirst().id();
+    String bucket = "latchkey_member_sync_seconds_bucket{member=\"" + member + "\",le=\"%s\"} ";
+    LongSupplier slow =
+        () -> {
+          String text = metrics("east");
+          return valueOf(bucket.formatted("+Inf"), text) - valueOf(bucket.formatted("0.25"), text);
+        };
+    long before = slow.getAsLong();
+    lab.slowDisk(member, 300);
+    try {
+      Patience.await(TestFleet.PATIENCE, () -> slow.getAsLong() > before, () -> metrics("east"));
+    } finally {
+      lab.slowDisk(member, 0);
+    }
+    assertThat(metrics("east"))
+        .containsPattern("latchkey_member_commit_seconds_count.*store.* [1-9]");
   }
 
   @Test
@@ -145,8 +180,21 @@ class OperationsIT {
     }
   }
 
+  private static long valueOf(String series, String text) {
+    return text.lines()
+        .filter(line -> line.startsWith(series))
+        .mapToLong(line -> Long.parseLong(line.substring(series.length())))
+        .sum();
+  }
+
   private static List<String> namesIn(String text) {
-    return SELECTOR.matcher(text).results().map(it -> it.group(1)).distinct().sorted().toList();
+    return SELECTOR
+        .matcher(text)
+        .results()
+        .map(it -> it.group(1).replaceFirst("_(bucket|sum|count)$", ""))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static void awaitMetric(String region, String line) {

@@ -80,6 +80,22 @@ class AuditTest {
     assertThat(west.send(unlock)).isEqualTo(SAVED);
   }
 
+  @InWorlds
+  void anEditTakesEffectOnlyOnceItsValuesAreKept(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var removal = world.history().edits(List.of(new Edit.RemovePrincipal(BOB))).withRecords(1000);
+
+    become(world, State.FAILING);
+    assertThat(west.send(removal)).isEqualTo(NO_AUDIT);
+    world.runFor(ofSeconds(2));
+    assertThat(west.server().view().estate().accounts().get(BOB)).isNotNull();
+
+    become(world, State.WORKING);
+    assertThat(west.send(removal)).isEqualTo(SAVED);
+    assertThat(west.server().view().estate().accounts().get(BOB)).isNull();
+  }
+
   private static void become(World world, State state) {
     world.servers(WEST).forEach(server -> server.audit().become(state));
   }

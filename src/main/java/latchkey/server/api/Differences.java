@@ -1,6 +1,7 @@
 package latchkey.server.api;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -46,9 +47,13 @@ final class Differences {
         warnings);
   }
 
-  /** For the audit log: every difference. Each is written out only when it is asked for. */
+  /**
+   * For the audit log: every difference. Each is written out only when it is asked for, but for the
+   * first. That one may have to load the JSON writers, which is too slow for the broker's loop.
+   */
   Iterator<List<String>> auditRecords() {
-    return all.stream().flatMap(each -> each.auditRecords().stream()).iterator();
+    var records = all.stream().flatMap(each -> each.auditRecords().stream()).iterator();
+    return records.hasNext() ? records : Collections.emptyIterator();
   }
 
   private <T> void compare(

@@ -3,6 +3,7 @@ package latchkey.server.metrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import latchkey.audit.Health;
 import latchkey.runtime.Loop;
@@ -53,16 +54,14 @@ public final class AuditMetrics {
   private static void registerRoom(
       PrometheusRegistry metrics, Supplier<Map<String, Long>> rooms, Loop loop) {
     Map<String, RoomForecast> forecasts = new ConcurrentHashMap<>();
+    Function<String, RoomForecast> forecastOf =
+        id -> forecasts.computeIfAbsent(id, _ -> new RoomForecast());
     loop.every(
         READING_PERIOD_MS,
         () ->
             rooms
                 .get()
-                .forEach(
-                    (id, bytes) ->
-                        forecasts
-                            .computeIfAbsent(id, _ -> new RoomForecast())
-                            .add(loop.monotonicMs(), bytes)));
+                .forEach((id, bytes) -> forecastOf.apply(id).add(loop.monotonicMs(), bytes)));
     Series.gauges(
         metrics,
         "latchkey_audit_room_bytes",
@@ -73,7 +72,8 @@ public final class AuditMetrics {
         metrics,
         "latchkey_audit_until_full_seconds",
         "Time until that space is gone, if it goes on shrinking as in the last hour.",
-        gauge -> forecasts.forEach((id, forecast) -> gauge.call(forecast.secondsLeft(), id)),
+        gauge ->
+            rooms.get().keySet().forEach(id -> gauge.call(forecastOf.apply(id).secondsLeft(), id)),
         "process");
   }
 }

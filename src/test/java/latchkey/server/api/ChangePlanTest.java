@@ -8,9 +8,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.ByteArrayInputStream;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +22,7 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
 import latchkey.api.Json;
 import latchkey.api.Problem.Flaw;
+import latchkey.api.RecordKind;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Keyring;
@@ -38,6 +43,7 @@ class ChangePlanTest {
 
   private Estate estate = Estate.EMPTY;
   private Keyring keyring = Keyring.generate(new Random(0));
+  private final List<Map<String, String>> audited = new ArrayList<>();
   private int shortestSecret = 1;
   private int level = Level.NEWEST;
 
@@ -226,6 +232,128 @@ class ChangePlanTest {
             "/remove/devices/0 The device r1 is also at /devices/0.");
   }
 
+  @Test
+  void makingAnAdminIsRecordedWithTheValuesBeforeAndAfter() {
+    apply("'principals': [%s]", engineer("Ann", "A".repeat(32)));
+    audited.clear();
+
+    apply("'principals': [{'name': 'ann', 'kind': 'engineer', 'admin': true}]");
+
+    String values = "{\"name\":\"ann\",\"kind\":\"engineer\",\"groups\":[],\"admin\":%s}";
+    assertThat(audited)
+        .containsExactly(
+            Map.of(
+                "action",
+                "change",
+                "principal",
+                "ann",
+                "changed",
+                "admin",
+                "before",
+                values.formatted(false),
+                "after",
+                values.formatted(true),
+                "withheld",
+                "password_hash totp_secret"));
+  }
+
+  @Test
+  void aChangedSecretIsNamedAndNeverShown() {
+    String key =
+        "{'name': 'j', 'kind': 'job', 'keys': [{'id': 'key:000000000000000%s:j', 'hash': '%s'}]}";
+    for (String version : List.of("2", "3")) {
+      audited.clear();
+      apply(
+          "'principals': [%s, %s], 'devices': [%s]",
+          engineer("ann", version.repeat(32)),
+          key.formatted(version, "ab".repeat(32)),
+          R1.replace("'s'", "'hunter" + version + "', 'second_secret': 'hunter1'"));
+      assertThat(audited.toString()).doesNotContain("hunter", "argon", "abab", version.repeat(8));
+    }
+
+    assertThat(audited)
+        .extracting(record -> record.get("changed"))
+        .containsExactly("totp_secret", "keys", "secret");
+    assertThat(audited).allMatch(record -> record.get("before").equals(record.get("after")));
+    assertThat(audited.get(1))
+        .containsEntry("keys_before", "key:0000000000000002:j")
+        .containsEntry("keys_after", "key:0000000000000003:j");
+  }
+
+  @Test
+  void lostEditsCanBeWrittenAgainFromTheirRecordsAndTheDevicesSecrets() {
+    apply(
+"""
+'principals': [%s, {'name': 'old', 'kind': 'job'}], 'devices': [%s, %s],
+'roles': [{'name': 'gone', 'privilege': 1, 'rules': []}],
+'grants': [{'name': 'gone', 'principal_groups': ['*'], 'device_groups': ['*'], 'role': 'gone'}]
+""",
+        engineer("ann", "A".repeat(32)), R1, R2);
+    Estate restored = estate;
+    audited.clear();
+    String longRule = "{'deny': 'x\\\\.%s'}".formatted("\\ud83d\\ude00".repeat(200));
+    apply(
+"""
+'principals': [{'name': 'ann', 'kind': 'engineer', 'groups': ['noc'], 'admin': true}, {'name': 'new', 'kind': 'job'}],
+'devices': [%s, {'name': 'r3', 'address': '2001:db8::/48', 'platform': 'junos', 'region': 'east', 'groups': ['a', 'b'],
+  'secret': 's', 'require_message_authenticator': false, 'disconnect_port': 3799, 'no_fallback': true}],
+'roles': [{'name': 'long', 'privilege': 15, 'rules': [{'permit': 'show .*'}, %s]}],
+'grants': [{'name': 'g', 'principal_groups': ['noc'], 'device_groups': ['a'], 'role': 'long'}],
+'remove': {'principals': ['old']}, 'prune': ['devices', 'roles', 'grants']
+""",
+        device("r1", "198.51.100.0/24"), String.join(",", Collections.nCopies(200, longRule)));
+    Estate wanted = estate;
+    List<Map<String, String>> records = List.copyOf(audited);
+    assertThat(records).anyMatch(record -> record.containsKey("part"));
+
+    estate = restored;
+    apply("%s", requestFrom(records));
+
+    assertThat(estate.accounts().values())
+        .containsExactlyInAnyOrderElementsOf(wanted.accounts().values().toList());
+    assertThat(estate.devices().values())
+        .containsExactlyInAnyOrderElementsOf(wanted.devices().values().toList());
+    assertThat(estate.policy().roles()).isEqualTo(wanted.policy().roles());
+    assertThat(estate.policy().grants()).isEqualTo(wanted.policy().grants());
+  }
+
+  private static String requestFrom(List<Map<String, String>> records) {
+    var request = new StringJoiner(",");
+    var removals = new StringJoiner(",", "'remove': {", "}");
+    for (RecordKind kind : RecordKind.values()) {
+      var afters = new LinkedHashMap<String, String>();
+      for (Map<String, String> record : records) {
+        if (record.containsKey(kind.word())) {
+          String stored = new String(record.getOrDefault("after", "").getBytes(UTF_8), UTF_8);
+          afters.merge(record.get(kind.word()), stored, String::concat);
+        }
+      }
+      var put = new StringJoiner(",", "'" + kind.plural() + "': [", "]");
+      var removed = new StringJoiner(",", "'" + kind.plural() + "': [", "]");
+      afters.forEach(
+          (name, after) -> {
+            if (after.isEmpty()) {
+              removed.add("'" + name + "'");
+            } else {
+              put.add(kind == RecordKind.DEVICE ? after.replace("}", ", 'secret': 's'}") : after);
+            }
+          });
+      request.add(put.toString());
+      removals.add(removed.toString());
+    }
+    return request.add(removals.toString()).toString();
+  }
+
+  private static Map<String, String> withValues(List<String> fields) {
+    var record = new LinkedHashMap<String, String>();
+    for (int at = 0; at < fields.size(); at += 2) {
+      if (!fields.get(at + 1).isEmpty()) {
+        record.put(fields.get(at), fields.get(at + 1));
+      }
+    }
+    return record;
+  }
+
   private static String engineer(String name, String codeSecret) {
     return "{'name': '%s', 'kind': 'engineer', 'password_hash': '%s', 'totp_secret': '%s'}"
         .formatted(name, Passwords.DECOY, codeSecret);
@@ -246,6 +374,7 @@ class ChangePlanTest {
     var editor = new EstateEditor(estate);
     plan.edits().forEach(editor::apply);
     estate = editor.done();
+    plan.auditRecords().forEachRemaining(each -> audited.add(withValues(each)));
     return plan.diff(Marks.NONE);
   }
 }

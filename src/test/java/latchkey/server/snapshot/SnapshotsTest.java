@@ -39,7 +39,7 @@ class SnapshotsTest {
   private static final Seal SEAL = new Seal(KEYRING, "cluster", "west");
 
   private final MemoryStorage storage = new MemoryStorage();
-  private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private PrometheusRegistry metrics;
   private final List<View> history = new ArrayList<>(List.of(View.EMPTY));
   private final StillLoop loop = new StillLoop(0);
   private Random random = new Random(1);
@@ -195,6 +195,7 @@ class SnapshotsTest {
   }
 
   private View start(Storage where) {
+    metrics = new PrometheusRegistry();
     var snapshots = new Snapshots(where, SEAL, metrics);
     mirror = new Mirror();
     mirror.jumpTo(snapshots.restore());

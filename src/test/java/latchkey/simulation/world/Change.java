@@ -20,11 +20,18 @@ public final class Change {
   public final List<Attempt<Saved>> attempts = new ArrayList<>();
 
   private final String requestId;
+  private List<List<String>> records = List.of();
 
   Change(long number, List<Mark> marks, List<Edit> edits) {
     requestId = "change-" + number;
     this.marks = marks;
     this.edits = edits;
+  }
+
+  /** From now on, its edits come with this many audit records. */
+  public Change withRecords(int count) {
+    records = Collections.nCopies(count, List.of("action", "change"));
+    return this;
   }
 
   public Attempt<Saved> sendTo(Server server) {
@@ -73,7 +80,7 @@ public final class Change {
               content,
               Long.MAX_VALUE,
               edits,
-              Collections.emptyIterator(),
+              records.iterator(),
               "desk");
     }
     List<String> reasons = Collections.nCopies(marks.size(), "");
