@@ -94,8 +94,9 @@ class AuditIT {
                       Client.newRequestId(), List.of(spec), List.of(), List.of(), List.of()))
               .join();
         };
-    put.apply("{\"name\": \"mallory\", \"kind\": \"job\"}");
-    put.apply("{\"name\": \"mallory\", \"kind\": \"job\", \"admin\": true}");
+    String job = "{\"name\": \"mallory\", \"kind\": \"job\", \"admin\": false}";
+    assertThat(put.apply(job).diff().added()).isOne();
+    assertThat(put.apply(job.replace("false", "true")).diff().changed()).isOne();
 
     JsonNode promotion = search("--user mallory --event edit").getLast();
     assertThat(promotion.get("changed").asString()).isEqualTo("admin");

@@ -259,14 +259,13 @@ class ChangePlanTest {
 
   @Test
   void aChangedSecretIsNamedAndNeverShown() {
-    String key =
-        "{'name': 'j', 'kind': 'job', 'keys': [{'id': 'key:000000000000000%s:j', 'hash': '%s'}]}";
     for (String version : List.of("2", "3")) {
       audited.clear();
       apply(
           "'principals': [%s, %s], 'devices': [%s]",
           engineer("ann", version.repeat(32)),
-          key.formatted(version, "ab".repeat(32)),
+          "{'name': 'j', 'kind': 'job', 'keys': [{'id': 'key:000000000000000%s:j', 'hash': '%s'}]}"
+              .formatted(version, "ab".repeat(32)),
           R1.replace("'s'", "'hunter" + version + "', 'second_secret': 'hunter1'"));
       assertThat(audited.toString()).doesNotContain("hunter", "argon", "abab", version.repeat(8));
     }
