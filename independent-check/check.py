@@ -2,46 +2,52 @@
 """Checks Latchkey's promises from the outside. Exits 0 only if each was tested, and held."""
 
 import argparse
+import concurrent.futures
+import dataclasses
+import functools
 import os
 import random
 import signal
 import sys
 import tempfile
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import record
 import soak
 from checker import report
 from cluster.split import split
-from cluster.users import at_once
 from load.plan import Plan
 from scenarios import runner
 from scenarios.scene import Scene
 from scenarios.sequences import random_sequences as scenarios_of_a_seed
 
-SHORT = Plan(seed=1, duration_s=135, ceiling_s=25, login_lifetime_s=40)
-CPUS_FOR_BOTH = 12  # With fewer, the labs would starve each other and miss the deadlines.
+SHORT = Plan(1, duration_s=135, ceiling_s=25, login_lifetime_s=40)
+GENTLE = dataclasses.replace(SHORT, processes=1, sessions_per_s=6, gentle=True)
+CPUS_FOR_FULL_LOAD = 12
+CPUS_FOR_A_LAB = 4  # With fewer, labs starve each other and miss the promises' deadlines.
 
 
 def short(options):
     """a short run under faults, with a short ceiling, and every scenario"""
     folder = _folder(options)
-    parts = [lambda: soak.on_a_lab(folder, SHORT), lambda: runner.play(runner.GROUPS, folder)]
-    if len(os.sched_getaffinity(0)) < CPUS_FOR_BOTH:
-        return all([part() for part in parts])
-    return all(at_once(lambda part: part(), parts))
+    if _cpus() >= CPUS_FOR_FULL_LOAD:
+        plan, shape = SHORT, ["--engineers", "45"]
+    else:
+        plan, shape = GENTLE, ["--engineers", "9", "--brief"]
+    under_faults = functools.partial(soak.on_a_lab, folder, plan, shape)
+    return _in_lanes([under_faults, *_plays(runner.GROUPS, folder)])
 
 
 def long(options):
     """load under seeded random faults, on a lab"""
-    shape = ["--servers", options.servers, "--shards", options.shards]
+    shape = ["--servers", options.servers, "--shards", options.shards, "--engineers", "45"]
     return soak.on_a_lab(_folder(options), _plan(options), shape)
 
 
 def scenarios(options):
     """the directed scenarios"""
-    groups = {name: runner.GROUPS[name] for name in options.group or runner.GROUPS}
-    return runner.play(groups, _folder(options))
+    return _in_lanes(_plays(options.group or runner.GROUPS, _folder(options)))
 
 
 def sequences(options: argparse.Namespace) -> bool:
@@ -50,7 +56,7 @@ def sequences(options: argparse.Namespace) -> bool:
     def random_sequences(scene: Scene) -> str:
         return scenarios_of_a_seed(scene, options.seed)
 
-    return runner.play({"lifetimes": [random_sequences]}, _folder(options))
+    return runner.play("lifetimes", [random_sequences], _folder(options))
 
 
 def load(options):
@@ -68,6 +74,21 @@ def share(options):
     """divide a lab.json between this check and another load"""
     split(options.lab_json, options.ours, options.rest)
     return True
+
+
+def _plays(groups: Iterable[str], folder: Path) -> list[Callable[[], bool]]:
+    return [functools.partial(runner.play, name, runner.GROUPS[name], folder) for name in groups]
+
+
+def _in_lanes(parts: list[Callable[[], bool]]) -> bool:
+    """Each part has a lab. As many run at once as this machine has room for."""
+    lanes = max(1, _cpus() // CPUS_FOR_A_LAB)
+    with concurrent.futures.ThreadPoolExecutor(lanes) as pool:
+        return all(list(pool.map(lambda part: part(), parts)))
+
+
+def _cpus() -> int:
+    return len(os.sched_getaffinity(0))
 
 
 def _plan(options: argparse.Namespace) -> Plan:

@@ -18,16 +18,16 @@ from load.process import Load
 CALM_S = 14  # after the last fault, so that every deadline passes inside the run
 
 
-def on_a_lab(folder, plan, lab_options=()):
+def on_a_lab(folder, plan, lab_options):
     """Faults begin for the plan's duration. Returns whether every promise held."""
     settings = {
         "staleness_ceiling": f"{plan.ceiling_s}s",
         "login_lifetime": f"{plan.login_lifetime_s}s",
         "snapshot_interval": "2s",
     }
-    with Lab(folder / "lab", "--engineers", "45", *lab_options, **settings) as lab:
+    with Lab(folder / "lab", *lab_options, **settings) as lab:
         users = _prepare(lab.fleet, folder, plan)
-        nemesis = Nemesis(lab, users, record.Writer(folder / "faults.jsonl"), plan.ceiling_s)
+        nemesis = Nemesis(lab, users, record.Writer(folder / "faults.jsonl"), plan)
         load = Load(lab.fleet, folder, plan, math.inf)
         try:
             nemesis.run(plan.seed, time.time() + plan.duration_s)

@@ -1,6 +1,5 @@
 """Which calls had a right to a yes, and whether a fault excuses one that got none."""
 
-from checker.timeline import DENY_AFTER_HEAL_S
 from clients.totp import STEP_S
 from commands import ROLES_THAT_MAY
 from record import NO, UNDECIDED, UNSENT, YES
@@ -10,6 +9,7 @@ EXPIRY_SLACK_S = 1
 WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
 OVERTAKINGS = 5
+LATE_S = 0.3  # A request that was answered sooner cannot have been held up.
 COMMANDS = ("exec", "command")
 
 
@@ -45,7 +45,7 @@ def is_excused(history, call):
 def was_minted_at_a_heal(history, call) -> bool:
     """A region past the ceiling mints nothing, so such a token shows that its home had caught up."""
     home, mint = history.home(call), history.mints[call.token]
-    healing = history.timeline.surely_stale(home).shifted(0, DENY_AFTER_HEAL_S)
+    healing = history.timeline.catching_up(home)
     return history.region(call) == home and healing.covers(mint.sent, mint.got)
 
 
@@ -143,8 +143,9 @@ def _authorize(history, call):
 
 
 def _change(history, call):
-    """An edit of the estate that others overtake five times may fail with `conflict`."""
-    return call.reason != "conflict" or history.marks.overtakings(call) < OVERTAKINGS
+    """An edit of the estate may get `conflict` if it is overtaken five times, or once when late."""
+    limit = 1 if call.got - call.sent > LATE_S else OVERTAKINGS
+    return call.reason != "conflict" or history.marks.overtakings(call) < limit
 
 
 def _may_be_stopped(history, call):

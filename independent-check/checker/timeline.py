@@ -14,7 +14,7 @@ REDIAL_S = 3  # a second to give up a silent link, one to dial again, and one to
 LAST_ROUND_S = 2  # how long before a cut its last confirmation may have been sent
 _CACHED = (
     *("down", "isolated", "one_bad_member", "held_up", "restarts", "surely_cut", "surely_stale"),
-    *("maybe_stale", "lag", "outage", "_unable_to_pass_on"),
+    *("maybe_stale", "catching_up", "lag", "outage", "_unable_to_pass_on"),
 )
 
 
@@ -62,6 +62,11 @@ class Timeline:
         """A witness that is down confirms nothing either."""
         unconfirmed = self.lag(region) | self._no_quorum(self._run.shards[region][0])
         return unconfirmed.shifted(self._run.ceiling_s - LAST_ROUND_S)
+
+    def catching_up(self, region: str) -> Spans:
+        """From when it surely passed the ceiling until it must serve again."""
+        stale = self.maybe_stale(region)
+        return Spans((start, stale.end_of(end)) for start, end in self.surely_stale(region))
 
     def lag(self, region):
         """While the region may lack a directory majority, and P6's time after that."""

@@ -25,7 +25,7 @@ class Https:
         headers = {"Content-Type": "application/json"}
         if credential:
             headers["Authorization"] = f"Bearer {credential}"
-        connection = self._kept(base_url) or self._connect(base_url)
+        connection = self._kept(base_url) or self.connect(base_url)
         try:
             if body is None:
                 connection.request("GET", path, headers=headers)
@@ -55,7 +55,7 @@ class Https:
                 return connection
             connection.close()
 
-    def _connect(self, base_url):
+    def connect(self, base_url):
         host = urllib.parse.urlsplit(base_url).netloc
         connection = http.client.HTTPSConnection(host, timeout=TIMEOUT_S, context=self._tls)
         try:

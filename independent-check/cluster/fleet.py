@@ -75,6 +75,12 @@ class Fleet:
     def servers_in(self, region):
         return [server for server in self.servers if server.region == region]
 
+    def members_in(self, region: str) -> list[Member]:
+        return [
+            self.directories[region],
+            *(each for shard in self.shards[region] for each in shard),
+        ]
+
     def device(self, region, platform="ios"):
         return next(d for d in self.devices if (d.region, d.platform) == (region, platform))
 

@@ -4,9 +4,12 @@ A lane begins its next fault only when the last one's processes are back at work
 never has two members that have lost a disk, which is what the design assumes.
 """
 
+import contextlib
+import functools
 import itertools
 import math
 import random
+import threading
 import time
 
 from checker.recovery import PATIENCE_S
@@ -34,10 +37,11 @@ LONE_SHARE, LONE_HOLD_S = 0.2, 5
 
 
 class Nemesis:
-    def __init__(self, lab, users, writer, ceiling_s):
+    def __init__(self, lab, users, writer, plan):
         self._lab, self._fleet, self._users = lab, lab.fleet, users
         self._writer = writer
-        self._ceiling_s = ceiling_s
+        self._ceiling_s = plan.ceiling_s
+        self._turn = threading.Lock() if plan.gentle else contextlib.nullcontext()
         self._old_snapshots = {}
 
     def run(self, seed, until):
@@ -51,13 +55,24 @@ class Nemesis:
         cuts = ["cut", "cut_link", "cut_one_way"]
         if self._ceiling_s <= LONGEST_CEILING_TO_OUTLAST_S:
             cuts.append("cut_past_ceiling")
+        network_is_done = threading.Event()
+
+        def network() -> None:
+            """However slow the machine, every kind of cut is dealt."""
+            try:
+                turns = itertools.count()
+                lane = self._network_fault, cuts, (4, 14)
+                _deal(seed, lambda: next(turns) >= len(cuts) and time.time() > until, *lane)
+            finally:
+                network_is_done.set()
+
         lanes = [
-            (self._network_fault, cuts, (4, 14)),
             (self._directory_fault, MEMBER_FAULTS, (4, 12)),
             (self._store_fault, MEMBER_FAULTS, (1, 6)),
             (self._server_fault, SERVER_FAULTS, (2, 8)),
         ]
-        at_once(lambda lane: _deal(seed, until, *lane), lanes)
+        others = [functools.partial(_deal, seed, network_is_done.is_set, *lane) for lane in lanes]
+        at_once(lambda lane: lane(), [network, *others])
 
     def _one_at_a_time(self, rng: random.Random, until: float) -> None:
         """Each on a store's leader, while one server elsewhere is cut off from the cluster."""
@@ -93,11 +108,13 @@ class Nemesis:
         self._writer.write(Fault("cut", [region], *times))
 
     def _directory_fault(self, rng, kind):
-        self._member_fault(rng, kind, list(self._fleet.directories.values()))
+        with self._turn:
+            self._member_fault(rng, kind, list(self._fleet.directories.values()))
 
     def _store_fault(self, rng, kind):
         shards = self._fleet.shards[rng.choice(self._fleet.regions)]
-        self._member_fault(rng, kind, rng.choice(shards))
+        with self._turn:
+            self._member_fault(rng, kind, rng.choice(shards))
 
     def _member_fault(self, rng, kind, group, leader_share=0.6):
         member, wants_leader = rng.choice(group), rng.random() < leader_share
@@ -122,7 +139,10 @@ class Nemesis:
 
     def _server_fault(self, rng, kind):
         servers = self._fleet.servers_in(rng.choice(self._fleet.regions))
-        servers = rng.choice([servers, [rng.choice(servers)]])
+        with self._turn:
+            self._strike_servers(rng, kind, rng.choice([servers, [rng.choice(servers)]]))
+
+    def _strike_servers(self, rng: random.Random, kind: str, servers: list) -> None:
         harm_rng = random.Random(rng.getrandbits(64))
 
         def strike():
@@ -169,15 +189,15 @@ class Nemesis:
         self._writer.write(Fault(kind, ids, *times, time.time() if back else math.inf))
 
 
-def _deal(seed, until, act, kinds, gap_s):
+def _deal(seed, is_over, act, kinds, gap_s):
     """Deals from a shuffled deck, so that even a short run meets every kind."""
     rng = random.Random(f"{seed} {act.__name__}")
     while True:
         for kind in rng.sample(kinds, len(kinds)):
-            if time.time() > until:
+            if is_over():
                 return
+            time.sleep(rng.uniform(*gap_s))
             act(rng, kind)
-            time.sleep(max(0, min(rng.uniform(*gap_s), until - time.time())))
 
 
 def _hold(strike, hold_s, undo):

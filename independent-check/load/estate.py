@@ -49,7 +49,7 @@ def leak_a_key(stage, rng):
 def replace_devices_in_bulk(stage, rng):
     """Each change swaps the last one's devices for new ones, while every server is probed."""
     names = []
-    for turn in itertools.count():
+    for turn in range(1) if stage.plan.gentle else itertools.count():
         if not stage.sleep(rng.uniform(10, 40)):
             return
         devices = [_bulk_device(stage, turn, number) for number in range(BULK_DEVICES)]

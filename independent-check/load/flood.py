@@ -1,12 +1,13 @@
 """When a region reports itself cut, saves 20,000 marks elsewhere for it to meet at the heal."""
 
+import math
 import random
 import re
 import secrets
 
 from cluster.users import at_once
 
-MARKS, BATCHES, LIVE_LOGINS = 20_000, 4, 200
+MARKS, BATCHES, LIVE_LOGINS, AT_ONCE = 20_000, 4, 200, 25
 REST_S = 30
 
 
@@ -15,14 +16,14 @@ def flood_each_cut(stage, rng):
     victims = {region: [] for region in stage.fleet.regions}
     while stage.sleep(0.2):
         fewest = min(victims, key=lambda region: (len(victims[region]), rng.random()))
-        if len(victims[fewest]) < LIVE_LOGINS:
+        if len(victims[fewest]) < (AT_ONCE if stage.plan.gentle else LIVE_LOGINS):
             victims[fewest] += _open_logins(stage, rng, fewest)
         for region, waiting in victims.items():
             if waiting and stage.api.state(rng.choice(stage.fleet.servers_in(region))) == "cut":
                 _flood(stage, rng, region, [login.token.id for _, login in waiting])
                 stage.watched += waiting
                 waiting.clear()
-                stage.sleep(REST_S)
+                stage.sleep(math.inf if stage.plan.gentle else REST_S)
 
 
 def _open_logins(stage, rng, region):
@@ -31,7 +32,7 @@ def _open_logins(stage, rng, region):
     def log_in(own):
         return stage.job_login(own.choice(stage.jobs), own.choice(devices), own)
 
-    return filter(None, at_once(log_in, _forks(rng, 25)))
+    return filter(None, at_once(log_in, _forks(rng, AT_ONCE)))
 
 
 def _flood(stage, rng, region, live_ids):

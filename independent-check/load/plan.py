@@ -11,3 +11,5 @@ class Plan:
     login_lifetime_s: int
     processes: int = 3
     sessions_per_s: float = 30
+    # For a machine with few CPUs: one flood, one bulk change, and one process at fault at a time.
+    gentle: bool = False

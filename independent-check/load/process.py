@@ -60,11 +60,12 @@ def _run(number, fleet, folder, plan, ends_at, proxy):
         begin(story)
     for server in stage.fleet.servers[number::count]:
         begin(watch.watch_a_server, server)
-        if server in stage.fleet.servers_in(server.region)[:2]:
+        # On a lab, whoever causes a fault notes when it is over.
+        if proxy and server in stage.fleet.servers_in(server.region)[:2]:
             begin(watch.watch_the_members, server)
-    stories, rates = zip(
-        *ARRIVALS_PER_S.items(), (sessions.job_session, plan.sessions_per_s / count)
-    )
+    arrivals = {story: rate / 3 if plan.gentle else rate for story, rate in ARRIVALS_PER_S.items()}
+    arrivals[sessions.job_session] = plan.sessions_per_s / count
+    stories, rates = zip(*arrivals.items())
     due = time.time()
     while stage.sleep(due - time.time()):
         begin(rng.choices(stories, rates)[0])

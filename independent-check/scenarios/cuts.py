@@ -63,8 +63,7 @@ def directory_reboots_during_a_cut(scene):
 def region_starts_cold(scene):
     """While cut, with one server's snapshots deleted and the other's replayed."""
     servers = scene.fleet.servers_in("east")
-    stores = [member for shard in scene.fleet.shards["east"] for member in shard]
-    everything = [scene.fleet.directories["east"], *stores, *servers]
+    everything = [*scene.fleet.members_in("east"), *servers]
     revoked, live, unspent = scene.login("east"), scene.login("east"), scene.token("east")
     old = expect(poll(lambda: disks.copy(servers[1].snapshot_dir), 10), "a snapshot")
     saved = scene.revoke("west", revoked).got

@@ -1,14 +1,12 @@
 """Plays groups of scenarios, each group in order on a lab of its own."""
 
-import contextlib
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from cluster.lab import Lab
-from cluster.users import at_once
 from scenarios import audit, authority, cuts, lifetimes, lines, lost_write, marks, override, races
-from scenarios import sequences, shared_lifetimes
+from scenarios import late_requests, restores, sequences, shared_lifetimes
 from scenarios.scene import Broken, Scene
 
 GROUPS = {
@@ -23,11 +21,14 @@ GROUPS = {
         cuts.cut_region_serves_then_denies,
         cuts.directory_reboots_during_a_cut,
         cuts.region_starts_cold,
+        restores.operator_vouches_after_a_power_loss,
     ],
     "stores": [
         lines.revoked_login_bars_a_shared_line,
         lines.closing_a_line_lifts_its_bar,
         lines.own_port_keeps_the_later_token,
+        late_requests.unlock_that_waited_lifts_no_newer_lock,
+        late_requests.locked_admin_reads_nothing,
         lost_write.spent_token_after_a_wipe,
         lost_write.spent_token_after_a_rollback,
         override.override_a_store_then_a_directory_member,
@@ -39,6 +40,7 @@ GROUPS = {
         marks.moved_device_loses_its_logins,
         lost_write.spent_code_and_mark_after_a_wipe,
         lost_write.spent_code_and_mark_after_a_rollback,
+        restores.restored_region_loses_no_mark,
     ],
     "lifetimes": [
         sequences.random_sequences,
@@ -50,18 +52,11 @@ GROUPS = {
 LONG_TOKENS = {"token_lifetime": "5m"}
 
 
-def play(groups: dict[str, list[Callable[[Scene], str]]], folder: Path) -> bool:
-    """Starting a lab takes every core, so all are up before any scenario begins."""
-    with contextlib.ExitStack() as labs:
-        scenes = {name: _scene(labs, name, folder) for name in groups}
-        return all(at_once(lambda name: _play(scenes[name], groups[name]), [*groups]))
-
-
-def _scene(labs: contextlib.ExitStack, group: str, folder: Path) -> Scene:
+def play(group: str, scenarios: list[Callable[[Scene], str]], folder: Path) -> bool:
     settings = lifetimes.SETTINGS if group == "lifetimes" else LONG_TOKENS
-    jobs = str(sequences.FIRST_JOB + sequences.SEQUENCES)
-    lab = Lab(folder / group, "--brief", "--jobs", jobs, snapshot_interval="2s", **settings)
-    return Scene(labs.enter_context(lab), folder / f"{group}.jsonl")
+    options = ["--brief", "--jobs", str(sequences.FIRST_JOB + sequences.SEQUENCES)]
+    with Lab(folder / group, *options, snapshot_interval="2s", **settings) as lab:
+        return _play(Scene(lab, folder / f"{group}.jsonl"), scenarios)
 
 
 def _play(scene: Scene, scenarios: list[Callable[[Scene], str]]) -> bool:

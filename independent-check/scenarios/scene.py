@@ -131,12 +131,12 @@ class Scene(Users):
 
     def settle(self):
         """Waits until the cluster is whole, so that the next scenario starts clean."""
-        stores = [m for shards in self.fleet.shards.values() for shard in shards for m in shard]
+        members = [each for region in self.fleet.regions for each in self.fleet.members_in(region)]
 
         def whole():
             for region in self.fleet.regions:
                 reports = self.api.processes(self.server(region), self.admin)
-                for member in [*stores, *self.fleet.directories.values()]:
+                for member in members:
                     if not is_at_work(reports.get(member.id, {})):
                         return False
             return all(self.api.state(server) == "current" for server in self.fleet.servers)

@@ -163,16 +163,20 @@ class _Sequence:
 
     def _close_lines(self) -> None:
         """An admin looks at the device, and closes the lines that have no shell."""
-        path = f"/v1/logins?principal={self._job.name}&limit=1000"
         admin = self._admin().credential
-        _, page = self._scene.api.send(self._server(), path, None, admin)
-        lines = {str(row["line"]): row["line"] for row in page["logins"]}
+        lines = {str(row["line"]): row["line"] for row in self._listed()}
         for line in lines.values():
             if not any(_may_be_on(shell.use, line) for shell in self.box.shells):
                 self._told.append(f"close {line.get('login_name', 'the plain name')}")
                 body = {"line": line}
                 reply = self._scene.api.send(self._server(), "/v1/closed-lines", body, admin)
                 expect(reply[0] == 200, "a line to be closed as it was listed", line, reply)
+
+    def _listed(self) -> list[dict]:
+        path = f"/v1/logins?principal={self._job.name}&limit=1000"
+        return self._scene.api.send(self._server(), path, None, self._admin().credential)[1][
+            "logins"
+        ]
 
     def _edit_the_device(self) -> None:
         old, turn = self.box.device, len(self._told)
@@ -224,7 +228,7 @@ class _Sequence:
         if not self.box.all_accounted_for:
             self._close_lines()
         _, token = self._mint()
-        self._judge("plain", token.name == token.user, token.name)
+        self._judge("plain", token.name == token.user, token.name, self._listed())
         self._log_in()
 
     def _type_in(self, shell: Shell) -> None:

@@ -66,33 +66,37 @@ class Service(Story):
         self.redeem(201, "resent", "u", **STALE)
         self.assertTrue(self.tally("S1").violations)
 
-    def test_an_edit_may_conflict_only_after_five_others(self):
-        self.change(10, [], took=5, **CONFLICT)
+    def test_a_prompt_edit_may_conflict_only_after_five_others(self):
+        self.change(10, [], took=0.25, **CONFLICT)
         for index in range(1, 5):
-            self.change(10 + index, [], index=index)
+            self.change(10 + index / 30, [], index=index)
         self.change(5, [], index=0)
-        self.fault("kill", "central-server", 14.1, 14.3)
-        self.change(14.2, [], server="central", answer=UNSENT)
-        self.revoke(14.4, "other", index=5)
+        self.fault("kill", "central-server", 10.14, 10.16)
+        self.change(10.15, [], server="central", answer=UNSENT)
+        self.revoke(10.17, "other", index=5)
         self.change(16, [], index=7)
         self.breaks("S1")
-        self.change(14.6, [], index=6)
+        self.change(10.2, [], index=6)
+        self.holds("S1")
+
+    def test_an_edit_that_was_held_up_may_conflict_after_one_other(self) -> None:
+        self.change(10, [], took=1, **CONFLICT)
+        self.breaks("S1")
+        self.change(10.5, [])
         self.holds("S1")
 
     def test_edits_that_a_server_may_have_lacked_overtake_once(self):
-        self.change(10, [], took=5, **CONFLICT)
-        for index, at in enumerate([9, 9.5, 11, 12, 13]):
+        self.change(10, [], took=0.25, **CONFLICT)
+        for index, at in enumerate([9, 9.5, 10.05, 10.1, 10.15]):
             self.change(at, [], index=index)
         self.breaks("S1")
-        self.change(14, [], index=5)
+        self.change(10.2, [], index=5)
         self.holds("S1")
 
     def test_an_edit_whose_outcome_was_never_learnt_does_not_overtake_for_ever(self):
         self.fault("kill", "central-server", 4, 6)
         self.change(5, [], server="central", answer=SILENT)
         self.change(10, [], took=5, **CONFLICT)
-        for index in range(1, 5):
-            self.change(10 + index, [], index=index)
         self.breaks("S1")
 
     def test_a_mark_may_not_conflict(self):

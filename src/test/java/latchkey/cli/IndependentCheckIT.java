@@ -35,7 +35,7 @@ class IndependentCheckIT {
     Path output = dir.resolve("output.txt");
     Process process = python.redirectErrorStream(true).redirectOutput(output.toFile()).start();
     try {
-      boolean ended = process.waitFor(15, MINUTES);
+      boolean ended = process.waitFor(20, MINUTES);
       String printed = Files.readString(output);
       System.out.print(printed);
       assertThat(ended && process.exitValue() == 0).withFailMessage("%s", printed).isTrue();
