@@ -41,7 +41,8 @@ def _flood(stage, rng, region, live_ids):
     marks = [("revoke", "token", each) for each in ids]
     connected = [server for server in stage.fleet.servers if server.region != region]
     batches = [(marks[at::BATCHES], own) for at, own in enumerate(_forks(rng, BATCHES))]
-    at_once(lambda batch: stage.save(*batch, servers=connected), batches)
+    for together in [[batch] for batch in batches] if stage.plan.gentle else [batches]:
+        at_once(lambda batch: stage.save(*batch, servers=connected), together)
 
 
 def _lookalike(token_id):
