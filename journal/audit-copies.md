@@ -19,7 +19,7 @@ Only the last was built. The others were ruled out by reasoning, not by measurem
 | **On the server and one follower; a second member copies it in bulk** | Chosen. It costs a third copy |
 
 All the servers that write to a shard prefer the same follower, so the leader and the other follower can commit without it.
-The second member gets batches of 1 MiB twice a second. Audit traffic has its own lane and its own loop at both ends.
+The second member catches up twice a second, in batches of 1 MiB. Audit traffic has its own lane and its own loop at both ends.
 
 The third copy buys one rule for every repair: *whatever I hold and no other member holds, I send to a member*. Servers and members
 run the same code. It covers a lost server, a lost member, records from before the upgrade, and a member's own records of an override.
