@@ -54,7 +54,9 @@ record Activity(
     String command = arguments.command();
     boolean shell = profile.mayBeShellRecord(arguments.first("service"));
     Kind kind;
-    if (shell
+    if (record.flags() == AccountingRequest.START && isRestart(arguments)) {
+      kind = Kind.RESTART;
+    } else if (shell
         && record.flags() == AccountingRequest.START
         && isNoneOr(profile.startCommand(), command)) {
       kind = Kind.START;
@@ -62,8 +64,6 @@ record Activity(
         && record.flags() == AccountingRequest.STOP
         && isNoneOr(profile.stopCommand(), command)) {
       kind = Kind.STOP;
-    } else if (record.flags() == AccountingRequest.START && isRestart(arguments)) {
-      kind = Kind.RESTART;
     } else {
       kind = command.isEmpty() ? Kind.OTHER : Kind.COMMAND;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.OptionalLong;
+import latchkey.model.DeviceTimes;
 import latchkey.model.Platform;
 import latchkey.radius.Attribute;
 import latchkey.radius.Secret;
@@ -32,6 +33,9 @@ class ActivityTest {
     "JUNOS, 2,  service=shell;cmd=login,                 START",
     "JUNOS, 4,  service=shell;cmd=logout,                STOP",
     "JUNOS, 4,  service=shell;cmd=logout <cr>,           COMMAND",
+    "LINUX, 2,  service=system;event=sys_acct;reason=reload, RESTART",
+    "IOS,   2,  service=system;event=sys_acct;reason=reload, RESTART",
+    "IOS,   2,  service=system;event=sys_acct;reason=reconfigure, OTHER",
     "LINUX, 4,  service=ppp,                             STOP",
     "LINUX, 2,  service=shell;cmd=/usr/bin/ls,           COMMAND"
   })
@@ -45,6 +49,18 @@ class ActivityTest {
   void anElapsedTimeThatIsNoNumberCountsAsUnsaid(String said, Long elapsedMs) {
     assertThat(tacacs(Platform.IOS, AccountingRequest.STOP, "elapsed_time=" + said).elapsedMs())
         .isEqualTo(elapsedMs == null ? OptionalLong.empty() : OptionalLong.of(elapsedMs));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "start_time=100;stop_time=160, 160, 100",
+    "stop_time=160;elapsed_time=50, 160, 110",
+    "start_time=100;elapsed_time=50, 100, 0",
+    "stop_time=soon, 0, 0"
+  })
+  void aStopSaysWhenItsShellBeganOnlyBesideAStopTime(String arguments, long madeS, long beganS) {
+    assertThat(tacacs(Platform.NXOS, AccountingRequest.STOP, arguments.split(";")).times())
+        .isEqualTo(new DeviceTimes(madeS, beganS));
   }
 
   @Test
