@@ -20,18 +20,22 @@ class FormatsTest {
   private static final Path PINNED = Path.of("src/test/resources/stored");
 
   @ParameterizedTest
-  @ValueSource(ints = Level.FIRST)
+  @ValueSource(ints = {Level.FIRST, Level.NEWEST})
   void everyStoredOrSentTypeKeepsTheShapeThatItHadAtEachLevel(int level) throws IOException {
     String file = "shapes-" + level + ".txt";
     List<String> found = Shapes.at(level);
     Files.write(Path.of("target", file), found);
 
-    var lost = new ArrayList<>(Files.readAllLines(PINNED.resolve(file)));
+    List<String> pinned = Files.readAllLines(PINNED.resolve(file));
+    var lost = new ArrayList<>(pinned);
     lost.removeAll(found);
     assertThat(lost)
         .as(
             "Shapes of level %d that have changed. Compare target/%s. Mark what is new with @Since; after a mere rename, correct the name in %s. See docs/formats.md.",
             level, file, PINNED.resolve(file))
         .isEmpty();
+    if (level == Level.NEWEST) {
+      assertThat(found).as("New types. Copy target/%s to %s.", file, PINNED).isSubsetOf(pinned);
+    }
   }
 }
