@@ -3,7 +3,7 @@
 
 Plants each bug, one at a time, in scratch copies of the sources that it touches, and runs seeds
 until an invariant breaks.
-Usage: scripts/plant_bugs.py [--seeds N] [--threads N] [--sample | BUG...]
+Usage: scripts/plant_bugs.py [--seeds N] [--threads N] [--classpath PATH] [--sample | BUG...]
 """
 
 import argparse
@@ -20,18 +20,21 @@ JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Pat
 
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
 BUGS: dict[str, list[tuple[str, str, str]]] = {
-    "no-receipt": [
-        ("store/Tokens", "receipt == null ? null : receipt.answer(redeem.request())", "null")
-    ],
+    "no-receipt": [("store/Tokens", "receipt == null ? null : receipt.answer(redeem)", "null")],
     "no-receipt-for-a-refusal": [
         (
             "store/Tokens",
-            "unspent.remove(token.hash());",
-            "if (refusal.isPresent()) return Redemption.refused(refusal.get(), tokenId);"
-            "unspent.remove(token.hash());",
+            "spend(token, redeem, refusal, nowMs).redemption(false, Optional.empty())",
+            'Redemption.refused(refusal, "")',
         )
     ],
-    "a-receipt-answers-any-request": [("store/Tokens", "asked.equals(request)", "true")],
+    "a-receipt-answers-any-request": [
+        (
+            "store/Tokens",
+            "bothHaveSenders ? sent.equals(copy) : request.equals(asked.request())",
+            "true",
+        )
+    ],
     "snapshot-drops-receipts": [("store/Tokens", "receipts.put(receipt.hash(), receipt)", "{}")],
     "a-spent-step-signs-in-again": [
         ("directory/CodeSteps", "step <= lastStep &&", "step < lastStep &&"),
@@ -40,8 +43,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-server-signs-in-alone-in-a-cut": [
         (
             "server/SignIns",
-            "() -> judge(name, password, code, requestId)",
-            "() -> judge(name, password, code, requestId).exceptionallyCompose(failure ->"
+            "() -> tryCode(name, password, code, requestId)",
+            "() -> tryCode(name, password, code, requestId).exceptionallyCompose(failure ->"
             " Refused.reasonOf(failure) != Refusal.NO_MAJORITY ? failedFuture(failure)"
             " : CompletableFuture.completedFuture(new SignIn(name, core.around.random().nextLong(),"
             " 0, core.view().index(), core.lease.timeMs() + 10_000)))",
@@ -86,32 +89,108 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "one-answer-for-a-batch-of-lines": [
         ("server/LineReads", "live.summaries().get(i)", "live.summaries().getFirst()")
     ],
-    "no-bar": [
-        ("store/Lines", "open != null && line.kind() == LineKind.SHARED &&", "false &&"),
-        ("store/OpenLine", "case SHARED -> Refusal.BARRED", "case SHARED -> null"),
+    "no-bar": [("store/shells/LineState", "return logins.anyRevoked();", "return false;")],
+    "a-stop-never-lifts-a-bar": [
+        (
+            "store/shells/LineState",
+            "ShellCount left = count.stop(",
+            "ShellCount left = isBarred() ? count : count.stop(",
+        )
+    ],
+    "a-late-stop-closes-the-ports-next-shell": [
+        (
+            "store/shells/LineState",
+            "return mayGuess && after.count.isAllProbablyStopped()",
+            "return kind == LineKind.OWN_PORT || mayGuess && after.count.isAllProbablyStopped()",
+        )
+    ],
+    "own-port-stops-are-ignored": [
+        (
+            "store/shells/Shells",
+            "if (isNews(line, stop))",
+            "if (line.kind() != LineKind.OWN_PORT && isNews(line, stop))",
+        )
     ],
     "a-stop-ends-the-oldest-login": [
         (
-            "store/Lines",
-            "Matching.named(open.unstopped(), stop.task())",
-            "open.unstopped().stream().findFirst()",
+            "store/shells/ShellCount",
+            "int matched = match(stop);",
+            "int matched = find(Shell::counts);",
         )
-    ],
-    "elapsed-time-is-ignored": [
-        (
-            "store/Lines",
-            "Matching.byAge(open, possible, stop.elapsedMs(), nowMs)",
-            "possible.stream().findFirst()",
-        )
-    ],
-    "start-records-are-ignored": [
-        ("model/Line", "return kind != LineKind.UNASKED ||", "return kind == LineKind.OWN_PORT ||")
     ],
     "a-stop-ends-a-shared-line": [
         (
-            "store/OpenLine",
-            "return stopped < logins.size() ||",
-            "return (stopped == 0 && !logins.isEmpty()) ||",
+            "store/shells/LineState",
+            "return mayGuess && after.count.isAllProbablyStopped()",
+            "return kind == LineKind.SHARED || mayGuess && after.count.isAllProbablyStopped()",
+        )
+    ],
+    "a-guess-empties-a-shared-line": [
+        (
+            "store/shells/LineState",
+            "boolean mayGuess =",
+            "boolean mayGuess = kind == LineKind.SHARED ||",
+        )
+    ],
+    "elapsed-time-is-ignored": [
+        ("store/shells/ShellCount", "stop.elapsedMs() == Report.UNTIMED", "true")
+    ],
+    "start-records-are-ignored": [
+        ("store/shells/Shells", "if (isNews(line, start))", "if (false)")
+    ],
+    "copies-of-a-record-count-again": [
+        (
+            "store/shells/Shells",
+            "return ours && records.add(line.device(), report.id());",
+            "return ours;",
+        )
+    ],
+    "an-exec-counts-no-shell": [
+        ("store/shells/Shells", "change(line, state -> state.exec(permit, nowMs));", "")
+    ],
+    "an-expired-login-is-forgotten": [
+        (
+            "store/shells/LineState",
+            "ShellCount kept = count.tidied(nowMs);",
+            "ShellCount kept = count.ending(it -> it.untilMs() <= nowMs, nowMs).tidied(nowMs);",
+        )
+    ],
+    "a-bar-ends-with-its-mark": [
+        ("store/shells/Sweep", "if (!state.equals(tracked.state()))", "if (false)")
+    ],
+    "marks-missed-in-a-cut-hit-nothing": [
+        ("store/shells/MarksSince", "return marks.horizon() > index;", "return false;")
+    ],
+    "coarsening-forgets-the-line": [
+        ("store/shells/LineTable", "put(device, line.user(), record);", "")
+    ],
+    "any-login-replaces-a-ports-last": [("store/shells/LineState", "&& mint > lastMint", "")],
+    "a-network-is-one-box": [("server/Asker", "device.prefix().isHost() ?", "true ?")],
+    "a-restart-ends-newer-shells": [
+        ("store/shells/LineState", "it.startedAtS() != 0 && it.startedAtS() < deviceTimeS", "true")
+    ],
+    "a-late-close-ends-newer-shells": [("store/shells/Shells", "if (!unchanged)", "if (false)")],
+    "a-moved-box-inherits-nothing": [
+        (
+            "store/CountedLines",
+            "shells.inheritance().receive(heir, each.from(), each.page(), newestMint, nowMs);",
+            "",
+        )
+    ],
+    "no-fresh-numbers-before-a-hand-over": [
+        ("store/shells/Numbering", "device.settled >= generation ? 0 : generation * BLOCK", "0")
+    ],
+    "a-mint-always-gives-the-plain-name": [
+        ("store/Tokens", "lines.get().freeNumber(mint.signIn().principal(), mint.device())", "0")
+    ],
+    "a-denial-waits-for-the-store": [
+        ("server/LineReads", "read.cameAtMs() + Core.HOLD_MS -", "read.cameAtMs() + 5000 -")
+    ],
+    "an-unwell-leader-stays": [
+        (
+            "consensus/health/Health",
+            "private void decide() {",
+            "private void decide() { if (true) return;",
         )
     ],
     "no-floor": [("consensus/floor/Floor", "log.compareTo(current) >= 0", "true")],
@@ -187,6 +266,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=2000, help="how many to try for each bug")
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--sample", action="store_true", help="run only the few that CI runs")
+    parser.add_argument("--classpath", help="of a build that exists, so that none is made")
     options = parser.parse_args()
     if unknown := set(options.bugs) - set(BUGS):
         parser.error("there is no bug named " + ", ".join(unknown))
@@ -194,7 +274,7 @@ def main() -> None:
         parser.error("give --sample or some bugs, not both")
     # A sample, too, fails if any bug at all has fallen behind the code.
     sources = {bug: planted(bug) for bug in options.bugs or BUGS}
-    classpath = build()
+    classpath = options.classpath or build()
     missed = False
     for bug in SAMPLE if options.sample else sources:
         with tempfile.TemporaryDirectory() as scratch:
@@ -202,7 +282,7 @@ def main() -> None:
             failure = first_failure(f"{scratch}:{classpath}", options.seeds, options.threads)
         missed |= failure is None
         verdict = "MISSED" if failure is None else ": ".join(failure.strip().split(": ")[:2])
-        print(f"{bug:36}{verdict}", flush=True)
+        print(f"{bug:42}{verdict}", flush=True)
     sys.exit(1 if missed else 0)
 
 
