@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "The new release's features stay off until an admin runs 'latchkey upgrade'."
 
+      - alert: LatchkeyExportBehind
+        expr: latchkey_export_lag_seconds > 300
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is over 5 minutes behind with {{ $labels.sink }}. It keeps the records, and its log says why."
+
       - alert: LatchkeyTokenReuse
         expr: increase(latchkey_redemptions_total{outcome="already_used"}[10m]) > 0
         labels: {severity: warning}

@@ -49,6 +49,7 @@ class ArchitectureTest {
           "client",
           "server.snapshot",
           "config",
+          "export",
           "node",
           "lab",
           "drill",

@@ -13,6 +13,7 @@ tests:
       - {series: 'latchkey_member_state{instance="a",member="n",state="unreachable"}', values: 0 1x5}
       - {series: 'latchkey_redemptions_total{instance="a",outcome="already_used"}', values: 0 1x5}
       - {series: 'latchkey_disconnects_total{instance="a",outcome="nak"}', values: 0 1x5}
+      - {series: 'latchkey_export_lag_seconds{instance="a",sink="kafka"}', values: 290+60x6}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -23,6 +24,7 @@ tests:
           - {labels: '{alertname="LatchkeyMemberWaiting"}', value: 1}
           - {labels: '{alertname="LatchkeyDirectoryWaitsWithNoMajority"}', value: 1}
           - {labels: '{alertname="LatchkeyMemberUnreachable"}', value: 1}
+          - {labels: '{alertname="LatchkeyExportBehind"}', value: 1}
           - {labels: '{alertname="LatchkeyTokenReuse"}', value: 1}
           - {labels: '{alertname="LatchkeyDisconnectFailed"}', value: 1}
 
@@ -39,6 +41,7 @@ tests:
       - {series: 'latchkey_redemptions_total{instance="a",outcome="ok"}', values: 0+100x6}
       - {series: 'latchkey_redemptions_total{instance="a",outcome="already_used"}', values: 3 3 0x4}
       - {series: 'latchkey_disconnects_total{instance="a",outcome="ok"}', values: 0+1x6}
+      - {series: 'latchkey_export_lag_seconds{instance="a",sink="kafka"}', values: 2 60 120 2x3}
     promql_expr_test:
       - expr: count(max_over_time(ALERTS{alertstate="firing"}[10m]))
         eval_time: 5m

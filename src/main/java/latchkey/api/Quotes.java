@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  */
 public final class Quotes {
   private static final int MOST_SLIPS = 2;
-  private static final Pattern WORD = Pattern.compile("[A-Za-z_-]{1,40}");
+  private static final Pattern WORD = Pattern.compile("[A-Za-z._-]{1,40}");
 
   /** Where the YAML parser's complaints begin to repeat the file. */
   private static final Pattern YAML_QUOTE =

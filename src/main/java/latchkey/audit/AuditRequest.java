@@ -8,6 +8,7 @@ sealed interface AuditRequest {
   Codec<AuditRequest> CODEC = Codec.of(AuditRequest.class);
   Codec<Stock> STOCK = Codec.of(Stock.class);
   Codec<Batch> BATCH = Codec.of(Batch.class);
+  Codec<Ranges> RANGES = Codec.of(Ranges.class);
   Codec<Found> FOUND = Codec.of(Found.class);
 
   /** The reply is empty. */
@@ -22,6 +23,9 @@ sealed interface AuditRequest {
   /** The reply is a {@link Found}. */
   record Find(Search search) implements AuditRequest {}
 
-  /** What the caller's exporters have all delivered, if it has any. The reply is empty. */
+  /**
+   * What the caller's exporters have all delivered, if it has any. The reply is the last such
+   * {@link Ranges}.
+   */
   record HoldBack(Optional<Ranges> delivered) implements AuditRequest {}
 }

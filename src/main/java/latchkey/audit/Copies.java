@@ -2,6 +2,7 @@ package latchkey.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,12 @@ public final class Copies {
   private final Keeper keeper;
   private final Repair repair;
   private final List<Supplier<Ranges>> exporters = new CopyOnWriteArrayList<>();
+
+  /** Whose records this server exports. Members have no exporter, and very few records. */
+  private final List<String> exported = new ArrayList<>();
+
+  private volatile Ranges exportable = Ranges.NONE;
+  private volatile Ranges remembered = Ranges.NONE;
   private volatile Health health = Health.UNKNOWN;
   private volatile Ranges heldByTwo = Ranges.NONE;
 
@@ -62,6 +69,8 @@ public final class Copies {
     this.loop = loop;
     this.own = own;
     this.withMembers = withMembers;
+    exported.add(self.id());
+    exported.addAll(layout.membersIn(self.region()));
     members = new Members(self, layout, loop, link);
     keeper = new Keeper(loop, own, members);
     repair = new Repair(loop, own, members, this::oldestKeptMs, self.kind() == Identity.Kind.STORE);
@@ -104,6 +113,16 @@ public final class Copies {
     return exporters.stream().map(Supplier::get).reduce(Ranges::within);
   }
 
+  /** See {@link Trail#held}. */
+  public Ranges exportable() {
+    return exportable;
+  }
+
+  /** See {@link Trail#remembered}. */
+  public Ranges remembered() {
+    return remembered;
+  }
+
   /** See {@link Trail#next}. */
   public CompletableFuture<Batch> undelivered(Ranges delivered) {
     return own.stock()
@@ -118,12 +137,16 @@ public final class Copies {
 
   private CompletableFuture<Batch> fromMembers(Ranges unwanted) {
     for (Member member : members.all) {
-      Ranges wanted = member.held().ofServer(self.id()).minus(unwanted);
-      if (!wanted.isEmpty() && !member.isUnreadable()) {
+      Ranges wanted = exportedOf(member.held()).minus(unwanted);
+      if (!wanted.isEmpty() && member.hasReminded && !member.isUnreadable()) {
         return member.read(wanted);
       }
     }
     return completedFuture(Batch.EMPTY);
+  }
+
+  private Ranges exportedOf(Ranges records) {
+    return Ranges.union(exported.stream().map(records::ofServer).toList());
   }
 
   private long oldestKeptMs() {
@@ -168,13 +191,25 @@ public final class Copies {
         new Health(
             room, roomBytes, repair.owed(), keeper.ownIsBad() || (stock != null && stock.isFull()));
     heldByTwo = members.heldByTwo(Member::answers);
+    if (stock != null && !exporters.isEmpty()) {
+      exportable = stock.held().plus(exportedOf(members.heldByOne(_ -> true)));
+    }
     return stock != null && copying ? repair.round(stock.held()) : completedFuture(null);
   }
 
   private void tellDelivered() {
     if (withMembers.getAsBoolean()) {
       Optional<Ranges> delivered = delivered();
-      members.all.forEach(member -> member.holder.holdBack(delivered));
+      for (Member member : members.all) {
+        member.holder.holdBack(delivered).thenAccept(before -> remind(member, before));
+      }
+    }
+  }
+
+  private void remind(Member member, Ranges delivered) {
+    if (!member.hasReminded) {
+      remembered = remembered.plus(delivered);
+      member.hasReminded = true;
     }
   }
 }

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import latchkey.link.Identity;
 import latchkey.link.Service;
@@ -14,10 +14,14 @@ import latchkey.link.Service;
  * A store member's side of the audit lane. Any server may search and take stock. All else is for
  * its own region.
  *
- * @param holds is told what each server's exporters have delivered
+ * @param holds is told what each server's exporters have delivered, and gives what it was told
+ *     before
  */
 public record HolderService(
-    String region, Holder copies, BooleanSupplier leads, BiConsumer<String, Optional<Ranges>> holds)
+    String region,
+    Holder copies,
+    BooleanSupplier leads,
+    BiFunction<String, Optional<Ranges>, Ranges> holds)
     implements Service {
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] bytes) {
@@ -40,10 +44,8 @@ public record HolderService(
           copies.read(wanted).thenApply(AuditRequest.BATCH::encode);
       case AuditRequest.Find(Search search) ->
           copies.search(search).thenApply(AuditRequest.FOUND::encode);
-      case AuditRequest.HoldBack(Optional<Ranges> delivered) -> {
-        holds.accept(caller.id(), delivered);
-        yield completedFuture(new byte[0]);
-      }
+      case AuditRequest.HoldBack(Optional<Ranges> delivered) ->
+          completedFuture(AuditRequest.RANGES.encode(holds.apply(caller.id(), delivered)));
     };
   }
 }

@@ -26,6 +26,10 @@ final class Members {
   final class Member {
     final RemoteHolder holder;
     @Nullable Stock stock;
+
+    /** Whether it has said what it remembers of this server's exporters. */
+    boolean hasReminded;
+
     private long heardAtMs = loop.monotonicMs();
     private long shunnedUntilMs = Long.MIN_VALUE;
     private long unreadableUntilMs = Long.MIN_VALUE;

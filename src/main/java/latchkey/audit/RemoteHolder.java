@@ -31,8 +31,10 @@ record RemoteHolder(Link link, String id) implements Holder {
     return ask(new AuditRequest.Find(search), TIMEOUT_MS).thenApply(AuditRequest.FOUND::decode);
   }
 
-  void holdBack(Optional<Ranges> delivered) {
-    ask(new AuditRequest.HoldBack(delivered), TIMEOUT_MS);
+  /** Gives what the member was told before. */
+  CompletableFuture<Ranges> holdBack(Optional<Ranges> delivered) {
+    return ask(new AuditRequest.HoldBack(delivered), TIMEOUT_MS)
+        .thenApply(AuditRequest.RANGES::decode);
   }
 
   private CompletableFuture<byte[]> ask(AuditRequest request, long timeoutMs) {

@@ -11,6 +11,15 @@ public interface Trail {
    */
   Batch next(Ranges delivered) throws IOException;
 
+  /** All that {@link #next} could give, as of a moment ago. Does not block. */
+  Ranges held();
+
+  /**
+   * What the members remember that all this server's exporters had delivered. It grows as they
+   * answer, and {@link #next} takes nothing from one that has not. Does not block.
+   */
+  Ranges remembered();
+
   /**
    * From now on a retention deletes none of this server's records that are outside the set, here or
    * on a member. Any thread may ask the supplier. Call it before the log is started.

@@ -33,7 +33,7 @@ public record ServerConfig(
         yaml.get("radius").as(Endpoint::parse),
         yaml.find("radius_accounting").map(value -> value.as(Endpoint::parse)),
         yaml.get("snapshot_dir").path(),
-        ServerOptions.in(yaml));
+        ServerOptions.in(yaml, Yaml::path));
   }
 
   static Map<String, Object> document(Topology.Server server, ServerOptions options) {

@@ -1,9 +1,11 @@
 package latchkey.config;
 
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import latchkey.model.Prefix;
 
 /**
@@ -19,17 +21,26 @@ public record ServerOptions(
     int threads,
     int auditFileMib,
     int auditFiles,
-    Optional<Endpoint> syslog) {
+    Optional<Endpoint> syslog,
+    Optional<KafkaOptions> kafka,
+    Optional<SyslogTlsOptions> syslogTls) {
   public static final ServerOptions DEFAULT =
-      new ServerOptions(List.of(), 0, 128, 0, Optional.empty());
+      new ServerOptions(List.of(), 0, 128, 0, Optional.empty(), Optional.empty(), Optional.empty());
 
-  /** Reads the document's {@code server_options} key. */
-  static ServerOptions in(Yaml document) {
-    return document.section("server_options").map(ServerOptions::read).orElse(DEFAULT);
+  /** Reads the document's {@code server_options} key, and each path in it with {@code paths}. */
+  static ServerOptions in(Yaml document, Function<Yaml, Path> paths) {
+    return document.section("server_options").map(yaml -> read(yaml, paths)).orElse(DEFAULT);
   }
 
-  private static ServerOptions read(Yaml yaml) {
-    yaml.allowing("proxy_senders", "threads", "audit_file_mib", "audit_files", "syslog");
+  private static ServerOptions read(Yaml yaml, Function<Yaml, Path> paths) {
+    yaml.allowing(
+        "proxy_senders",
+        "threads",
+        "audit_file_mib",
+        "audit_files",
+        "syslog",
+        "kafka",
+        "syslog_tls");
     return new ServerOptions(
         yaml.itemsOf("proxy_senders").stream().map(item -> item.as(Prefix::parse)).toList(),
         yaml.find("threads").map(value -> value.integer(0, 256)).orElse(DEFAULT.threads),
@@ -37,7 +48,9 @@ public record ServerOptions(
             .map(size -> size.integer(1, 65_536))
             .orElse(DEFAULT.auditFileMib),
         yaml.find("audit_files").map(count -> count.integer(0, 100_000)).orElse(DEFAULT.auditFiles),
-        yaml.find("syslog").map(value -> value.as(Endpoint::parse)));
+        yaml.find("syslog").map(value -> value.as(Endpoint::parse)),
+        yaml.find("kafka").map(value -> KafkaOptions.read(value, paths)),
+        yaml.find("syslog_tls").map(value -> SyslogTlsOptions.read(value, paths)));
   }
 
   Map<String, Object> document() {
@@ -47,6 +60,8 @@ public record ServerOptions(
     document.put("audit_file_mib", auditFileMib);
     document.put("audit_files", auditFiles);
     syslog.ifPresent(endpoint -> document.put("syslog", endpoint.toString()));
+    kafka.ifPresent(options -> document.put("kafka", options.document()));
+    syslogTls.ifPresent(options -> document.put("syslog_tls", options.document()));
     return document;
   }
 }

@@ -1,5 +1,6 @@
 package latchkey.config;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +44,9 @@ final class TopologyReader {
     for (Yaml region : root.get("regions").items()) {
       regions.add(region(region, regions.size()));
     }
-    return new Topology(layout, regions, SettingsText.in(root), ServerOptions.in(root));
+    // These paths are on each server's machine, so a relative one stays relative.
+    var options = ServerOptions.in(root, path -> path.as(Path::of));
+    return new Topology(layout, regions, SettingsText.in(root), options);
   }
 
   private Region region(Yaml yaml, int index) {

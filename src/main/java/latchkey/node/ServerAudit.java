@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
 import latchkey.config.Endpoint;
 import latchkey.config.ServerOptions;
+import latchkey.export.Exporters;
 import latchkey.linux.DurableFile;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.metrics.AuditMetrics;
@@ -34,11 +36,13 @@ final class ServerAudit implements Trail, Retention {
   private final Shelf shelf;
   private final Copies copies;
   private final int mostFiles;
+  private final Exporters exporters;
 
   ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
     Path dir = node.config.auditDir();
     mostFiles = options.auditFiles() == 0 ? Integer.MAX_VALUE : options.auditFiles();
     claim(node, dir);
+    boolean blank = Files.notExists(dir.resolve(Shelf.LIVE_FILE));
     lane = AuditLane.open(node, "audit-copies");
     shelf = node.own(new Shelf(dir, (long) options.auditFileMib() << 20, Space::of));
     try {
@@ -53,12 +57,14 @@ final class ServerAudit implements Trail, Retention {
     AuditLane searching = AuditLane.open(node, "audit-search");
     search = new ClusterSearch(node.config.layout(), searching.loop(), searching.link());
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
+    exporters = node.own(new Exporters(options, node.id(), this, dir, blank, metrics));
   }
 
-  /** Call it once the level is known from the snapshots, and every exporter has held back. */
+  /** Call it once the level is known from the snapshots. */
   void start() {
     shelf.start(this);
     copies.start();
+    exporters.start();
     writer.reportStrangers(lane.loop());
   }
 
@@ -72,6 +78,16 @@ final class ServerAudit implements Trail, Retention {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
+  }
+
+  @Override
+  public Ranges held() {
+    return copies.exportable();
+  }
+
+  @Override
+  public Ranges remembered() {
+    return copies.remembered();
   }
 
   @Override

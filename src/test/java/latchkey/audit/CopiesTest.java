@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import latchkey.audit.SimulatedRegion.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,7 +132,7 @@ class CopiesTest {
     region.server.destroy();
     region.server.start();
     region.load(3000);
-    region.scheduler.runFor(100);
+    region.scheduler.runFor(2100); // it has told the members of its exporters by now
 
     var exported = new ArrayList<Stored>();
     Ranges delivered = Ranges.NONE;
@@ -142,6 +143,39 @@ class CopiesTest {
       delivered = delivered.plus(next.ranges());
     } while (!next.isEmpty());
     assertThat(exported).hasSize(300).containsExactlyInAnyOrderElementsOf(region.acknowledged);
+  }
+
+  @Test
+  void aDestroyedServerHearsWhatItHadExportedBeforeItIsOfferedItsOldRecords() {
+    Ranges delivered = Ranges.of(region.server.id, "run", 1, 101);
+    region.server.copies.holdBack(() -> delivered);
+    region.load(6000);
+    region.scheduler.runFor(2000);
+    region.server.destroy();
+    region.server.start();
+    Copies copies = region.server.copies;
+    copies.holdBack(() -> Ranges.NONE);
+
+    region.scheduler.runFor(2000);
+    assertThat(copies.exportable().count()).isEqualTo(300);
+    assertThat(settle(copies.undelivered(Ranges.NONE)).join().isEmpty()).isTrue();
+    region.scheduler.runFor(10_000);
+    assertThat(copies.remembered()).isEqualTo(delivered);
+    assertThat(settle(copies.undelivered(delivered)).join().records().getFirst().seq())
+        .isEqualTo(101);
+  }
+
+  @Test
+  void aServerExportsItsMembersRecordsButNoOtherServers() {
+    var records =
+        Stream.of("west-directory", "west-server-1")
+            .map(id -> Records.of(id, "run", 1, region.scheduler.wallMs(), "\"event\":\"vouch\""))
+            .toList();
+    region.members.getFirst().keep(Batch.of(records), true);
+    region.scheduler.runFor(6000);
+
+    assertThat(settle(region.server.copies.undelivered(Ranges.NONE)).join().records())
+        .containsExactly(records.getFirst());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import latchkey.audit.disk.Holds;
 import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.Link;
@@ -116,7 +118,8 @@ final class SimulatedRegion {
       SimulatedProcess loop = machine.startProcess();
       copies =
           new Copies(machine.identity(), LAYOUT, settings, loop, this, this, () -> withMembers);
-      service = new HolderService("west", this, () -> leads, (_, _) -> {});
+      service =
+          new HolderService("west", this, () -> leads, new Holds(Path.of("never-saved"))::tell);
       copies.start();
     }
 

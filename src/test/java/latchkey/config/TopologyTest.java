@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,9 @@ class TopologyTest {
       textBlock =
           """
           proxy_senders | proxy_sender | 5 | unknown key 'proxy_sender'
+          proxy_senders: | kafka: {topic: a b, properties: p} # | 5 | a topic's name is
+          proxy_senders: | kafka: {topic: audit} # | 5 | 'properties' is missing
+          proxy_senders: | syslog_tls: {collector: 'x:1', key: k} # | 5 | give both
           ceiling: 4h | ceiling: 4 | 3 | staleness_ceiling
           staleness_ceiling | ceiling | 3 | no setting ceiling
           192.0.2.0/28 | lb.example.net | 5 | An address is written like
@@ -79,6 +84,33 @@ class TopologyTest {
 
     assertThat(topology.settings()).isEmpty();
     assertThat(topology.serverOptions()).isEqualTo(ServerOptions.DEFAULT);
+  }
+
+  @Test
+  void anExportersRelativePathsStartAtEachServersOwnFolder() throws IOException {
+    String sinks =
+        """
+        kafka: {topic: audit, properties: kafka.properties}
+          syslog_tls: {collector: "logs:6514", ca: /etc/ca.pem, certificate: c.pem, key: c.key}
+          proxy_senders\
+        """;
+    String text = Files.readString(EXAMPLE).replace("proxy_senders", sinks);
+    Topology topology = Topology.read(Files.writeString(dir.resolve("t.yaml"), text));
+    Path server = Files.createDirectory(dir.resolve("server"));
+    String written = Yaml.format(Map.of("server_options", topology.serverOptions().document()));
+    Path config = Files.writeString(server.resolve("config.yaml"), written);
+
+    ServerOptions options = ServerOptions.in(Yaml.read(config), Yaml::path);
+
+    assertThat(options.kafka())
+        .contains(new KafkaOptions("audit", server.resolve("kafka.properties")));
+    assertThat(options.syslogTls())
+        .contains(
+            new SyslogTlsOptions(
+                new Endpoint("logs", 6514),
+                Optional.of(Path.of("/etc/ca.pem")),
+                Optional.of(server.resolve("c.pem")),
+                Optional.of(server.resolve("c.key"))));
   }
 
   @Test

@@ -31,9 +31,9 @@ class OperationsIT {
   private static final Path RULES = Path.of("deploy/prometheus/alerts.yaml");
   private static final String RESOURCES = "src/test/resources/interop/";
 
-  /** A metric's name, and the one label by which a rule may select. */
+  /** A metric's name, and the one label by which a rule may select. ExportIT has the exporters'. */
   private static final Pattern SELECTOR =
-      Pattern.compile("(latchkey_[a-z_]+)(?:\\{(\\w+)[=!~]+\"([^\"]+)\"})?");
+      Pattern.compile("(latchkey_(?!export_)[a-z_]+)(?:\\{(\\w+)[=!~]+\"([^\"]+)\"})?");
 
   @TempDir static Path dir;
   private static Lab lab;

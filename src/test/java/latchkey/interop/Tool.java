@@ -29,6 +29,7 @@ enum Tool {
   RADCLIENT("freeradius-utils", "radclient", "-v"),
   OATHTOOL("oathtool", "oathtool", "--version"),
   HAPROXY("haproxy", "/usr/sbin/haproxy", "-v"),
+  RSYSLOG("rsyslog-gnutls", "/usr/sbin/rsyslogd", "-v"),
   TSHARK("tshark", "tshark", "--interface=lo", "--list-data-link-types");
 
   private final String debianPackage;

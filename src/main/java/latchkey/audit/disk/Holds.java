@@ -30,9 +30,10 @@ public final class Holds {
     this.folder = folder;
   }
 
-  /** For any thread. The other methods are for one. */
-  public void tell(String server, Optional<Ranges> delivered) {
-    told.put(server, delivered);
+  /** Gives what the server said before. For any thread. The other methods are for one. */
+  public Ranges tell(String server, Optional<Ranges> delivered) {
+    Optional<Ranges> before = told.put(server, delivered);
+    return before == null ? Ranges.NONE : before.orElse(Ranges.NONE);
   }
 
   /** Whether no exporter waits for any of these. */

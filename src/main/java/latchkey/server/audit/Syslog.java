@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Copies records to a collector as RFC 5424 messages over UDP (RFC 5426). It never waits, so a slow
  * or absent collector loses its copies and costs the file nothing.
  */
-final class Syslog implements Closeable {
+public final class Syslog implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Syslog.class);
 
   static final int MAX_MESSAGE_BYTES = 8192;
@@ -38,10 +38,14 @@ final class Syslog implements Closeable {
     socket.configureBlocking(false);
   }
 
+  /** What comes before a record in its message, over any transport. */
+  public static String header(String time, String process, String event) {
+    return "<" + PRIORITY + ">1 " + time + " " + process + " latchkey - " + event + " - ";
+  }
+
   /** The record is ASCII, so one that is too long can be cut anywhere. */
   void send(String time, String event, ByteBuffer record) {
-    String header = "<" + PRIORITY + ">1 " + time + " " + process + " latchkey - " + event + " - ";
-    message.clear().put(header.getBytes(US_ASCII));
+    message.clear().put(header(time, process, event).getBytes(US_ASCII));
     message.put(record.slice().limit(Math.min(record.remaining(), message.remaining())));
     try {
       socket.send(message.flip(), collector);

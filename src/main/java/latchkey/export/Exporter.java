@@ -1,0 +1,152 @@
+package latchkey.export;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Supplier;
+import latchkey.audit.Batch;
+import latchkey.audit.Extent;
+import latchkey.audit.Ranges;
+import latchkey.audit.Trail;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries a server's records to one sink until its thread is interrupted. It reads them back from
+ * the disks, so the writing of the log never waits for it, and an outage takes no memory.
+ */
+final class Exporter implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(Exporter.class);
+
+  /** Once it has caught up, it looks for new records this many times in a round. */
+  private static final int LOOKS = 20;
+
+  private static final int LONGEST_PAUSE_ROUNDS = 5;
+  private static final long COMPLAINT_GAP_NS = MINUTES.toNanos(1);
+  private static final long NOTHING_WAITS = Long.MAX_VALUE;
+
+  private final String name;
+  private final Trail trail;
+  private final Cursor cursor;
+  private final Supplier<Ranges> inherited;
+  private final Sink.Opener sinks;
+  private final long roundMs;
+
+  /** The time of the oldest record that is known to be undelivered. */
+  private volatile long oldestMs = NOTHING_WAITS;
+
+  private int failures;
+  private long nextComplaintNs;
+
+  /**
+   * @param inherited what was delivered before the cursor was lost
+   * @param roundMs how often the sink is asked to confirm
+   */
+  Exporter(
+      String name,
+      Trail trail,
+      Cursor cursor,
+      Supplier<Ranges> inherited,
+      Sink.Opener sinks,
+      long roundMs) {
+    this.name = name;
+    this.trail = trail;
+    this.cursor = cursor;
+    this.inherited = inherited;
+    this.sinks = sinks;
+    this.roundMs = roundMs;
+  }
+
+  /** For any thread. */
+  double lagSeconds() {
+    return Math.max(0, System.currentTimeMillis() - oldestMs) / 1000.0;
+  }
+
+  /** For any thread. */
+  long lagRecords() {
+    return trail.held().minus(cursor.delivered()).count();
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        try (Sink sink = sinks.open()) {
+          deliverTo(sink);
+        } catch (IOException | RuntimeException | LinkageError e) {
+          if (Thread.currentThread().isInterrupted()) {
+            return;
+          }
+          failed(e);
+        }
+        Thread.sleep(roundMs * Math.min(failures, 2 * LONGEST_PAUSE_ROUNDS) / 2);
+      }
+    } catch (InterruptedException stopping) {
+      // What is unconfirmed is sent again after the next start.
+    }
+  }
+
+  private void deliverTo(Sink sink) throws IOException, InterruptedException {
+    var unconfirmed = new ArrayList<Extent>();
+    while (true) {
+      sendRound(sink, unconfirmed);
+      Ranges confirmed = sink.confirm();
+      cursor.add(confirmed);
+      unconfirmed.removeIf(batch -> confirmed.containsAll(batch.ranges()));
+      oldestMs = unconfirmed.stream().mapToLong(Extent::oldestMs).min().orElse(NOTHING_WAITS);
+      if (!confirmed.isEmpty() || unconfirmed.isEmpty()) {
+        recovered();
+      }
+    }
+  }
+
+  private void sendRound(Sink sink, List<Extent> unconfirmed)
+      throws IOException, InterruptedException {
+    long endNs = System.nanoTime() + MILLISECONDS.toNanos(roundMs);
+    long gapMs = roundMs / LOOKS;
+    Ranges sent = Ranges.union(unconfirmed.stream().map(Extent::ranges).toList());
+    do {
+      long recentMs = System.currentTimeMillis() - gapMs;
+      cursor.add(inherited.get());
+      Batch batch = trail.next(cursor.delivered().plus(sent));
+      if (!batch.isEmpty()) {
+        oldestMs = Math.min(oldestMs, batch.extent().oldestMs());
+        unconfirmed.add(batch.extent());
+        sent = sent.plus(batch.ranges());
+        sink.send(batch);
+      }
+      boolean caughtUp = batch.isEmpty() || batch.extent().newestMs() >= recentMs;
+      Thread.sleep(caughtUp ? gapMs : 0);
+    } while (System.nanoTime() - endNs < 0);
+  }
+
+  /** One failure is not worth a warning: a server that has just started is reading its files. */
+  private void failed(Throwable failure) {
+    oldestMs = Math.min(oldestMs, System.currentTimeMillis());
+    failures++;
+    if (failures == 2 || (failures > 2 && System.nanoTime() - nextComplaintNs >= 0)) {
+      LOG.warn("Cannot export audit records to {}, and keeps them: {}", name, reasons(failure));
+      nextComplaintNs = System.nanoTime() + COMPLAINT_GAP_NS;
+    }
+  }
+
+  private void recovered() {
+    if (failures >= 2) {
+      LOG.info("Audit records are exported to {} again", name);
+    }
+    failures = 0;
+  }
+
+  /** Libraries tend to put the useful words in a cause. */
+  static String reasons(Throwable failure) {
+    var reasons = new LinkedHashSet<String>();
+    for (Throwable each = failure; each != null; each = each.getCause()) {
+      reasons.add(each.getMessage() == null ? each.getClass().getSimpleName() : each.getMessage());
+    }
+    return String.join(": ", reasons);
+  }
+}

@@ -1,0 +1,152 @@
+package latchkey.interop;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
+import latchkey.audit.Batch;
+import latchkey.audit.Health;
+import latchkey.audit.Ranges;
+import latchkey.audit.Stock;
+import latchkey.audit.Trail;
+import latchkey.audit.disk.Retention;
+import latchkey.audit.disk.Shelf;
+import latchkey.audit.disk.Space;
+import latchkey.config.Endpoint;
+import latchkey.config.KafkaOptions;
+import latchkey.config.ServerOptions;
+import latchkey.config.SyslogTlsOptions;
+import latchkey.export.Certificates;
+import latchkey.export.Exporters;
+import latchkey.lab.Folders;
+import latchkey.runtime.Series;
+import latchkey.server.audit.AuditWriter;
+
+/**
+ * Writes records to a server's audit log at a fixed rate, and prints each second how far behind a
+ * real sink is. The sink is killed for a while. The arguments are the sink and the rate.
+ */
+final class ExportBenchmark {
+  private static final int KILL_AT_S = 30;
+  private static final int RESTART_AT_S = 50;
+  private static final int END_AT_S = 90;
+  private static final int TICKS = 100;
+
+  private ExportBenchmark() {}
+
+  public static void main(String[] args) throws Exception {
+    Path dir = Files.createTempDirectory("export");
+    var files = Certificates.write(dir, Daemon.HOST);
+    var metrics = new PrometheusRegistry();
+    try (Daemon sink =
+            args[0].equals("kafka") ? new KafkaBroker(dir, files) : new Rsyslog(dir, files);
+        var shelf = new Shelf(dir.resolve("audit"), 128 << 20, Space::of);
+        var writer = new AuditWriter("s", shelf::keep, () -> Health.Room.OK, null);
+        var exporters =
+            new Exporters(options(sink, files), "s", new Own(shelf), dir, false, metrics)) {
+      sink.start();
+      sink.awaitListening();
+      shelf.start(new Retention() {});
+      exporters.start();
+      run(sink, writer, metrics, Integer.parseInt(args[1]));
+    } finally {
+      Folders.delete(dir);
+    }
+  }
+
+  private static void run(
+      Daemon sink, AuditWriter writer, PrometheusRegistry metrics, int perSecond)
+      throws IOException, InterruptedException {
+    var random = new Random(1);
+    long startNs = System.nanoTime();
+    for (int second = 0; second < END_AT_S; second++) {
+      if (second == KILL_AT_S) {
+        sink.kill();
+      } else if (second == RESTART_AT_S) {
+        sink.start();
+      }
+      for (int tick = 1; tick <= TICKS; tick++) {
+        for (int i = 0; i < perSecond / TICKS; i++) {
+          write(writer, random);
+        }
+        Duration due = Duration.ofSeconds((long) second * TICKS + tick).dividedBy(TICKS);
+        Thread.sleep(due.minusNanos(System.nanoTime() - startNs));
+      }
+      System.out.printf(
+          "%.1f s, CPU %s, unrecorded %d, %s%n",
+          (System.nanoTime() - startNs) / 1e9,
+          ProcessHandle.current().info().totalCpuDuration().orElseThrow(),
+          writer.unrecorded(),
+          Series.scrape(metrics)
+              .lines()
+              .filter(line -> line.startsWith("latchkey_export"))
+              .toList());
+    }
+  }
+
+  private static void write(AuditWriter writer, Random random) {
+    writer.note(
+        "account",
+        "record",
+        "command",
+        "device",
+        "west-ios-" + random.nextInt(100_000),
+        "user",
+        "job-" + random.nextInt(10_000),
+        "port",
+        "tty" + random.nextInt(16),
+        "remote_address",
+        "192.0.2." + random.nextInt(256),
+        "protocol",
+        "tacacs",
+        "command",
+        "show interfaces GigabitEthernet0/" + random.nextInt(48) + " <cr>",
+        "details",
+        "task_id=" + random.nextInt(1 << 20) + " timezone=UTC service=shell priv-lvl=15");
+  }
+
+  private static ServerOptions options(Daemon sink, Certificates files) throws IOException {
+    Optional<KafkaOptions> kafka = Optional.empty();
+    Optional<SyslogTlsOptions> syslog = Optional.empty();
+    if (sink instanceof KafkaBroker broker) {
+      Path file = sink.dir.resolve("kafka.properties");
+      Files.writeString(file, broker.properties(KafkaBroker.PASSWORD));
+      kafka = Optional.of(new KafkaOptions("audit", file));
+    } else {
+      syslog =
+          Optional.of(
+              new SyslogTlsOptions(
+                  Endpoint.parse(sink.address()),
+                  Optional.of(files.ca()),
+                  Optional.of(files.client()),
+                  Optional.of(files.clientKey())));
+    }
+    return new ServerOptions(List.of(), 0, 128, 0, Optional.empty(), kafka, syslog);
+  }
+
+  /** A server's own files, with no members. */
+  private record Own(Shelf shelf) implements Trail {
+    @Override
+    public Batch next(Ranges delivered) {
+      return shelf.read(held().minus(delivered)).join();
+    }
+
+    @Override
+    public Ranges held() {
+      return shelf.stock().thenApply(Stock::held).join();
+    }
+
+    @Override
+    public Ranges remembered() {
+      return Ranges.NONE;
+    }
+
+    @Override
+    public void holdBack(Supplier<Ranges> delivered) {}
+  }
+}
