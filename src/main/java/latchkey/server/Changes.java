@@ -203,8 +203,10 @@ public final class Changes {
   }
 
   /**
-   * Until {@code prepare} and then {@code record} have completed, nothing that could take effect
-   * has left this server. The second says whether its audit records are kept.
+   * Until {@code prepare} has completed, nothing that could take effect has left this server.
+   *
+   * @param record says whether the change's audit records are kept. It goes first, because it may
+   *     take longer than the directory holds staged chunks
    */
   private CompletableFuture<Saved> change(
       Stake stake,
@@ -221,24 +223,21 @@ public final class Changes {
           if (stake == Stake.CHANGE && !inDoubt.contains(origin.id())) {
             core.requireRoom();
           }
-          Refusal ifUnsent =
-              inDoubt.contains(origin.id()) ? Refusal.UNKNOWN_OUTCOME : Refusal.NO_MAJORITY;
-          return Refused.ifUndecided(prepare.apply(origin), ifUnsent)
+          return record
+              .apply(origin)
               .thenCompose(
-                  proposal ->
-                      record
-                          .apply(origin)
-                          .thenCompose(
-                              kept ->
-                                  kept || !core.keepsCopies()
-                                      ? propose(origin.id(), proposal)
-                                      : failedFuture(unrecorded(origin))))
+                  kept ->
+                      kept || !core.keepsCopies()
+                          ? Refused.ifUndecided(
+                              prepare.apply(origin), unsent(origin, Refusal.NO_MAJORITY))
+                          : failedFuture(new Refused(unsent(origin, Refusal.NO_AUDIT))))
+              .thenCompose(proposal -> propose(origin.id(), proposal))
               .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved));
         });
   }
 
-  private Refused unrecorded(Proposal.Origin origin) {
-    return new Refused(inDoubt.contains(origin.id()) ? Refusal.UNKNOWN_OUTCOME : Refusal.NO_AUDIT);
+  private Refusal unsent(Proposal.Origin origin, Refusal cause) {
+    return inDoubt.contains(origin.id()) ? Refusal.UNKNOWN_OUTCOME : cause;
   }
 
   private CompletableFuture<Saved> propose(Digest id, Proposal proposal) {
