@@ -40,7 +40,10 @@ class AuditIT {
 
   @BeforeAll
   static void start() throws IOException {
-    lab = Lab.up(dir.resolve("lab"), new LabOptions().brief().servers(1));
+    lab =
+        Lab.up(
+            dir.resolve("lab"),
+            new LabOptions().brief().servers(1).set("audit_retention", "36500d"));
     fleet = new TestFleet(lab.file());
   }
 
@@ -161,6 +164,28 @@ class AuditIT {
                 + " command=\"a \\u001B[2J\\u202E\\n\"\n");
     assertThat(run(0, "audit --device gone-1 --since 1h")).isEqualTo("No records found.\n");
     assertThat(run(2, "audit --since yesterday")).contains("give a time like");
+  }
+
+  /** A lab's servers keep four closed files. */
+  @Test
+  void aServersOldestFilesGoOnceMembersHoldThemAndExpiredOnesAreNotCopied() throws Exception {
+    Path folder = lab.auditDir("central-server-0");
+    for (int number = 1; number <= 7; number++) {
+      long timeMs = number == 7 ? Instant.parse("1900-01-01T00:00:00Z").toEpochMilli() : number;
+      String line = Records.unnumbered("central-server-9", timeMs, Records.command("aged", "r1"));
+      Path file = Files.writeString(dir.resolve("aged"), line + '\n');
+      Files.move(file, folder.resolve("audit-00000000" + number + ".jsonl"));
+    }
+    Patience.await(
+        TestFleet.PATIENCE,
+        () -> {
+          List<String> names =
+              List.of(folder.toFile().list((_, name) -> name.startsWith("audit-")));
+          return names.size() <= 4
+              && names.stream().allMatch(it -> it.matches(".*[3-6].jsonl.zst"));
+        },
+        () -> "the folder has " + List.of(folder.toFile().list()));
+    assertThat(search("--user aged --since 1800-01-01")).hasSize(6);
   }
 
   @Test
