@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import latchkey.drill.AuditSearch;
 import latchkey.drill.LabDrill;
 import latchkey.drill.PartRun;
 import latchkey.drill.faults.FaultLog;
@@ -114,6 +115,12 @@ final class DrillCommand implements Callable<Integer> {
 
     @Option(names = "--faults", paramLabel = "FILE", description = "When the faults happened.")
     @Nullable Path faults;
+
+    @Option(
+        names = "--search-audit",
+        paramLabel = "LAB.json",
+        description = "Also search this cluster's audit log for what it acknowledged (P13).")
+    @Nullable Path cluster;
   }
 
   @Override
@@ -127,6 +134,9 @@ final class DrillCommand implements Callable<Integer> {
     }
     if (check != null) {
       History history = History.open(check.histories);
+      if (check.cluster != null) {
+        history = history.with(List.of(AuditSearch.of(history.run(), LabFile.read(check.cluster))));
+      }
       long startEpochUs = history.run().startEpochUs();
       return report(
           check.faults == null ? history : history.with(FaultLog.read(check.faults, startEpochUs)));
@@ -152,7 +162,7 @@ final class DrillCommand implements Callable<Integer> {
   }
 
   /** A folder that the drill made for itself stays only if there is something to look into. */
-  private int drillInLab(Workload workload, Path file) throws IOException {
+  private int drillInLab(Workload workload, Path file) throws IOException, InterruptedException {
     var partArguments =
         new ArrayList<>(
             List.of(

@@ -45,7 +45,7 @@ public record LabDrill(
   }
 
   /** Returns once the lab is down. Its logs and the histories stay in the folder. */
-  public History run(Path dir) throws IOException {
+  public History run(Path dir) throws IOException, InterruptedException {
     options.fleet(fleetOf(workload));
     progress.accept("Starting a lab in " + dir);
     try (Lab lab = Lab.up(dir, options);
@@ -65,9 +65,11 @@ public record LabDrill(
       progress.accept(
           "Running %s for %.0f s with seed %d"
               .formatted(workload.name(), workload.durationS(), workload.seed()));
-      List<Entry> observed = observe(lab, load, clock, folder);
+      var observed = new ArrayList<>(observe(lab, load, clock, folder));
 
       History history = load.history();
+      progress.accept("Searching the audit log");
+      observed.add(AuditSearch.of(history.run(), lab.file()));
       try (var writer = new HistoryWriter(folder.resolve("lab.history"), history.run())) {
         for (Entry entry : observed) {
           writer.add(entry);

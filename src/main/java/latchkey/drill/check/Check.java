@@ -16,6 +16,7 @@ public enum Check {
   P10,
   P11,
   P12,
+  P13,
   WRONG_PERMIT,
   WRONG_DENIAL;
 

@@ -8,6 +8,7 @@ import latchkey.drill.history.Entry;
 import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.History;
 import latchkey.drill.history.Lateness;
+import latchkey.drill.history.Search;
 import latchkey.drill.history.Session;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Usage;
@@ -27,6 +28,7 @@ public final class Checker {
   private final List<SignIn> signIns = new ArrayList<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<FaultSpan> faults = new ArrayList<>();
+  private final List<Search> searches = new ArrayList<>();
   private final Marks marks = new Marks();
   private long sessions;
 
@@ -50,6 +52,7 @@ public final class Checker {
       case Session _ -> sessions++;
       case SignIn signIn -> signIns.add(signIn);
       case FaultSpan fault -> faults.add(fault);
+      case Search search -> searches.add(search);
       case Change change -> {
         changes.add(change);
         marks.learn(change);
@@ -70,6 +73,8 @@ public final class Checker {
             new Evidence(cluster, credentials, lines),
             findings);
     var sessionCheck = new SessionCheck(cluster, credentials, judge);
+    var audits =
+        searches.stream().map(search -> new AuditCheck(cluster, findings, search)).toList();
 
     for (long share = 0; share < shares; share++) {
       long current = share;
@@ -89,6 +94,7 @@ public final class Checker {
           session -> {
             if (session.device() % shares == current) {
               sessionCheck.check(session, lines);
+              audits.forEach(audit -> audit.check(session));
             }
           });
     }
@@ -97,6 +103,10 @@ public final class Checker {
     var changeCheck = new ChangeCheck(cluster, judge);
     changeCheck.check(changes);
     changeCheck.checkOrder(marks.changes());
+    for (var audit : audits) {
+      signIns.forEach(audit::check);
+      changes.forEach(audit::check);
+    }
     cluster
         .servers
         .neverBack()

@@ -109,7 +109,7 @@ final class Cluster {
           request.answer() == Answer.UNAVAILABLE
               && hasNoFallback(request)
               && explainDenial(request) != null;
-      case AUDIT -> impaired || mayMissHome(request);
+      case AUDIT -> impaired || region.storeMayBeDown.overlap(when) || mayMissHome(request);
       case DIRECTORY -> impaired || region.directoryMayStall.overlap(when);
       case NEW_TOKEN, RECEIPT, LEASE, COUNT ->
           impaired

@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import latchkey.drill.history.Change;
 import latchkey.drill.history.FaultSpan;
+import latchkey.drill.workload.Fault;
 
 /** Which promises a run's faults should have put to the test. */
 final class Coverage {
@@ -29,6 +30,9 @@ final class Coverage {
 
   private static Set<Check> testedBy(FaultSpan fault, Cluster cluster, long lastUs) {
     var tested = EnumSet.noneOf(Check.class);
+    if (fault.action() == Fault.Action.DESTROY) {
+      tested.add(Check.P13);
+    }
     if (Damage.isCut(fault)) {
       var start = new Span(fault.appliedUs(), fault.appliedUs() + SHORTEST_US);
       if (cluster.region(fault.region()).surelyCut.contain(start)) {

@@ -18,6 +18,7 @@ import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.History;
 import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Run;
+import latchkey.drill.history.Search;
 import latchkey.drill.history.Session;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Timed;
@@ -69,6 +70,7 @@ final class Measurements {
       case FaultSpan fault -> faults.add(fault);
       case Usage used -> usage.add(used);
       case Lateness late -> lateness.add(late);
+      case Search _ -> {}
     }
   }
 

@@ -47,6 +47,16 @@ class HistoryFileTest {
   }
 
   @Test
+  void aSearchIsKept() throws IOException {
+    var search =
+        new Search(
+            3,
+            List.of("east"),
+            List.of(new Search.Found(new Trace(Trace.Kind.MINT, "token:1"), 1)));
+    assertThat(entries(History.open(List.of(write("a", 7, search))))).containsExactly(search);
+  }
+
+  @Test
   void partsOfDifferentRunsAreRefused() throws IOException {
     var files = List.of(write("a", 7, SESSION), write("b", 8, CHANGE));
 

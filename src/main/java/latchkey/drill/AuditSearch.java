@@ -1,0 +1,139 @@
+package latchkey.drill;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import latchkey.api.AuditQuery;
+import latchkey.api.AuditReply;
+import latchkey.api.SignInRequest;
+import latchkey.client.Client;
+import latchkey.client.HttpsTransport;
+import latchkey.drill.history.Clock;
+import latchkey.drill.history.Run;
+import latchkey.drill.history.Search;
+import latchkey.drill.history.Trace;
+import latchkey.lab.LabFile;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Searches a cluster's audit log for a run's records, as an admin would (P13). */
+public final class AuditSearch {
+  /** A log with more records than this is searched for a sample of the devices. */
+  private static final int MOST_RECORDS = 500_000;
+
+  private static final int SAMPLED_DEVICES = 200;
+  private static final List<String> EVENTS_OF_NO_DEVICE = List.of("sign_in", "change", "mark");
+
+  /** A process that the run's last fault hit may still be starting. */
+  private static final int TRIES = 10;
+
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(2);
+
+  private final Run run;
+  private final Client client;
+  private final String credential;
+  private final Map<Trace, Integer> found = new HashMap<>();
+  private final Set<String> unanswered = new TreeSet<>();
+  private int records;
+
+  private AuditSearch(Run run, Client client, String adminKey) {
+    this.run = run;
+    this.client = client;
+    credential = client.signIn(SignInRequest.withKey(adminKey)).join().credential();
+  }
+
+  /** A search that the cluster refuses comes back with no region answered. */
+  public static Search of(Run run, LabFile lab) throws IOException, InterruptedException {
+    var servers = lab.servers().stream().map(server -> URI.create(server.api())).toList();
+    try (var transport = new HttpsTransport(Path.of(lab.ca()), 1)) {
+      var client = new Client(transport, servers);
+      var search = once(run, client, lab);
+      for (int left = TRIES - 1; left > 0 && !search.unanswered().isEmpty(); left--) {
+        Thread.sleep(BETWEEN_TRIES);
+        search = once(run, client, lab);
+      }
+      return search;
+    }
+  }
+
+  private static Search once(Run run, Client client, LabFile lab) {
+    try {
+      return new AuditSearch(run, client, lab.adminKey()).search();
+    } catch (CompletionException refused) {
+      System.err.println("The search failed: " + Client.unwrap(refused).getMessage());
+      return new Search(1, run.regions(), List.of());
+    }
+  }
+
+  private Search search() {
+    int fleet = run.devices().size();
+    int stride = 1;
+    if (!read(null, null, MOST_RECORDS)) {
+      found.clear();
+      stride = Math.ceilDiv(fleet, SAMPLED_DEVICES);
+      EVENTS_OF_NO_DEVICE.forEach(event -> read(null, event, Integer.MAX_VALUE));
+      for (int device = 0; device < fleet; device += stride) {
+        read(run.devices().get(device).name(), null, Integer.MAX_VALUE);
+      }
+    }
+    var list = new ArrayList<Search.Found>();
+    found.forEach((trace, count) -> list.add(new Search.Found(trace, count)));
+    return new Search(stride, List.copyOf(unanswered), list);
+  }
+
+  /** Returns whether it came to the end before it had read so many records in all. */
+  private boolean read(@Nullable String device, @Nullable String event, int most) {
+    // A server's clock may be a little behind the load's.
+    var since = Instant.ofEpochSecond(run.startEpochUs() / Clock.SECOND - 1);
+    var query = new AuditQuery(null, device, event, since, null);
+    String next = null;
+    do {
+      AuditReply page = client.audit(credential, query, next, AuditQuery.MAX_LIMIT).join();
+      unanswered.addAll(page.unanswered());
+      for (JsonNode record : page.records()) {
+        // A device's search also finds the marks on it, which have a search of their own.
+        if (device == null || !EVENTS_OF_NO_DEVICE.contains(text(record, "event"))) {
+          traceOf(record).ifPresent(trace -> found.merge(trace, 1, Integer::sum));
+        }
+      }
+      records += page.records().size();
+      next = page.next();
+    } while (next != null && records < most);
+    return next == null;
+  }
+
+  private static Optional<Trace> traceOf(JsonNode record) {
+    if (record.has("outcome") && !text(record, "outcome").equals("ok")) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(
+        switch (text(record, "event")) {
+          case "sign_in" -> new Trace(Trace.Kind.SIGN_IN, text(record, "sign_in"));
+          case "mint" -> new Trace(Trace.Kind.MINT, text(record, "token"));
+          case "redeem" -> new Trace(Trace.Kind.REDEEM, text(record, "token"));
+          case "change" -> new Trace(Trace.Kind.CHANGE, text(record, "index"));
+          case "mark" -> new Trace(Trace.Kind.MARK, text(record, "index"));
+          case "account" ->
+              Trace.account(
+                  text(record, "record"),
+                  text(record, "user"),
+                  text(record, "device"),
+                  text(record, "server"));
+          default -> null;
+        });
+  }
+
+  private static String text(JsonNode record, String field) {
+    return record.path(field).asString("");
+  }
+}
