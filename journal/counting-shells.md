@@ -51,7 +51,9 @@ carrier's devices, that is 400 MB over all three regions, where bits would be 5 
 but need marks applied eagerly.
 
 **Copies are remembered by count, not time.** The old 90 s was one of the six faults. A million ids cost 16 MB. They last about three minutes if
-one shard carries the whole peak, and for ever on a quiet one.
+one shard carries the whole peak, and for ever on a quiet one. A model review pointed out that a paused server can hold
+a start and a stop for longer than that, and that the pair would end a revoked shell whose own start was lost. So each device also keeps the time, by its
+own clock, of its last start in the generation that was forgotten, and an earlier start counts as a copy. The exhaustive check below models this memory as perfect.
 
 ## What the exhaustive check found
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class CountedLinesTest {
   private static final LoginQuery ALL = new LoginQuery("", "", false);
 
+  private final SplittableRandom random = new SplittableRandom(5);
   private final Shard shard = new Shard(Level.NEWEST);
   private final Device leaf = shard.put("leaf-1", "192.0.2.1", Platform.NXOS);
 
@@ -179,6 +181,45 @@ class CountedLinesTest {
 
     assertThat(shard.mint("alice", leaf).given).isZero();
     assertThat(after.command()).isEmpty();
+  }
+
+  @Test
+  void copiesOfAnEndedShellsRecordsLiftNoBarHoweverManyRecordsCameBetween() {
+    Session ended = shard.logIn("alice", leaf).start();
+    ended.stop();
+    shard.runFor(5000);
+    Session stolen = shard.logIn("alice", leaf);
+    shard.revoke(stolen.token());
+    Device other = shard.put("leaf-2", "192.0.2.2", Platform.NXOS);
+
+    for (int records : List.of(0, 1_100_000, 1_100_000)) {
+      for (int i = 0; i < records; i++) {
+        var stamp = new StoreCommand.Stamp(random.nextLong(), DeviceTimes.NONE, other.prefix());
+        shard.state.apply(new StoreCommand.Restart(other.name(), "", stamp));
+      }
+      ended.start().stop();
+      assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
+    }
+
+    shard.restart();
+    stolen.start().stop();
+    assertThat(shard.mint("alice", leaf).given).isZero();
+  }
+
+  @Test
+  void aPageScansABoundedNumberOfLinesAndSaysWhereToGoOn() {
+    for (int i = 0; i < 21_000; i++) {
+      shard.logIn(shard.signIn("bob"), leaf, "host " + i);
+    }
+    Session wanted = shard.logIn("alice", leaf);
+    var alice = new LoginQuery("alice", "", false);
+
+    LoginPage first = shard.page(alice, 0, 10);
+    LoginPage second = shard.page(alice, first.next(), 10);
+
+    assertThat(first.logins()).isEmpty();
+    assertThat(second.logins()).extracting(it -> it.login().line()).containsExactly(wanted.line);
+    assertThat(second.next()).isZero();
   }
 
   @Test

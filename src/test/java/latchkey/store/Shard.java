@@ -44,6 +44,7 @@ final class Shard {
     final long serial = ++serials;
     final SignIn signIn;
     final long given;
+    final long openedAtS = nowMs / 1000;
     Device device;
     Line line;
 
@@ -100,7 +101,7 @@ final class Shard {
     }
 
     private StoreCommand.Stamp stamp(String kind) {
-      var times = new DeviceTimes(nowMs / 1000, 0);
+      var times = new DeviceTimes(openedAtS, 0);
       return new StoreCommand.Stamp(Digest.of(kind + serial).high(), times, device.prefix());
     }
   }

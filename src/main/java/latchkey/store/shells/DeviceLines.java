@@ -21,7 +21,8 @@ final class DeviceLines {
       long lowestForAll,
       long vouchedLoss,
       long inheritedAtMint,
-      long coarseGrewAtMs) {}
+      long coarseGrewAtMs,
+      StartTimes starts) {}
 
   /** A principal's first free number from {@code from} on, by the marks up to the index. */
   record FreeNumber(long from, long number, long index) {}
@@ -60,6 +61,8 @@ final class DeviceLines {
   /** When the newest shell that its coarse records stand for was added. */
   long coarseGrewAtMs;
 
+  StartTimes starts = StartTimes.NONE;
+
   DeviceLines(Key key, long number) {
     this.key = key;
     this.number = number;
@@ -72,11 +75,12 @@ final class DeviceLines {
     vouchedLoss = facts.vouchedLoss();
     inheritedAtMint = facts.inheritedAtMint();
     coarseGrewAtMs = facts.coarseGrewAtMs();
+    starts = facts.starts();
   }
 
   Facts facts() {
     return new Facts(
-        key, number, settled, lowestForAll, vouchedLoss, inheritedAtMint, coarseGrewAtMs);
+        key, number, settled, lowestForAll, vouchedLoss, inheritedAtMint, coarseGrewAtMs, starts);
   }
 
   /** The principal's lines with numbers from the one up to but not the other, in that order. */

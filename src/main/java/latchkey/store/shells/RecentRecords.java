@@ -12,7 +12,7 @@ import latchkey.wire.FrozenPart;
  * last million however old they are, in at most 32 MB.
  */
 final class RecentRecords {
-  private static final int PER_GENERATION = 1 << 20;
+  static final int PER_GENERATION = 1 << 20;
 
   /** The bits of a kept id that come from its device's name, so that they can be handed over. */
   private static final long DEVICE_BITS = -1L << 44;
@@ -72,6 +72,12 @@ final class RecentRecords {
 
   private Generation older = new Generation();
   private Generation newer = new Generation();
+  private long generation;
+
+  /** Rises whenever the oldest ids are forgotten. */
+  long generation() {
+    return generation;
+  }
 
   /** Whether this is the first copy. */
   boolean add(String device, long record) {
@@ -80,6 +86,7 @@ final class RecentRecords {
       return false;
     }
     if (newer.size == PER_GENERATION) {
+      generation++;
       older = newer;
       newer = new Generation();
     }
@@ -91,10 +98,10 @@ final class RecentRecords {
   long[] of(String device) {
     long tag = tagOf(device);
     var found = LongStream.builder();
-    for (Generation generation : List.of(older, newer)) {
-      for (int at = 0; at < generation.size; at++) {
-        if ((generation.ids[at] & DEVICE_BITS) == tag) {
-          found.add(generation.ids[at]);
+    for (Generation kept : List.of(older, newer)) {
+      for (int at = 0; at < kept.size; at++) {
+        if ((kept.ids[at] & DEVICE_BITS) == tag) {
+          found.add(kept.ids[at]);
         }
       }
     }
@@ -106,10 +113,11 @@ final class RecentRecords {
   }
 
   FrozenPart freeze() {
-    return FrozenPart.all(older.freeze(), newer.freeze());
+    return FrozenPart.all(FrozenPart.ofLongs(generation), older.freeze(), newer.freeze());
   }
 
   void restore(DataInputStream in) throws IOException {
+    generation = in.readLong();
     older = Generation.read(in);
     newer = Generation.read(in);
   }

@@ -116,7 +116,7 @@ public final class Shells {
   }
 
   public void start(Line line, Report start) {
-    if (isNews(line, start)) {
+    if (isNews(line, start) && isRecent(line, start)) {
       // The login that such a shell belongs to may have been revoked at any time.
       long horizon = table.mirror.view().marks().horizon();
       NewMarks all = table.marksSince(horizon, line.user(), line.device());
@@ -247,6 +247,16 @@ public final class Shells {
             || (table.mirror.view().estate().accounts().get(line.user()) != null
                 && numbering.isInReach(device, line));
     return ours && records.add(line.device(), report.id());
+  }
+
+  /** The boxes of a network have many clocks, so their starts are known only by their ids. */
+  private boolean isRecent(Line line, Report start) {
+    DeviceLines device = table.own(line.device());
+    long startS = line.box().isEmpty() ? start.times().madeS() : 0;
+    StartTimes times = device.starts.in(records.generation());
+    boolean recent = !times.mayBeForgotten(startS);
+    device.starts = recent ? times.after(startS) : times;
+    return recent;
   }
 
   private void change(Line asked, UnaryOperator<LineState> step) {

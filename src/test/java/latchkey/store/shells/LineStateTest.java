@@ -63,9 +63,7 @@ class LineStateTest {
         checkOpen(world, login);
       }
     }
-    long nextMint = world.logins().size() + 1L;
-    boolean admitted = world.line(world.freeName()).admits(world.rules().kind(), nextMint);
-    require(Property.A_FRESH_LOGIN_WORKS, admitted, world);
+    require(Property.A_FRESH_LOGIN_WORKS, world.wouldOpenAFreshShell(), world);
     boolean distinct =
         world.rules().tasks() != Tasks.REUSED_WITHOUT_TIMES || world.shells().size() == 1;
     // A port of its own keeps the plain name anyway, and with three shells may go on listing one.

@@ -83,6 +83,16 @@ record SmallWorld(
     return logins.stream().noneMatch(Login::pending);
   }
 
+  /** Whether a new token would log in under the name that it is given, and get a shell. */
+  boolean wouldOpenAFreshShell() {
+    long mint = logins.size() + 1L;
+    if (!line(freeName()).admits(rules.kind(), mint)) {
+      return false;
+    }
+    SmallWorld after = logIn(mint, true);
+    return after.permits(after.logins.getLast());
+  }
+
   List<SmallWorld> next() {
     var next = new ArrayList<SmallWorld>();
     long pending = logins.stream().filter(Login::pending).count();
