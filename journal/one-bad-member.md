@@ -77,3 +77,40 @@ cells count the seeds with a request that was refused or took over 2 s, and in b
 
 What is left is a miss. It takes two answers to see slow links, and at those lags a command's 1.5 s are over by then. Acting on one answer would
 let any pause of the Raft loop cause an election.
+
+## At the peak
+
+The workload has the rates of `bench/peak.json` for 230 s, with 80 ms between regions and seven faults, each on a leader: a slow store disk, a hung one,
+two isolations from servers, a hung directory disk, 5% of a CPU, and an isolation from peers. The cluster and its load shared a VM with 32 CPUs. These are all the runs.
+
+| Commit | Scale | Seed | CPU-seconds that the host withheld | Load's lateness at most | Violations | Longest redemption | Verdict |
+|---|---|---|---|---|---|---|---|
+| 2227939 | 1 | 194638960 | 57 | 18 s | 0 | 0.7 s | unjudged |
+| 2227939 | 1 | 880893291 | 1,789 | 79 s | 0 | 1.1 s | unjudged |
+| 2227939 | 1 | 477780324 | 1,251 | 86 s | 0 | 1.1 s | unjudged |
+| 0548f3f | 1 | 1065632307 | 2,476 | 70 s | 8,219 of P12, 328 wrong denials, 319 of P6 | 35 s | unjudged |
+| 0548f3f | 1 | 262825718 | 2,332 | 52 s | 844 of P12, 5 of P6 | 16 s | unjudged |
+| 0548f3f | 1 | 969245874 | 2,630 | 68 s | 2,272 of P12, 168 wrong denials, 106 of P6 | 25 s | unjudged |
+| 9feefe8 | 1 | 549868933 | under 161 | 9 s | 0 | 1.6 s | unjudged |
+| 9feefe8 | 0.5 | 620990739 | under 40 | 0.3 s | 0 | 1.4 s | passed |
+| 9feefe8 | 0.5 | 773400596 | under 59 | 0.2 s | 0 | 1.1 s | passed |
+
+So no run at the whole peak could be judged. Even on a quiet host it needs about 29 of the 32 CPUs. The three runs at 0548f3f also counted violations of P5 and P11
+and wrong permits. None of those was a yes from a server: they were commands that were owed a denial and got no verdict.
+
+We guessed that the load was late because Linux shares CPUs by session, and all its processes had one. cfc2a27 gave each its own, and fe87f8c added threads. The next quiet run was
+half as late and still too late, and one run cannot say which change did that.
+
+No store held an election without a fault of its own. In three runs the directory held one more, while the witness in its leader's region was electing. The directory's
+promise record is in that witness, so its leader's writes were overdue. It cost no answer, but it gains nothing either.
+
+## The time to deny
+
+The peak at scale 0.3 for 75 s, with one region cut off for 20 s and 80 ms between regions. The two commits ran in turn on a quiet host, and each cell is one run's maximum.
+
+| | 2775af4 | 9feefe8 |
+|---|---|---|
+| From "saved", connected | 287, 298, 281 ms | 178, 219, 40 ms |
+| From the heal | 316, 464, 198 ms | 481, 658, 477 ms |
+
+The first row is better and the second is worse, and we traced neither. The load was also less late in the newer runs, which may account for the first.
