@@ -102,6 +102,27 @@ class LinesTest {
   }
 
   @InWorlds
+  void aShellThatARestartEndedLongAgoTakesNoStopOfABriefOneWithItsTask(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    Box box = world.history().box(SWITCH);
+    box.setHabits(new Habits(true, true, false, true, true));
+    var before = west.connect(alice, SWITCH);
+    before.setTask("1");
+    west.open(before);
+    world.runFor(ofSeconds(2));
+    assertThat(box.announce(box.restart(world), west.server()).await()).isEqualTo(DONE);
+    world.runFor(ofMillis(10_000 - world.scheduler().nowMs() % 1000));
+    var brief = west.connect(alice, SWITCH);
+    brief.setTask("1");
+
+    assertThat(west.open(brief).stop()).isEqualTo(DONE);
+
+    assertThat(brief.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
   void commandsThatReachAColdServerTogetherEachGetTheirOwnLinesAnswer(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

@@ -62,6 +62,11 @@ public record Shell(
     return state == State.PROBABLY_STOPPED || state == State.GONE_AND_STOPPED;
   }
 
+  /** Whether it was known to have ended seconds before the other opened. */
+  boolean wasGoneLongBefore(Shell other) {
+    return !counts() && untilMs - LATEST_RECORD_MS + 1000 * ROUNDING_S < other.openedAtMs;
+  }
+
   boolean awaitsStart(long nowMs) {
     return !started && (counts() || nowMs - openedAtMs <= LATEST_START_MS);
   }

@@ -235,9 +235,10 @@ public record ShellCount(
   }
 
   private static boolean isLikelier(Shell shell, Shell other, Report stop) {
-    // A start from the stop's own second may have come just after it.
+    // A start from the stop's own second may have come just after it, if the shells were close.
     boolean bothBefore = Math.max(shell.startedAtS(), other.startedAtS()) < stop.times().madeS();
-    if ((bothBefore || shell.counts() == other.counts())
+    boolean apart = shell.wasGoneLongBefore(other) || other.wasGoneLongBefore(shell);
+    if ((bothBefore || apart || shell.counts() == other.counts())
         && stop.times().madeS() != 0
         && shell.startedAtS() != other.startedAtS()) {
       return shell.startedAtS() > other.startedAtS();
