@@ -26,6 +26,10 @@ public record LoginName(String principal, long number) {
         : new LoginName(name, 0);
   }
 
+  public static boolean isNumbered(String typed) {
+    return typed.indexOf(SEPARATOR) > 0 && parse(typed).number() != 0;
+  }
+
   public String text() {
     return number == 0 ? principal : principal + SEPARATOR + number;
   }

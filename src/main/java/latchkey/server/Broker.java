@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import latchkey.consensus.Done;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
@@ -18,6 +19,7 @@ import latchkey.feed.Want;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.LoginName;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.runtime.HealthLog;
@@ -26,6 +28,7 @@ import latchkey.store.Follower;
 import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
 import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 
 /** One server's logic. Any thread may call it; results may complete on the loop, so never block. */
 public final class Broker {
@@ -37,6 +40,7 @@ public final class Broker {
   public record Status(Standing standing, long markIndex, long confirmationAgeMs) {}
 
   private static final long OPEN_ANYWAY_MS = 5000;
+  private static final long UPGRADE_NEWS_MS = 400;
   private static final int MAX_OPENED_SECRETS = 100_000;
 
   /** A decision passes through the loop several times, and all of them must fit in its hold. */
@@ -166,6 +170,25 @@ public final class Broker {
 
   public View view() {
     return core.view();
+  }
+
+  /**
+   * Makes a device's request at the feature level by which its user's name is to be read. A
+   * numbered name may come from a server that heard of the upgrade first, so it waits a little.
+   */
+  public <T> CompletableFuture<T> atLevelFor(
+      String user, IntFunction<CompletableFuture<T>> request) {
+    int level = view().level();
+    if (level > Level.FIRST || !LoginName.isNumbered(user)) {
+      return request.apply(level);
+    }
+    return core.loop
+        .call(
+            () ->
+                core.progress.await(
+                    () -> core.mirror.level() > Level.FIRST,
+                    core.lease.standing() == Standing.CURRENT ? UPGRADE_NEWS_MS : 0))
+        .thenCompose(_ -> request.apply(view().level()));
   }
 
   public Status status() {

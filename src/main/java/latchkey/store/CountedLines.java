@@ -153,7 +153,7 @@ final class CountedLines implements Lines {
 
   /** A server that has yet to learn of this feature level takes a numbered name for a user's. */
   static void requireNumberRead(Line line) {
-    if (line.number() == 0 && LoginName.parse(line.user()).number() != 0) {
+    if (line.number() == 0 && LoginName.isNumbered(line.user())) {
       throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the upgrade. Try again.");
     }
   }

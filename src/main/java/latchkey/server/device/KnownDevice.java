@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.allOf;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import latchkey.model.Device;
 import latchkey.model.LoginName;
 import latchkey.model.Prefix;
@@ -41,6 +42,18 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     return Asker.of(broker.view().level(), device, address, user, port, remoteAddress, overRadius);
   }
 
+  /** Makes a request once this server knows how to read the user's name. */
+  <T> CompletableFuture<T> as(Asker asker, Function<Asker, CompletableFuture<T>> request) {
+    String user = asker.user();
+    return asker.line().number() != 0 || !LoginName.isNumbered(user)
+        ? request.apply(asker)
+        : broker.atLevelFor(
+            user,
+            _ ->
+                request.apply(
+                    asker(user, asker.port(), asker.remoteAddress(), asker.line().isOverRadius())));
+  }
+
   /** What the user is told, which for a bar includes the way past it. */
   static String explain(Refusal refusal, Asker asker, Redemption redemption) {
     if (refusal != Refusal.BARRED || redemption.freeNumber() == asker.line().number()) {
@@ -52,7 +65,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
 
   /** Completes once the record is kept and, if it counts shells, the device's shard has it. */
   CompletableFuture<Void> keep(Asker asker, Activity activity) {
-    return metrics.accounting.time(() -> recordAndCount(asker, activity));
+    return metrics.accounting.time(() -> as(asker, it -> recordAndCount(it, activity)));
   }
 
   CompletableFuture<Redemption> redeem(

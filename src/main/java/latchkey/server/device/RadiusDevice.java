@@ -47,7 +47,10 @@ final class RadiusDevice extends KnownDevice implements Client {
 
   @Override
   public CompletableFuture<Reply> logIn(Packet request, String password) {
-    Asker asker = asker(request);
+    return as(asker(request), asker -> logIn(asker, request, password));
+  }
+
+  private CompletableFuture<Reply> logIn(Asker asker, Packet request, String password) {
     byte[] protocolId =
         ByteBuffer.allocate(1 + Packet.AUTHENTICATOR_BYTES)
             .put((byte) request.identifier())

@@ -68,8 +68,13 @@ final class TacacsDevice extends KnownDevice implements Client {
   @Override
   public CompletableFuture<AuthenticationReply> logIn(
       Caller caller, String password, int sessionId) {
+    return as(asker(caller), asker -> logIn(asker, password, sessionId));
+  }
+
+  private CompletableFuture<AuthenticationReply> logIn(
+      Asker asker, String password, int sessionId) {
     byte[] protocolId = ByteBuffer.allocate(Integer.BYTES).putInt(sessionId).array();
-    Asker asker = asker(caller);
+
     return redeem(asker, password, protocolId, new byte[0])
         .thenApply(
             it ->
@@ -96,9 +101,9 @@ final class TacacsDevice extends KnownDevice implements Client {
     String command = request.arguments().command();
     return command.isEmpty()
         ? reply(
-            broker.authorizer().exec(asker),
+            as(asker, broker.authorizer()::exec),
             rights -> AuthorizationReply.pass(execArguments(rights)))
-        : reply(broker.authorizer().command(asker, command), _ -> PERMITTED);
+        : reply(as(asker, it -> broker.authorizer().command(it, command)), _ -> PERMITTED);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.Saved;
@@ -143,20 +144,25 @@ public final class Server extends Node {
         _ -> {
           boolean isBlank =
               view().index() < world.populatedIndex() && !world.history().hasMoved(box);
-          int level = isBlank ? world.firstLevel() : view().level();
           Device record = isBlank ? box.record() : view().estate().deviceAt(Prefix.of(source));
-          return record == null
-              ? completedFuture(null)
-              : request.apply(
-                  broker,
-                  Asker.of(
-                      level,
-                      record,
-                      Prefix.of(source),
-                      caller.user(),
-                      caller.port(),
-                      caller.remoteAddress(),
-                      false));
+          if (record == null) {
+            return completedFuture(null);
+          }
+          IntFunction<CompletableFuture<T>> atLevel =
+              level ->
+                  request.apply(
+                      broker,
+                      Asker.of(
+                          level,
+                          record,
+                          Prefix.of(source),
+                          caller.user(),
+                          caller.port(),
+                          caller.remoteAddress(),
+                          false));
+          return isBlank
+              ? atLevel.apply(world.firstLevel())
+              : broker.atLevelFor(caller.user(), atLevel);
         },
         value -> value == null ? Outcome.UNKNOWN_BOX : outcomeOf.apply(value));
   }
