@@ -136,7 +136,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("store/shells/ShellCount", "stop.elapsedMs() == Report.UNTIMED", "true")
     ],
     "start-records-are-ignored": [
-        ("store/shells/Shells", "if (isNews(line, start))", "if (false)")
+        ("store/shells/Shells", "if (isNews(line, start)", "if (false")
     ],
     "copies-of-a-record-count-again": [
         (
