@@ -87,6 +87,13 @@ class CutsInTurnTest {
     world = World.threeRegions(seed);
     checker = new Checker(world);
     leading = world.leaderOf(world.directory()).region();
+    // No region has much better links, or the leader would hand over to it.
+    for (Region from : Region.values()) {
+      for (Region to : from.others()) {
+        world.network().setExtraDelay(from.number(), to.number(), TURN_MS / 2 + 10);
+      }
+    }
+    world.runFor(ofSeconds(4));
     for (Region other : leading.others()) {
       world.network().setExtraDelay(leading.number(), other.number(), TURN_MS);
       world.network().setExtraDelay(other.number(), leading.number(), TURN_MS);
