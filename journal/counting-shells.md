@@ -88,3 +88,27 @@ A session (mint, redeem, start, command, stop) on the state machine alone, on a 
 
 Lines are immutable lists, so that a snapshot shares them and the step function stays pure. Persistent trees would flatten the middle
 of that table, for several times the memory of the usual line, which has one shell. No device allows a thousand shells at once.
+
+## The long run
+
+Commit 9feefe8, seed 17416684: the peak in one region for 30 minutes after a ramp of 150 s, a tenth of the shells with no stop record,
+and `login_lifetime=5m`. The servers had 9 CPUs, the stores 4 and the load 15. **The verdict was UNJUDGED**, so it has to be run again.
+
+| | |
+|---|---|
+| Logins, and those under a numbered name | 5,637,375 and 22,236 |
+| Commands sent by revoked, expired shells | 1,324,780, of which none got a yes |
+| Commands that were to be denied and got no answer | 60 of 9.4 million, 28 of them counted under P6 |
+| Good commands denied, for want of a lease or a store | 3,500 of 125 million |
+| The load's lateness, p99 and worst | 232 ms and 2.6 s |
+| A member's snapshot from minute 12 | 81 to 91 MB |
+| Its live heap at the end | 295 MiB: 190,587 lines and 236,607 shells |
+
+Between the start and the last minute, the nodes logged no warning. Then a store member's loop stuck for 2.2 s, and 50 s later a
+directory member's write to its log took 0.8 s, both servers lost their lease, and they turned connections away. We suspect
+ourselves: at about that time we forced a collection to measure the live heap, and a test suite was starting labs on the same disk.
+We did not confirm that, nor that every wrong case falls in that minute. Next time, measure the heap after the load has ended, and
+give the run a machine of its own.
+
+The p99 to authorize was 1.3 s, and the servers and stores used nearly all their CPUs. In 0.1.0 a run like it had 13 to 48 ms
+in each minute, unpinned on 32 CPUs, with store members at 2.6 to 2.9 GB. The copies of the audit log are the likeliest cost.
