@@ -135,9 +135,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "elapsed-time-is-ignored": [
         ("store/shells/ShellCount", "stop.elapsedMs() == Report.UNTIMED", "true")
     ],
-    "start-records-are-ignored": [
-        ("store/shells/Shells", "if (isNews(line, start)", "if (false")
-    ],
+    "start-records-are-ignored": [("store/shells/Shells", "if (isNews(line, start)", "if (false")],
     "copies-of-a-record-count-again": [
         (
             "store/shells/Shells",
