@@ -58,8 +58,16 @@ final class Cluster {
 
   /** P6: when a mark saved at this time binds both regions that a request passes through. */
   long deadlineUs(Request request, long savedUs) {
-    return Math.max(
-        region(request.region()).deadlineUs(savedUs), region(request.home()).deadlineUs(savedUs));
+    return Math.max(deadlineUs(request.region(), savedUs), deadlineUs(request.home(), savedUs));
+  }
+
+  /** P6: a region is bound once it reaches a majority, or just one region that has the mark. */
+  long deadlineUs(int region, long savedUs) {
+    long us = region(region).deadlineUs(savedUs);
+    for (int other = 0; other < regions.size(); other++) {
+      us = Math.min(us, region(region).heardFromUs(other, region(other).deadlineUs(savedUs)));
+    }
+    return us;
   }
 
   boolean directoryHitDuring(Span when) {

@@ -45,14 +45,13 @@ final class Credentials {
   Revocation ofSignIn(Session session) {
     var principal = cluster.run.principals().get(session.principal());
     var issued = signInOf(session);
-    var issuer = cluster.region(issued.region());
     var own = marks.onId(Revocation.NONE, Mark.Subject.SIGN_IN, session.signIn());
     return marks.onOwner(
         own,
         Mark.Subject.PRINCIPAL,
         principal.name(),
         issued.when(),
-        savedUs -> principal.engineer() ? savedUs : issuer.deadlineUs(savedUs));
+        savedUs -> principal.engineer() ? savedUs : cluster.deadlineUs(issued.region(), savedUs));
   }
 
   /** For a session that has a token. Its login inherits the same. */
@@ -64,7 +63,7 @@ final class Credentials {
         Mark.Subject.DEVICE,
         deviceOf(session),
         Span.of(mint),
-        cluster.region(cluster.homeOf(session))::deadlineUs);
+        savedUs -> cluster.deadlineUs(cluster.homeOf(session), savedUs));
   }
 
   /** What a credential's marks demand of a request that uses it. */

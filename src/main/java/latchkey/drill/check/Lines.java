@@ -74,6 +74,7 @@ final class Lines {
   }
 
   private LongUnaryOperator shardHasUs(int device) {
-    return cluster.region(cluster.run.devices().get(device).region())::deadlineUs;
+    int home = cluster.run.devices().get(device).region();
+    return savedUs -> cluster.deadlineUs(home, savedUs);
   }
 }

@@ -34,6 +34,10 @@ final class Region {
   final Spans disturbed;
 
   private final List<Spans> mayBeCutFrom;
+
+  /** For each region, when this one's witness may not have been taking marks from its witness. */
+  private final List<Spans> mayNotHear;
+
   private final Faults faults;
 
   Region(int region, Faults faults) {
@@ -65,6 +69,18 @@ final class Region {
                         .map(span -> span.extendedBy(Times.TO_HEAL)))
             .toList();
 
+    mayNotHear =
+        IntStream.range(0, regions)
+            .mapToObj(
+                other ->
+                    faults
+                        .possibly(
+                            damage ->
+                                !damage.linked(region, other)
+                                    || damage.storeMembersDown(region) > 1
+                                    || damage.storeMembersDown(other) > 1)
+                        .map(span -> span.extendedBy(Times.TO_HEAL)))
+            .toList();
     storeMayBeDown =
         faults
             .possibly(damage -> damage.storeMembersDown(region) > 1)
@@ -107,7 +123,7 @@ final class Region {
                 .map(fault -> new Span(fault.beginUs(), fault.undoneUs() + Times.TO_HEAL)));
   }
 
-  /** P6: when every server of the region must enforce a mark that was saved at this time. */
+  /** When the region must have a mark that was saved at this time, from a directory majority. */
   long deadlineUs(long savedUs) {
     if (savedUs == Times.NEVER) {
       return Times.NEVER;
@@ -115,6 +131,13 @@ final class Region {
     long connectedUs = savedUs + Times.TO_DENY;
     var behind = mayBeBehind.around(connectedUs);
     return behind == null ? connectedUs : behind.toUs();
+  }
+
+  /** When the region must have a mark from another region, which has it by this time. */
+  long heardFromUs(int other, long otherHasUs) {
+    long linkedUs = otherHasUs + Times.TO_HEAL;
+    var deaf = mayNotHear.get(other).around(linkedUs);
+    return deaf == null ? linkedUs : deaf.toUs();
   }
 
   /** The outage that holds up a mark saved at this time, if there is one. */

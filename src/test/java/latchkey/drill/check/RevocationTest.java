@@ -74,6 +74,18 @@ class RevocationTest {
   }
 
   @Test
+  void aHealToOneRegionThatHasTheMarkIsEnough() {
+    drill.cut(WEST, 2, 30);
+    drill.cutLink(WEST, Script.EAST, 2, 90);
+    drill.hit(WIPE, "central-directory", 20, 21);
+    var shell = drill.logIn(IOS, 1).command(39.9, YES);
+    drill.revoke(shell, 5);
+    assertThat(drill.violations()).isEmpty();
+    shell.command(40.1, YES);
+    assertThat(drill.violations()).contains(P6, WRONG_PERMIT);
+  }
+
+  @Test
   void aCutThatBeginsAfterTheDeadlineDoesNotMoveIt() {
     drill.cut(WEST, 8, 30);
     drill.revoke(drill.logIn(IOS, 1).command(20, YES), 5);
