@@ -1,0 +1,85 @@
+# Shells and half failures, checked from outside
+
+**Problem.** The [independent check](checking-from-outside.md) passed 2775af4, although a revoked shell could run again there, and one
+slow member could stop a region. Its excuses and its load had been fitted to the product as it was.
+
+| What hid the faults | What replaced it |
+|---|---|
+| No login expired under load, and every record arrived once and in order | Logins last 40 to 60 s, and some are revoked after that. Three shells in ten have a record lost, repeated or reordered |
+| A lost store member excused any failure for 5 s | It excuses no denial, and holds up other requests for 2 s. The 5 s remain only beside a second fault |
+| There were no slow disks, isolation or starvation | The lanes deal them, and a run opens with some that stand alone |
+| Silence on a revoked command was no case of P6 | It is a permit, and so is an answer after 2 s |
+| A region's deadline waited for its own directory majority | It also starts at a heal to any region that has the mark |
+| Any refusal near the ceiling was excused | A token that was minted at the heal must work at its home |
+
+The model that made these changes wrote no product code. It worked from the design, the docs and a description of the new shells. It read the
+product's refusal messages and the lab's options, and later read the code for shells to trace the one fault below.
+
+## Random sequences
+
+The load gives each login a line of its own, so that its checker needs no model of lines. That is also why it cannot see most faults of
+shared lines. There were two ways to test those.
+
+| Option | Verdict |
+|---|---|
+| Model the count in the checker, and compare answers | Rejected. It would copy the product's reading of the design, and so share its mistakes |
+| Play the device, know which shells are really open, and require only what a user can see | Chosen. It needs five rules and no count |
+
+On 2775af4, seed 1 let a revoked shell run in 10 of its 42 sequences, and refused a fresh login in 19. On the new shells, 19 of 20 seeds
+passed, and none of the 840 sequences had a wrong permit or a refused login.
+
+Seed 101 found a fault that errs toward a numbered name. On Linux, a device's restart record ended no shell. Linux takes any service for a
+shell's, so the record was read as a shell's start. 9b8f287 fixed it, and that seed now passes.
+
+At 1269dc5, four more seeds were run. Seed 203 found another fault in the safe direction. A shell's stop had come and its start was late when an admin closed the line. The next login there
+was revoked and stopped, and the late start then arrived. The line kept one shell, and so its bar, until it was closed again. We did not trace it.
+
+## On separate machines
+
+"The first set" of faults is the README's half failures, and "the second" its regions' faults.
+The [README](../independent-check/README.md#results-on-separate-machines) has the method and each promise's counts. These are all the runs.
+
+| Commit | Faults | Logins a second | Result |
+|---|---|---|---|
+| 2775af4 | A leader's slow disk; a leader and a server cut off | 80 | 1,717 of 5,568 good commands denied beside one bad member. The load died part of the way through |
+| 2775af4 | A heal to one region; a heal after the ceiling; a region's power loss | 234 | East went on permitting revoked logins until the full heal. 1,564 permits broke P6 in connected regions too, and 302 logins joined a revoked line. Half of the load died. The cut-short snapshots did not recur |
+| 09a1dcb, with P12 but the old shells | The first set, and hung disks | 295 | None of 54,647 good commands denied. The old shells broke P6 1,856 times |
+| a8c9b8e, with the new shells | The second set | 350 | Only the heal to one region failed, with 7,201 late permits. Its fix had not landed |
+| Shortly after b4f91f2 | The second set | 353 | No violation |
+| ea2f05a | 33 random faults | 370 | No violation |
+| cfc2a27 | The second set, and a power loss during a cut | 345 | No violation |
+| cfc2a27 | The first set; a server's and a member's machines destroyed | 369 | No violation, and all 234,637 acknowledged records were found |
+| 1269dc5 | The second set, and a power loss during a cut | 258 | **Failed**: 101 answers after 2 s, the longest 2.8 s |
+| 1269dc5 | The first set; a server's machine destroyed | 287 | **Failed**: 111 answers after 2 s, the longest 3.8 s. Most came in the same 4 s, from every region |
+| 1269dc5 | The 33 random faults again | 232 | **Failed**: 79 answers after 2 s, the longest 3.0 s, and 3 mints held up for 2.07 s at most |
+| 61d6617 | Both sets in 240 s, from another load machine that lost at most 14% of its CPUs | 346 | No violation. The longest answer took 1.73 s |
+
+None of the three failed runs had a wrong yes or a wrong no. All three were asked for 360 logins a second and fell short. Samples
+showed the host withholding 20 to 50% of the load machine's CPUs, and once half of a server's. We replaced that machine before the third run, and
+the new one fared no better. We infer that the waits were the load's own, but a wait cannot be split between a client and a server
+afterwards. Before the last run we measured the load machine first, and we changed no limit.
+
+## Wrong guesses, all in the check
+
+- The load ran out of threads at 360 sessions a second. We first blamed the sessions that linger. The cause was the lock around the
+  record's file, for which thousands of threads queued. Each entry is now one unlocked append.
+- The runs at a8c9b8e and just after b4f91f2 also cut a region's power during another's cut, and the directory came back with no operator. The
+  simulated power loss had kept `/dev/shm`, and so the promise records. A real one does not. The machines now empty it when they start again.
+- The restore scenario expected the restored region to serve. It is `stale` until a round confirms it, as the docs say.
+- That scenario also timed the denial from the start of `lab heal`, which once took 12 s on a busy host. It now counts from the command's end.
+- An edit got `conflict` after one rival. The API now says so of a request that was held up, and the check allows it if the answer took over 0.3 s.
+
+## Four CPUs
+
+With five labs at once, four CPUs missed deadlines everywhere. We would not widen a limit or add an excuse for that, so the work had to shrink.
+These ran on virtual machines with four cores, each 1.5 to 2 times slower than the development machine's.
+
+| Tried | Result |
+|---|---|
+| The run under faults alone, then four labs of scenarios together | Both failed. The first had 70 late answers, and dealt only 3 faults, since each lab command took seconds |
+| One lab at a time | Every scenario passed |
+| The run under faults with lighter JVM flags and a third of the load | Failed on both machines, with 10 and 22 late answers and the CPUs 95% busy |
+| Also one flood, one bulk change, and one process at fault at a time | Passed on four of five. The fifth failed 3 requests while the flood was being saved. An 8-core machine with two labs had one answer at 2.03 s |
+| Also saving the flood one batch at a time, after a longer warm-up | Passed on four of four, one of them with 8 cores. It passed again at 1269dc5 |
+
+A machine with 12 CPUs or more keeps the full load. The price on four is 14 minutes.
