@@ -139,7 +139,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "copies-of-a-record-count-again": [
         (
             "store/shells/Shells",
-            "return ours && records.add(line.device(), report.id());",
+            "return ours && isFirstCopy(line.device(), line.box(), report);",
             "return ours;",
         )
     ],

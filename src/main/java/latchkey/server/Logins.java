@@ -148,7 +148,7 @@ public final class Logins {
   }
 
   private static StoreCommand.Stamp stamp(String kind, Asker asker, ShellRecord record) {
-    long id = sameness(kind + ' ' + asker.line().box(), asker, bytesOf(record)).high();
+    long id = sameness(kind, asker, bytesOf(record)).high();
     return new StoreCommand.Stamp(id, record.times(), asker.address());
   }
 

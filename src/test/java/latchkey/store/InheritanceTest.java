@@ -47,6 +47,38 @@ class InheritanceTest {
   }
 
   @Test
+  void aCopyOfAStopIsKnownAfterItsBoxLeavesANetwork() {
+    Device network = shard.put("ring", "198.51.100.0/24", Platform.NXOS);
+    Session earlier = shard.logIn("alice", network).start();
+    earlier.stop();
+    Session open = shard.logIn("alice", network);
+    open.task = earlier.task;
+    open.start();
+    Device carved = shard.put("leaf-2", shard.boxInNetwork, Platform.NXOS);
+    shard.handOverTo(carved);
+
+    earlier.movedTo(carved).stop();
+
+    assertThat(shard.mint("alice", carved).given).isEqualTo(1);
+    open.movedTo(carved).stop();
+    assertThat(shard.mint("alice", carved).given).isZero();
+  }
+
+  @Test
+  void twoBoxesOfANetworkMaySendTheSameRecord() {
+    Device network = shard.put("ring", "198.51.100.0/24", Platform.NXOS);
+    Session first = shard.logIn("alice", network).start();
+    first.stop();
+    shard.boxInNetwork = "198.51.100.2";
+    shard.revoke(shard.logIn("alice", network).token());
+    assertThat(shard.mint("alice", network).given).isEqualTo(1);
+
+    first.movedTo(network).start().stop();
+
+    assertThat(shard.mint("alice", network).given).isZero();
+  }
+
+  @Test
   void manyInheritedShellsEndByTheirOwnStopsAndAreListedOnce() {
     var sessions = new ArrayList<Session>();
     for (int i = 0; i < 4500; i++) {

@@ -47,6 +47,7 @@ final class Shard {
     final long openedAtS = nowMs / 1000;
     Device device;
     Line line;
+    String task = "task " + serial;
 
     private Session(SignIn signIn, Device device) {
       this.signIn = signIn;
@@ -58,12 +59,13 @@ final class Shard {
 
     Line lineUnder(long number, String from) {
       var name = new LoginName(signIn.principal(), number);
-      return Line.of(device.name(), device.platform().lineKind(), "", name, from, "tty2");
+      String box = device.prefix().isHost() ? "" : address().toString();
+      return Line.of(device.name(), device.platform().lineKind(), box, name, from, "tty2");
     }
 
     Redemption redeem(long number, String from) {
       line = lineUnder(number, from);
-      var sender = new StoreCommand.Sender(device.prefix(), hash(), new Bytes(new byte[0]), budget);
+      var sender = new StoreCommand.Sender(address(), hash(), new Bytes(new byte[0]), budget);
       return (Redemption)
           state.apply(
               new StoreCommand.Redeem(
@@ -78,12 +80,12 @@ final class Shard {
     }
 
     Session start() {
-      state.apply(new StoreCommand.Start(line, "task " + serial, stamp("start")));
+      state.apply(new StoreCommand.Start(line, task, stamp("start")));
       return this;
     }
 
     void stop() {
-      var stop = new StoreCommand.Stop(line, "task " + serial, hash(), 0);
+      var stop = new StoreCommand.Stop(line, task, hash(), 0);
       state.apply(new StoreCommand.End(stop, false, stamp("stop")));
     }
 
@@ -96,19 +98,24 @@ final class Shard {
       return new Subject(Subject.Kind.TOKEN, signIn.principal(), device.name(), serial);
     }
 
+    private Prefix address() {
+      return device.prefix().isHost() ? device.prefix() : Prefix.parse(boxInNetwork);
+    }
+
     private Digest hash() {
       return Digest.of("token " + serial);
     }
 
     private StoreCommand.Stamp stamp(String kind) {
       var times = new DeviceTimes(openedAtS, 0);
-      return new StoreCommand.Stamp(Digest.of(kind + serial).high(), times, device.prefix());
+      return new StoreCommand.Stamp(Digest.of(kind + serial).high(), times, address());
     }
   }
 
   StoreState state = new StoreState(_ -> true);
   long nowMs = 1_800_000_000_000L;
   int budget = 1_000_000;
+  String boxInNetwork = "198.51.100.1";
   private long serials;
 
   Shard(int level) {

@@ -81,8 +81,7 @@ final class RecentRecords {
 
   /** Whether this is the first copy. */
   boolean add(String device, long record) {
-    long id = tagOf(device) | (record & ~DEVICE_BITS);
-    if (newer.contains(id) || older.contains(id)) {
+    if (contains(device, record)) {
       return false;
     }
     if (newer.size == PER_GENERATION) {
@@ -90,8 +89,14 @@ final class RecentRecords {
       older = newer;
       newer = new Generation();
     }
-    newer.add(id);
+    newer.add(idOf(device, record));
+
     return true;
+  }
+
+  boolean contains(String device, long record) {
+    long id = idOf(device, record);
+    return newer.contains(id) || older.contains(id);
   }
 
   /** The device's, and perhaps a few of others. */
@@ -106,6 +111,10 @@ final class RecentRecords {
       }
     }
     return found.build().toArray();
+  }
+
+  private static long idOf(String device, long record) {
+    return tagOf(device) | (record & ~DEVICE_BITS);
   }
 
   private static long tagOf(String device) {

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import latchkey.feed.Mirror;
+import latchkey.model.Device;
+import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
@@ -138,7 +140,7 @@ public final class Shells {
   /** {@code box} is as a line has it. */
   public void restarted(String name, String box, Report restart) {
     DeviceLines device = table.device(name);
-    if (records.add(name, restart.id())) {
+    if (isFirstCopy(name, box, restart)) {
       for (TrackedLine tracked : List.copyOf(device.lines.values())) {
         if (tracked.line().box().equals(box)) {
           LineState state = table.stateOf(tracked);
@@ -246,7 +248,20 @@ public final class Shells {
         device.lines.containsKey(line)
             || (table.mirror.view().estate().accounts().get(line.user()) != null
                 && numbering.isInReach(device, line));
-    return ours && records.add(line.device(), report.id());
+    return ours && isFirstCopy(line.device(), line.box(), report);
+  }
+
+  /**
+   * A network keeps a record's id mixed with its box's address, and a single device keeps it plain.
+   * Each looks for the other form too, since a box may have joined or left a network meanwhile.
+   */
+  private boolean isFirstCopy(String name, String box, Report report) {
+    Device device = table.mirror.view().estate().devices().get(name);
+    String address = box.isEmpty() && device != null ? device.prefix().toString() : box;
+    long plain = report.id();
+    long mixed = plain ^ Digest.of(address).high();
+    return !records.contains(name, box.isEmpty() ? mixed : plain)
+        && records.add(name, box.isEmpty() ? plain : mixed);
   }
 
   /** The boxes of a network have many clocks, so their starts are known only by their ids. */
