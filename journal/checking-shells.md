@@ -50,7 +50,11 @@ The new design had been explored exhaustively, one line at a time. What remained
 Stalls of 40 to 80 s were added to look for a count of P2 violations that a drill had once made. They found none: a copy that waits past its token's or
 its receipt's minute is refused, and no refusal became a login.
 
-Three faults were left open: see [the simulation's page](../docs/simulation.md#invariants). They fail 2 of 1,000 fresh seeds at 4d1c5bf.
+Some faults were left open: see [the simulation's page](../docs/simulation.md#invariants). At 4d1c5bf, 2 of 1,000 fresh seeds failed.
+
+One that could have broken P6 was fixed in bc63346. A record's id included its box's address only inside a network, so a stop that was resent after
+the box had left the network counted twice. Always including the address would have failed in the same way for a renumbered device, and never including it
+would confuse two boxes. So the shard now keeps one form of the id, and looks for both.
 
 ## Wrong guesses
 
