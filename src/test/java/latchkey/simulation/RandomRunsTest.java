@@ -28,4 +28,12 @@ class RandomRunsTest {
         .isEqualTo(first.fingerprint())
         .isNotEqualTo(other.fingerprint());
   }
+
+  /** In these runs two devices swap addresses while a revoked shell is open on one of them. */
+  @Test
+  void aSwapOfAddressesRevivesNoShell() {
+    for (long seed : new long[] {738293199, 738296503, 738297217}) {
+      assertThat(Seeds.run(seed, 1, 1).failures()).isEmpty();
+    }
+  }
 }

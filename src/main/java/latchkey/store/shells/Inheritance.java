@@ -84,6 +84,11 @@ public final class Inheritance {
     for (CoarseEntry entry : page.coarse()) {
       CoarseRecord record = shared ? entry.record().onSharedLines() : entry.record();
       receive(device, entry.principal(), record.revoked(), nowMs);
+      // A login that the heir kept may be from another box, and so have replaced no shell here.
+      bar(
+          device,
+          List.copyOf(device.linesOf(entry.principal(), 0, Long.MAX_VALUE)),
+          entry.record().onSharedLines().revoked().lowestUsable());
     }
     if (page.lowestForAll() > device.lowestForAll) {
       device.lowestForAll = page.lowestForAll();

@@ -185,13 +185,21 @@ public record ShellCount(
         : new ShellCount(kept, waiting, untracked, blurred);
   }
 
-  /** With the other's shells too. Doing it twice changes nothing more. */
+  /**
+   * With the other's shells too. Doing it twice changes nothing more. A shell that both know is
+   * gone only if both say so, since either may have heard it from a box that took the address.
+   */
   ShellCount inheriting(ShellCount other) {
     List<EarlyStop> stops = earlyStops.isEmpty() ? other.earlyStops : earlyStops;
     var all = new ShellCount(shells, stops, Math.max(untracked, other.untracked), blurred);
     for (Shell shell : other.shells) {
-      if (find(own -> own.id() == shell.id()) == NOWHERE) {
+      int at = all.find(own -> own.id() == shell.id());
+      if (at == NOWHERE) {
         all = all.with(shell);
+      } else if (shell.counts() && !all.shells.get(at).counts()) {
+        all =
+            new ShellCount(
+                Lists.replacing(all.shells, at, shell), stops, all.untracked, all.blurred);
       }
     }
     return all;
