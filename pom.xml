@@ -199,8 +199,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <!-- Each of these tests runs a whole cluster. -->
-          <forkCount>0.0625C</forkCount>
+          <!-- Each of these tests runs a whole cluster, and two at once make answers late. -->
+          <forkCount>1</forkCount>
         </configuration>
         <executions>
           <execution>

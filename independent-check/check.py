@@ -35,8 +35,9 @@ def short(options):
         plan, shape = SHORT, ["--engineers", "45"]
     else:
         plan, shape = GENTLE, ["--engineers", "9", "--brief"]
-    under_faults = functools.partial(soak.on_a_lab, folder, plan, shape)
-    return _in_lanes([under_faults, *_plays(runner.GROUPS, folder)])
+    # The run under faults times every answer, so it has the machine to itself.
+    held = soak.on_a_lab(folder, plan, shape)
+    return _in_lanes(_plays(runner.GROUPS, folder)) and held
 
 
 def long(options):
