@@ -72,3 +72,31 @@ Stalls also met two limits that the checks had not known: a sign-in's retry is r
 
 A seed took 0.2 CPU-s and now takes about 0.7, measured on a busy machine. A third of the runs last 150 s, against a fifth, and members now watch
 their own health. The profile is flat, and the checks are under 3% of it.
+
+## Ten thousand seeds
+
+A thousand fresh seeds had permitted no revoked shell, and we had written that down as if it held in general. Of the 10,008 from 738291000, 22 failed at
+bc63346, and four of those permitted one. Three followed a swap of two devices' addresses. The inventory cannot tell whether the boxes moved with
+their records, so each record keeps its lines and also inherits the other's.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 738293199, 738296503 | A record's kept copy of a shell was marked as gone while the record stood for the other box. When the shell came back by a later hand-over, that copy won | A shell that both records know is gone only if both say so |
+| 738297217 | A login that the record had kept on a port covered a coarsened shell on the same port of the other box | A coarse record bars the heir's kept lines, on own ports too |
+
+The same seeds then gave 19 failures, all among the first 22. Two small tests that we wrote for these fixes passed without them as well, so we dropped
+them, and `RandomRunsTest` replays the three seeds instead. A change to the random traffic will make those seeds test something else.
+
+| Still failing | Seeds, less 738,000,000 |
+|---|---|
+| `P6_THE_REVOKED_ARE_DENIED` | 300561 |
+| `P2_A_RESEND_GETS_THE_SAME_ANSWER`, with one refusal and then another | 299831 |
+| `P12_ONE_BAD_MEMBER_COSTS_NO_ANSWER` | 292617 |
+| `A_LINE_ENDS_WITH_ITS_SHELLS` | 291070, 292137 |
+| `A_STOP_ENDS_NO_OTHER_SHELL` | 294121, 296766, 298631, 299210, 300588 |
+| `THE_PLAIN_NAME_COMES_BACK` | 291988, 293510, 294105, 296444, 297673 |
+| `EVERY_REFUSAL_HAS_A_CAUSE` | 291630, 300228 |
+| `A_CALM_REGION_SERVES` | 291841, 299540 |
+
+In 300561 the permit comes 6 ms after the server wakes from a 45 s stall, for a request that it took in with a mirror from before the token's mint.
+Our guess is that it asked the shard about the wrong device: a read of a line carries no address, as an exec does, so the shard cannot notice.
