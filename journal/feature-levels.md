@@ -51,3 +51,9 @@ It compares states, and not the answers to commands, and only for what the simul
 
 A witness's list of servers is in its leader's memory. A server that is down through a change of leader is not waited for. If it returns with the
 old release it is turned away, which is safe but leaves the region a server short until someone upgrades it.
+
+## A numbered name just after the commit
+
+Seed 162 showed a server that was still at level 1 refusing a numbered name which another server had just handed out. We considered having the
+shard read the number itself, and did not build it, because the server would still find no rights for that name at the next command. Instead such a request waits
+up to 400 ms for the server's mirror to reach the new level (c08154c). The seed is clean with that. The 400 ms was chosen, not measured, and it comes on top of a login's own 2 s.
