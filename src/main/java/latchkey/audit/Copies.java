@@ -17,14 +17,13 @@ import latchkey.link.Link;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One machine's records together with their copies on its region's members. For any thread. */
 public final class Copies {
-  /** The feature level from which members hold copies, and closed files are compressed. */
-  public static final int LEVEL = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
   private static final long ROUND_GAP_MS = 500;
@@ -54,7 +53,7 @@ public final class Copies {
 
   /**
    * @param link its replies arrive on {@code loop}
-   * @param withMembers whether {@link #LEVEL} is committed
+   * @param withMembers whether {@link Feature#AUDIT_COPIES} is on
    */
   public Copies(
       Identity self,

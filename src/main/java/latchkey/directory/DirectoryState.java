@@ -26,6 +26,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Totp;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /** The directory's state machine: the view that everyone mirrors, and what only it needs. */
@@ -112,7 +113,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     if (level <= level()) {
       return new Saved(view().index());
     }
-    if (level() < 2) {
+    if (!Feature.CODES_BY_SECRET.isOnAt(level())) {
       codes.recent(nowMs).forEach(this::inheritSpend);
     }
     return publish(new Delta.Raised(level));
@@ -263,7 +264,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
    * and only a right password earns this lock, so the number is now the time.
    */
   private long newCodeLockNumber() {
-    return level() < 2 ? publish(new Delta.Marked(List.of())).index() : nowMs;
+    return !Feature.CODES_BY_SECRET.isOnAt(level())
+        ? publish(new Delta.Marked(List.of())).index()
+        : nowMs;
   }
 
   private CodeSteps.Verdict spend(
@@ -271,7 +274,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     secrets.forgetBefore(CodeSteps.oldestThatMatters(nowMs));
     CodeSteps.Verdict verdict =
         codes.spend(name, matches, secrets.lastStep(secret, view().estate()), nowMs);
-    if (verdict == CodeSteps.Verdict.SPENT && level() >= 2) {
+    if (verdict == CodeSteps.Verdict.SPENT && Feature.CODES_BY_SECRET.isOnAt(level())) {
       secrets.spent(secret, name, enrolmentVersion, codes.lastStep(name));
     }
     return verdict;

@@ -10,6 +10,7 @@ import latchkey.model.Account;
 import latchkey.model.Digest;
 import latchkey.model.Estate;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -74,7 +75,7 @@ final class SecretSteps {
             FrozenPart.of(SPENDS, bySecret.values()),
             FrozenPart.of(NAMED_SPENDS, byNameOnly.values()));
     return (out, level) -> {
-      if (level >= 2) {
+      if (Feature.CODES_BY_SECRET.isOnAt(level)) {
         all.writeTo(out, level);
       }
     };
@@ -83,7 +84,7 @@ final class SecretSteps {
   void restore(DataInputStream in, int level) throws IOException {
     bySecret.clear();
     byNameOnly.clear();
-    if (level >= 2) {
+    if (Feature.CODES_BY_SECRET.isOnAt(level)) {
       SPENDS.readAll(in).forEach(spend -> bySecret.put(spend.secret(), spend));
       NAMED_SPENDS.readAll(in).forEach(spend -> byNameOnly.put(spend.principal(), spend));
     }

@@ -15,6 +15,7 @@ import latchkey.model.Minted;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
 import latchkey.model.Subject;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
@@ -85,14 +86,16 @@ public record View(
 
   private Step edited(EstateEditor editor, Map<Long, List<List<Edit>>> stillStaged) {
     Estate next = editor.done();
-    if (level < 2) {
+    if (Feature.COUNTED_SHELLS.isOnAt(level)) {
+      next = next.with(Lineages.after(estate, next, editor.editedDevices(), index + 1));
+    }
+    if (!Feature.FINAL_REMOVALS.isOnAt(level)) {
       return step(next, revocations(editor.ended().stream()), stillStaged);
     }
-    Lineages lineages = Lineages.after(estate, next, editor.editedDevices(), index + 1);
     List<Mark> implied =
         revocations(Stream.concat(editor.ended().stream(), editor.keysOfRemoved().stream()));
     return new View(index, level, estate, marks.withDemoted(editor.demoted(), index + 1), staged)
-        .step(next.with(lineages), implied, stillStaged);
+        .step(next, implied, stillStaged);
   }
 
   private static List<Mark> revocations(Stream<Subject> subjects) {
@@ -101,7 +104,7 @@ public record View(
 
   private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {
     Marks after = marks.with(written, index + 1);
-    after = level >= 2 ? after.withOwnersOf(written, index + 1) : after;
+    after = Feature.COUNTED_SHELLS.isOnAt(level) ? after.withOwnersOf(written, index + 1) : after;
     return new Step(new View(index + 1, level, next, after, nextStaged), written);
   }
 

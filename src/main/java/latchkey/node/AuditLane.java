@@ -4,6 +4,7 @@ import latchkey.audit.Copies;
 import latchkey.audit.Holder;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
+import latchkey.wire.Feature;
 
 /**
  * A loop and a link for audit traffic, so that it and the process's decisions never wait for each
@@ -23,6 +24,6 @@ record AuditLane(Node node, NettyLoop loop, TlsLink link) {
   }
 
   boolean hasCopies() {
-    return node.around.level().get() >= Copies.LEVEL;
+    return Feature.AUDIT_COPIES.isOnAt(node.around.level().get());
   }
 }

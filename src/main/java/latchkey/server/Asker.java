@@ -6,7 +6,7 @@ import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
-import latchkey.wire.Level;
+import latchkey.wire.Feature;
 
 /**
  * Who a device says is asking: its request's user, port and remote address, as they came.
@@ -27,7 +27,9 @@ public record Asker(
       String remoteAddress,
       boolean overRadius) {
     LoginName name =
-        level > Level.FIRST ? LoginName.parse(user) : new LoginName(Names.fold(user), 0);
+        Feature.COUNTED_SHELLS.isOnAt(level)
+            ? LoginName.parse(user)
+            : new LoginName(Names.fold(user), 0);
     String box = device.prefix().isHost() ? "" : address.toString();
     Line line =
         overRadius

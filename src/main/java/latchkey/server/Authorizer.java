@@ -19,7 +19,7 @@ import latchkey.model.Rights;
 import latchkey.model.Subject;
 import latchkey.store.LineSummary;
 import latchkey.store.StoreCommand;
-import latchkey.wire.Level;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ public final class Authorizer {
     boolean counted =
         line.kind() == LineKind.SHARED
             && (!core.lease.standing().serves()
-                || (core.mirror.level() > Level.FIRST
+                || (Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
                     && core.view().estate().rights(line.user(), line.device()) != null));
     return counted
         ? later(asker, null, core.loop.call(() -> count(asker)), it -> byLine(it, line, null))
@@ -93,7 +93,7 @@ public final class Authorizer {
         .thenCompose(
             _ -> {
               StoreCommand.FromServer exec =
-                  core.mirror.level() > Level.FIRST
+                  Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
                       ? new StoreCommand.Exec(asker.line(), asker.address(), permit)
                       : new StoreCommand.Inspect(asker.line());
               long leftMs = startMs + Core.HOLD_MS - core.loop.monotonicMs();

@@ -28,7 +28,7 @@ import latchkey.store.Follower;
 import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
 import latchkey.wire.Bytes;
-import latchkey.wire.Level;
+import latchkey.wire.Feature;
 
 /** One server's logic. Any thread may call it; results may complete on the loop, so never block. */
 public final class Broker {
@@ -179,14 +179,14 @@ public final class Broker {
   public <T> CompletableFuture<T> atLevelFor(
       String user, IntFunction<CompletableFuture<T>> request) {
     int level = view().level();
-    if (level > Level.FIRST || !LoginName.isNumbered(user)) {
+    if (Feature.COUNTED_SHELLS.isOnAt(level) || !LoginName.isNumbered(user)) {
       return request.apply(level);
     }
     return core.loop
         .call(
             () ->
                 core.progress.await(
-                    () -> core.mirror.level() > Level.FIRST,
+                    () -> Feature.COUNTED_SHELLS.isOnAt(core.mirror.level()),
                     core.lease.standing() == Standing.CURRENT ? UPGRADE_NEWS_MS : 0))
         .thenCompose(_ -> request.apply(view().level()));
   }

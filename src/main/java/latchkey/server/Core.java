@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import latchkey.audit.Copies;
 import latchkey.audit.Health;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
@@ -27,6 +26,7 @@ import latchkey.model.Standing;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
 import latchkey.store.StoreClient;
+import latchkey.wire.Feature;
 
 /** What the parts of a server share. */
 final class Core {
@@ -113,7 +113,7 @@ final class Core {
 
   /** Whether two machines keep each record. Until then only accounting waits for its records. */
   boolean keepsCopies() {
-    return mirror.level() >= Copies.LEVEL;
+    return Feature.AUDIT_COPIES.isOnAt(mirror.level());
   }
 
   /** Throws {@link Refused} if the region has no room to record new work. */

@@ -19,7 +19,7 @@ import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
-import latchkey.wire.Level;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and closes logins for devices. The home shard decides; any thread may call this. */
@@ -78,7 +78,7 @@ public final class Logins {
   /** Counts a shell's start record. Fails unless the shard has it within 2 s. */
   public CompletableFuture<Done> shellStarted(Asker asker, ShellRecord record) {
     String task = taskOf(asker, record);
-    return task.isEmpty() && core.mirror.level() == Level.FIRST
+    return task.isEmpty() && !Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
         ? completedFuture(Done.DONE)
         : tell(asker, new StoreCommand.Start(asker.line(), task, stamp("start", asker, record)));
   }
@@ -101,7 +101,7 @@ public final class Logins {
   /** The same for a record that the device has restarted, which says nothing without a time. */
   public CompletableFuture<Done> deviceRestarted(Asker asker, ShellRecord record) {
     Line line = asker.line();
-    return record.times().madeS() == 0 || core.mirror.level() == Level.FIRST
+    return record.times().madeS() == 0 || !Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
         ? completedFuture(Done.DONE)
         : tell(
             asker,

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -65,15 +66,15 @@ final class Outages {
     FrozenPart frozen =
         FrozenPart.all(FrozenPart.ofLongs(lastEntryMs), FrozenPart.of(CODEC, outages));
     return (out, level) -> {
-      if (level >= 2) {
+      if (Feature.RESTORE_DETECTION.isOnAt(level)) {
         frozen.writeTo(out, level);
       }
     };
   }
 
   void restore(DataInputStream in, int level) throws IOException {
-    lastEntryMs = level >= 2 ? in.readLong() : 0;
+    lastEntryMs = Feature.RESTORE_DETECTION.isOnAt(level) ? in.readLong() : 0;
     outages.clear();
-    outages.addAll(level >= 2 ? CODEC.readAll(in) : List.of());
+    outages.addAll(Feature.RESTORE_DETECTION.isOnAt(level) ? CODEC.readAll(in) : List.of());
   }
 }

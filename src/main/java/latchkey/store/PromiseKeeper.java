@@ -8,6 +8,7 @@ import latchkey.consensus.Promise;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import latchkey.wire.Since;
 
@@ -40,7 +41,11 @@ final class PromiseKeeper {
       throw new Refused(Refusal.CONFLICT, "This directory member has made a later promise.");
     }
     run =
-        new Run(keep.run(), keep.write(), Optional.of(keep.promise()), level >= 2 ? keep.run() : 0);
+        new Run(
+            keep.run(),
+            keep.write(),
+            Optional.of(keep.promise()),
+            Feature.RESTORE_DETECTION.isOnAt(level) ? keep.run() : 0);
   }
 
   /** A record that may have been rolled back proves nothing. */

@@ -6,6 +6,7 @@ import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.model.Layout;
+import latchkey.wire.Feature;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,7 @@ final class RestoreWatch {
   }
 
   private void ask() {
-    if (replica.isLeader() && state.level() >= 2) {
+    if (replica.isLeader() && Feature.RESTORE_DETECTION.isOnAt(state.level())) {
       for (String member : directory.members()) {
         directory
             .noteShard(

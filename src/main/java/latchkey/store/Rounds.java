@@ -18,6 +18,7 @@ import latchkey.model.Layout;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 
 /**
  * How the witness's leader follows the directory, and until when that lets servers serve (P6).
@@ -210,7 +211,7 @@ final class Rounds {
         directory.applied(member, 0, 0).thenAccept(applied -> answered(member, applied));
       }
       // At the first level, a source may run a release that gives its marks to no other region.
-      if (misses > 0 && mirror.level() >= 2) {
+      if (misses > 0 && Feature.MARKS_FROM_ANY_SOURCE.isOnAt(mirror.level())) {
         for (String source : sources.keySet()) {
           directory.describe(source).thenAccept(status -> told(source, status.markIndex()));
         }

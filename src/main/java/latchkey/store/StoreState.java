@@ -9,8 +9,8 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.model.Place;
 import latchkey.store.shells.Inheritance;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
-import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. */
@@ -55,7 +55,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   @Override
   public void advance(long nowMs) {
     this.nowMs = nowMs;
-    if (level() >= 2) {
+    if (Feature.RESTORE_DETECTION.isOnAt(level())) {
       outages.noteEntry(nowMs, mirror.index());
     }
     tokens.expire(nowMs, EXPIRY_BUDGET);
@@ -98,7 +98,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** The directory member's disk may have gone back together with this record of it. */
   @Override
   public void enterStretch() {
-    if (level() >= 2) {
+    if (Feature.RESTORE_DETECTION.isOnAt(level())) {
       promises.forget();
     }
   }
@@ -140,7 +140,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     confirmedAtMs = in.readLong();
     mirror.restore(in);
     tokens.restore(in);
-    if (version < snapshotVersion(2)) {
+    if (version < snapshotVersion(Feature.COUNTED_SHELLS.level())) {
       var first = new FirstLevelLines(mirror);
       first.restore(in, version);
       lines = first;
@@ -160,7 +160,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   private void migrateIfDue() {
-    if (mirror.level() > Level.FIRST && lines instanceof FirstLevelLines first) {
+    if (Feature.COUNTED_SHELLS.isOnAt(mirror.level()) && lines instanceof FirstLevelLines first) {
       var counted = new CountedLines(mirror, isHome);
       LinesMigration.copy(first, counted.shells, mirror, tokens.newestMint(), nowMs);
       // The first level keeps no note of a loss, and a shard on empty disks starts at that level.

@@ -20,8 +20,8 @@ import latchkey.store.StoreCommand.Sender;
 import latchkey.store.shells.LineState;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
-import latchkey.wire.Level;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,7 @@ final class Tokens {
       return Redemption.refused(
           Refusal.UNKNOWN_TOKEN, token == null ? "" : token.minted().subject().id());
     }
-    if (mirror.level() > Level.FIRST) {
+    if (Feature.COUNTED_SHELLS.isOnAt(mirror.level())) {
       CountedLines.requireNumberRead(redeem.line());
     }
     if (!isFor(token.minted(), redeem)) {

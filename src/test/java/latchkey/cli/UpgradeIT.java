@@ -97,7 +97,7 @@ class UpgradeIT {
         .contains("west-server-1 supports only level 1")
         .doesNotContain("server-0", "store");
     restart(serverTurns(1), newer);
-    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 1. Level 2 is due");
+    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 1. Level 3 is due");
     assertThat(operator.run("upgrade", "--dry-run", "--lab", dir)).contains("stays at 1");
     checkShells();
 
@@ -107,8 +107,8 @@ class UpgradeIT {
     restart(serverTurns(0, 1), newer);
     assertThat(refusedUpgrade()).contains("east-directory supports only level 1");
     restart(memberTurns(), newer);
-    assertThat(operator.run("upgrade", "--lab", dir)).contains("Feature level 2 is committed.");
-    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 2.\n");
+    assertThat(operator.run("upgrade", "--lab", dir)).contains("Feature level 3 is committed.");
+    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 3.\n");
     checkShells();
   }
 
@@ -141,7 +141,7 @@ class UpgradeIT {
       Patience.await(
           TestFleet.PATIENCE,
           () ->
-              logOf(id).contains("committed feature level 2")
+              logOf(id).contains("committed feature level 3")
                   || logOf(id).contains("this release reads up to"),
           () -> id + " has not said why it cannot serve:\n" + logOf(id));
     }

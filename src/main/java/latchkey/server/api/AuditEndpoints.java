@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import latchkey.api.AuditQuery;
 import latchkey.audit.ClusterSearch;
-import latchkey.audit.Copies;
 import latchkey.audit.Key;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
@@ -24,6 +23,7 @@ import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.MalformedException;
 
 /** Searches the whole cluster's audit log, for admins. */
@@ -69,7 +69,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             cursor.map(Cursor::after).filter(place -> place.compareTo(since) > 0).orElse(since),
             timeMs(given, "until").orElse(Long.MAX_VALUE),
             (int) given.number("limit", DEFAULT_LIMIT, 1, AuditQuery.MAX_LIMIT));
-    if (broker.view().level() < Copies.LEVEL) {
+    if (!Feature.AUDIT_COPIES.isOnAt(broker.view().level())) {
       throw new Refused(
           Refusal.CONFLICT, "Searching needs feature level 2. Run 'latchkey upgrade' first.");
     }

@@ -41,6 +41,7 @@ import latchkey.model.Role;
 import latchkey.model.Subject;
 import latchkey.model.Totp;
 import latchkey.wire.Bytes;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,7 +182,7 @@ final class Specs {
           "This cluster takes no secret of under " + shortestSecret + " characters.");
     }
     boolean noFallback = requireNonNullElse(spec.noFallback(), false);
-    if (noFallback && level < 2) {
+    if (noFallback && !Feature.NO_FALLBACK.isOnAt(level)) {
       throw Refused.invalid("'no_fallback' needs feature level 2. Run: latchkey upgrade");
     }
     return new Device(

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.ClusterSearch;
-import latchkey.audit.Copies;
 import latchkey.audit.Health;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
@@ -19,6 +18,7 @@ import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
+import latchkey.wire.Feature;
 
 /** What operators, load balancers and Prometheus ask. */
 record StatusEndpoints(
@@ -68,6 +68,8 @@ record StatusEndpoints(
   }
 
   private CompletableFuture<Map<String, Health.Room>> auditRooms() {
-    return broker.view().level() >= Copies.LEVEL ? auditSearch.rooms() : completedFuture(Map.of());
+    return Feature.AUDIT_COPIES.isOnAt(broker.view().level())
+        ? auditSearch.rooms()
+        : completedFuture(Map.of());
   }
 }

@@ -10,6 +10,7 @@ import latchkey.consensus.MemberStatus;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Series;
 import latchkey.server.Broker;
+import latchkey.wire.Feature;
 
 /**
  * Members have no HTTP port, so each server speaks for those of its region.
@@ -20,9 +21,6 @@ import latchkey.server.Broker;
 public final class MemberMetrics {
   private static final String UNREACHABLE = "unreachable";
   private static final List<String> STATES = List.of("leader", "follower", "waiting", UNREACHABLE);
-
-  /** From this feature level on, members say how long their work takes. */
-  private static final int TIMES_LEVEL = 2;
 
   private final Broker broker;
   private final Map<String, String> states = new ConcurrentHashMap<>();
@@ -66,7 +64,7 @@ public final class MemberMetrics {
   }
 
   private void ask(String member) {
-    boolean timed = broker.view().level() >= TIMES_LEVEL;
+    boolean timed = Feature.MEMBER_TIMES.isOnAt(broker.view().level());
     broker
         .describe(member)
         .whenComplete(

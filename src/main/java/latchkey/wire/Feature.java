@@ -1,0 +1,43 @@
+package latchkey.wire;
+
+/** What each {@link Level} turns on. Code asks for a feature by name, and compares no level. */
+public enum Feature {
+  /** Shells are counted on evidence, names have numbers, and a device's lines are handed over. */
+  COUNTED_SHELLS(2),
+
+  /** A shard notes its outages, so that a restore of its region can be seen and allowed for. */
+  RESTORE_DETECTION(2),
+
+  /** A spent code stays spent under another name, and a wrong-code lock moves no index. */
+  CODES_BY_SECRET(2),
+
+  /** A removal or a demotion ends keys and invitations for good. */
+  FINAL_REMOVALS(2),
+
+  /** A witness takes marks from other regions' witnesses, and from members below their floors. */
+  MARKS_FROM_ANY_SOURCE(2),
+
+  /** A device's record can say that an error makes it try the next server. */
+  NO_FALLBACK(2),
+
+  /** Store members hold copies of the audit log, and closed files are compressed. */
+  AUDIT_COPIES(2),
+
+  /** Members say how long their work takes. */
+  MEMBER_TIMES(2);
+
+  private final int level;
+
+  Feature(int level) {
+    this.level = level;
+  }
+
+  /** The level that brought this feature. */
+  public int level() {
+    return level;
+  }
+
+  public boolean isOnAt(int committedLevel) {
+    return committedLevel >= level;
+  }
+}
