@@ -80,7 +80,21 @@ final class AuthorizationCheck {
           : marked;
     }
     boolean mayBorrow = aged instanceof Duty.Deny && line.mayHaveLiveShell(request, cluster);
-    return marked.and(barred).and(mayBorrow ? new Duty.Either(Cause.EXPIRY) : aged);
+    var unmarked = mayBorrow ? new Duty.Either(Cause.EXPIRY) : aged;
+    boolean hidesBehindMark =
+        request.answer() == Answer.NO
+            && marked instanceof Duty.Either
+            && !(barred instanceof Duty.Revoked)
+            && !shell.mayBeBarredByOther(request.when())
+            && !markExplains(request, login.revocation());
+    return hidesBehindMark ? unmarked : marked.and(barred).and(unmarked);
+  }
+
+  /** Whether this denial can be the work of a mark that had been submitted by then. */
+  private boolean markExplains(Request denial, Revocation revocation) {
+    var sinceSubmitted = new Span(revocation.fromUs(), denial.when().toUs());
+    return !denial.timed().isUnsure()
+        && !cluster.region(denial.region()).surelyAlone.contain(sinceSubmitted);
   }
 
   private boolean tellsOfMark(Request request, Shell shell) {
@@ -94,6 +108,7 @@ final class AuthorizationCheck {
     }
     return request.answer() == Answer.YES
         || (request.answer() == Answer.NO
+            && markExplains(request, login.revocation())
             && cluster.explainDenial(request) == null
             && !shell.mayBeBarredByOther(when));
   }

@@ -121,7 +121,9 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
           denied(request),
           "a saved mark is not enforced after a directory member's fault");
     }
-    if (cluster.servers.restartedDuring(request.timed().server(), sinceSaved)) {
+    // A server that denies because it cannot judge has not shown that it kept the mark.
+    if (cluster.servers.restartedDuring(request.timed().server(), sinceSaved)
+        && !(denied(request) && request.timed().isUnsure())) {
       test(
           Check.P9,
           request,

@@ -12,6 +12,10 @@ final class Region {
   final Spans mayBeBehind;
 
   final Spans surelyCut;
+
+  /** Nothing from another region reached it, so it learned of no new mark. */
+  final Spans surelyAlone;
+
   final Spans mayBeStale;
   final Spans surelyStale;
 
@@ -51,6 +55,15 @@ final class Region {
             .possibly(damage -> damage.mayLackMajority(region))
             .map(span -> span.extendedBy(Times.TO_HEAL));
     surelyCut = faults.surely(damage -> damage.surelyLacksMajority(region));
+    surelyAlone =
+        faults.surely(
+            damage ->
+                damage.faults().stream()
+                    .anyMatch(
+                        fault ->
+                            fault.action() == Fault.Action.CUT_REGION
+                                && fault.region() == region
+                                && !fault.oneWay()));
     mayBeStale =
         mayBeBehind.map(
             span -> new Span(span.fromUs() + ceilingUs - Times.LAST_ROUND, span.toUs()));

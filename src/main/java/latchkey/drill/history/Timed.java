@@ -18,6 +18,14 @@ public interface Timed {
   /** The code of the server's stated reason, or its message if that has no code. Often empty. */
   String reason();
 
+  /** Whether the server said that it could not judge the request. That shows nothing of a mark. */
+  default boolean isUnsure() {
+    return switch (reason()) {
+      case "stale", "no_lease", "no_store", "no_audit", "overloaded", "internal" -> true;
+      default -> false;
+    };
+  }
+
   default long sentUs() {
     return dueUs() + heldUs();
   }

@@ -184,6 +184,35 @@ class RevocationTest {
   }
 
   @Test
+  void aDenialByABusyServerIsWrongAndShowsNoMarkThatARestartCouldLift() {
+    drill.cut(WEST, 6, 60);
+    drill.hit(RESTART_STORM, "west-server-0", 10, 11);
+    var shell = drill.logIn(IOS, 1).denied(5.5, WEST_1, "overloaded").command(30, YES);
+    drill.revoke(shell, 5);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+
+    shell.denied(5.6, WEST_1, "revoked");
+    assertThat(drill.violations()).containsExactly(P9, WRONG_DENIAL);
+  }
+
+  @Test
+  void aMarkThatCannotHaveReachedACutRegionExplainsNoDenialThere() {
+    drill.cut(WEST, 2, 60);
+    drill.hit(RESTART_STORM, "west-server-0", 10, 11);
+    drill.revoke(drill.logIn(NXOS, 1).denied(6, WEST_1, "no_login").command(30, YES), 5);
+
+    assertThat(drill.violations()).containsExactly(Check.P7, WRONG_DENIAL);
+  }
+
+  @Test
+  void aRestartedServerThatCannotJudgeGivesP9NoCase() {
+    drill.hit(RESTART_STORM, "west-server-0", 10, 11);
+    drill.revoke(drill.logIn(IOS, 1).denied(30, WEST_0, "no_lease"), 5);
+
+    assertThat(drill.findings().checked(P9)).isZero();
+  }
+
+  @Test
   void timeToDenyIsTheSlowestServersFirstDenial() {
     var shell =
         drill

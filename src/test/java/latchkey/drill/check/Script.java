@@ -91,6 +91,21 @@ public final class Script {
       return send(Exchange.Kind.COMMAND, SHOW, at, server, answer);
     }
 
+    /** A command that is denied for this stated reason. */
+    public Shell denied(double at, int server, String reason) {
+      return add(
+          new Exchange(
+              Exchange.Kind.COMMAND,
+              SHOW,
+              0,
+              server,
+              us(at),
+              0,
+              (int) us(TOOK_S),
+              Answer.NO,
+              reason));
+    }
+
     public Shell stop(double at, Answer answer) {
       return send(Exchange.Kind.STOP_RECORD, 0, at, WEST_0, answer);
     }

@@ -1,32 +1,22 @@
 package latchkey.drill.load.device;
 
-import static java.util.stream.Collectors.toSet;
 import static latchkey.drill.history.Clock.MILLISECOND;
 import static latchkey.drill.history.Clock.SECOND;
 
 import java.util.Arrays;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Exchange.Kind;
 import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
-import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** Probes one login on every server of its region, round after round. */
 final class Rounds {
   /** Ends every pause between rounds in time for a last round after the run. */
   private static final long LAST_ROUND_US = 2_500 * MILLISECOND;
-
-  private static final Set<String> UNSURE =
-      Stream.of(Refusal.values())
-          .filter(it -> it.httpStatus() >= 500)
-          .map(Refusal::code)
-          .collect(toSet());
 
   private final Shell shell;
   private final Stage stage;
@@ -79,7 +69,7 @@ final class Rounds {
                 probe != null
                     && probe.sentUs() >= sinceUs
                     && probe.answer() == Answer.NO
-                    && !UNSURE.contains(probe.reason()));
+                    && !probe.isUnsure());
   }
 
   private void after(long delayUs, Pace pace, BooleanSupplier done, Runnable end) {
