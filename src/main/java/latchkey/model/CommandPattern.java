@@ -3,24 +3,12 @@ package latchkey.model;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 
-/** A rule's pattern, known to be safe to compile and to match. Safe to share between threads. */
-final class CommandPattern {
+/** A rule's pattern, known to be safe to compile and to match in a {@link PatternSet}. */
+record CommandPattern(Re2Program program) {
   static final int MAX_STEPS = 20_000;
 
-  /** Each level is one frame of the stack. Compiling nests about as deep, at the most. */
+  /** Compiling takes about one frame of the stack for each level. */
   static final int MAX_DEPTH = 2500;
-
-  private final Pattern compiled;
-  private final long steps;
-
-  /** Plain text that every match starts with. */
-  private final String start;
-
-  private CommandPattern(Pattern compiled, long steps, String start) {
-    this.compiled = compiled;
-    this.steps = steps;
-    this.start = start;
-  }
 
   /** Throws {@link Refused}, with a message that quotes nothing, if it is malformed or unsafe. */
   static CommandPattern of(String text) {
@@ -35,36 +23,11 @@ final class CommandPattern {
           "It is too large once its repeats are written out. Use * or +, or smaller counts.");
     }
     try {
-      Pattern compiled = Pattern.compile(text, Pattern.CASE_INSENSITIVE);
-      return new CommandPattern(compiled, cost.steps(), cost.branches() ? "" : plainStart(text));
+      return new CommandPattern(Re2Program.of(Pattern.compile(text, Pattern.CASE_INSENSITIVE)));
     } catch (PatternSyntaxException e) {
       throw Refused.invalid("It is not valid RE2: " + e.getDescription() + ".");
     } catch (RuntimeException unforeseenByTheParser) {
       throw Refused.invalid("It is not valid RE2.");
     }
-  }
-
-  long steps() {
-    return steps;
-  }
-
-  /** The most steps that {@link #matches} can take on this text. */
-  long work(String command) {
-    return canMatch(command) ? steps * (command.length() + 1) : 0;
-  }
-
-  boolean matches(String command) {
-    return canMatch(command) && compiled.matches(command);
-  }
-
-  private boolean canMatch(String command) {
-    return command.regionMatches(true, 0, start, 0, start.length());
-  }
-
-  /** All but the last of the leading letters and spaces, since a repeat may follow that one. */
-  private static String plainStart(String text) {
-    long plain =
-        text.chars().takeWhile(c -> c == ' ' || (c < 128 && Character.isLetterOrDigit(c))).count();
-    return text.substring(0, (int) Math.max(0, plain - 1));
   }
 }

@@ -16,9 +16,8 @@ import java.util.regex.Pattern;
  * @param steps the size of the compiled pattern, and so the work for each character of a command
  * @param depth how many steps in a row can be taken without reading a character
  * @param unfoldable whether it asks to ignore the case of a letter that RE2/J cannot fold
- * @param branches whether it has a {@code |} outside all brackets
  */
-record PatternCost(long steps, long depth, boolean unfoldable, boolean branches) {
+record PatternCost(long steps, long depth, boolean unfoldable) {
   /** Old Cyrillic letters that Java gives an upper case, from which RE2/J finds no way back. */
   static final int FIRST_UNFOLDABLE = 0x1C80;
 
@@ -132,8 +131,7 @@ record PatternCost(long steps, long depth, boolean unfoldable, boolean branches)
         next();
       }
       Part whole = group.whole();
-      return new PatternCost(
-          whole.steps + tableSteps + 1, whole.depth + 1, unfoldable, group.branches);
+      return new PatternCost(whole.steps + tableSteps + 1, whole.depth + 1, unfoldable);
     }
 
     private void next() {

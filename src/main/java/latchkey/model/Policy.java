@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,12 +22,14 @@ public final class Policy {
 
   private final Map<String, Role> roles;
   private final Map<String, Grant> grants;
+  private final GrantIndex index;
   private final Map<String, Rights.Compiled> compiled = new ConcurrentHashMap<>();
   private final Map<Held, Rights> rights = new ConcurrentHashMap<>();
 
   Policy(Map<String, Role> roles, Map<String, Grant> grants) {
     this.roles = Collections.unmodifiableMap(new TreeMap<>(roles));
     this.grants = Collections.unmodifiableMap(new TreeMap<>(grants));
+    index = new GrantIndex(grants.values());
   }
 
   public Map<String, Role> roles() {
@@ -42,22 +43,15 @@ public final class Policy {
   /** The highest privilege level granted, or {@link #NO_ROLE}. Compiles no pattern. */
   int privilege(Principal principal, Device device) {
     int highest = NO_ROLE;
-    for (Grant grant : grants.values()) {
-      if (grant.covers(principal, device)) {
-        highest = Math.max(highest, requireNonNull(roles.get(grant.role())).privilege());
-      }
+    for (String role : index.roles(principal, device)) {
+      highest = Math.max(highest, requireNonNull(roles.get(role)).privilege());
     }
     return highest;
   }
 
   /** Null if no grant gives the principal a role on the device. */
   public @Nullable Rights rights(Principal principal, Device device) {
-    var held = new HashSet<String>();
-    for (Grant grant : grants.values()) {
-      if (grant.covers(principal, device)) {
-        held.add(grant.role());
-      }
-    }
+    Set<String> held = index.roles(principal, device);
     return held.isEmpty()
         ? null
         : rights.computeIfAbsent(new Held(held, device.platform().sendsPaths()), this::combine);

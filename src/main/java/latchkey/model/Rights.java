@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** What some roles allow together: a command is permitted if one role permits every part of it. */
 public final class Rights {
@@ -15,68 +18,50 @@ public final class Rights {
   public record Ruling(boolean permit, String role, int rule, String part) {}
 
   /**
-   * A role with its patterns ready to match, which takes time linear in the command.
+   * A role with its patterns ready to match, in one pass over a command.
    *
    * <p>A pattern that cannot be tried fails closed: its deny rule applies, and its permit rule does
-   * not. That is so when a command has used up its budget, and for a pattern that is stored though
-   * {@link #check} would now refuse it, which is empty here.
+   * not. That is so for all of them when a command has used up its budget, and for a pattern that
+   * is stored though {@link #check} would now refuse it.
+   *
+   * @param firstDeny the index of the first deny rule, or {@link PatternSet#NONE}
+   * @param firstFlawedDeny the same among the rules whose patterns cannot be tried
    */
-  record Compiled(Role role, List<Optional<CommandPattern>> patterns) {
+  record Compiled(Role role, PatternSet patterns, int firstDeny, int firstFlawedDeny) {
     static Compiled of(Role role) {
-      return of(role, _ -> {});
+      SortedMap<Integer, CommandPattern> patterns = patternsOf(role, _ -> {});
+      return new Compiled(
+          role,
+          new PatternSet(patterns),
+          firstDeny(role, _ -> true),
+          firstDeny(role, index -> !patterns.containsKey(index)));
     }
 
-    private static Compiled of(Role role, Consumer<String> onFlaw) {
-      var patterns = new ArrayList<Optional<CommandPattern>>();
-      long steps = 0;
-      for (Role.Rule rule : role.rules()) {
-        try {
-          steps += stepsOf(rule);
-          if (steps > MAX_ROLE_STEPS) {
-            throw Refused.invalid("With the rules before it, it is too large. Use smaller counts.");
-          }
-          patterns.add(Optional.of(CommandPattern.of(rule.pattern())));
-        } catch (Refused flaw) {
-          patterns.add(Optional.empty());
-          onFlaw.accept(
-              "Role %s has a bad pattern in rule %d. %s"
-                  .formatted(role.name(), patterns.size(), flaw.getMessage()));
-        }
-      }
-      return new Compiled(role, List.copyOf(patterns));
+    private static int firstDeny(Role role, IntPredicate among) {
+      return IntStream.range(0, role.rules().size())
+          .filter(index -> !role.rules().get(index).permit() && among.test(index))
+          .findFirst()
+          .orElse(PatternSet.NONE);
     }
 
-    private Ruling rule(String part, Budget budget) {
-      for (int i = 0; i < patterns.size(); i++) {
-        CommandPattern pattern = patterns.get(i).orElse(null);
-        boolean permit = role.rules().get(i).permit();
-        boolean applies = !permit;
-        if (pattern != null && budget.spend(pattern.work(part))) {
-          applies = pattern.matches(part);
-        }
-        if (applies) {
-          return new Ruling(permit, role.name(), i + 1, part);
-        }
-      }
-      return new Ruling(false, role.name(), 0, part);
-    }
-  }
-
-  /** The work that is left for one command, over all of its parts and roles. */
-  private static final class Budget {
-    private long left = MAX_COMMAND_WORK;
-
-    boolean spend(long work) {
-      boolean enough = work <= left;
-      left -= enough ? work : 0;
-      return enough;
+    private Ruling rule(String part, PatternSet.Budget budget) {
+      int match = patterns.firstMatch(part, budget);
+      int index = match == PatternSet.TOO_COSTLY ? firstDeny : Math.min(match, firstFlawedDeny);
+      return index == PatternSet.NONE
+          ? new Ruling(false, role.name(), 0, part)
+          : new Ruling(role.rules().get(index).permit(), role.name(), index + 1, part);
     }
   }
 
   /** Room for the most rules, each of the greatest length. */
   private static final int MAX_ROLE_STEPS = 1_000_000;
 
+  /** For one command, over all of its parts and roles. */
   private static final long MAX_COMMAND_WORK = 50_000_000;
+
+  /** What a role gets however much the roles before it took. */
+  private static final long MIN_ROLE_WORK = 1_000_000;
+
   private static final int MAX_REMEMBERED = 4096;
   private static final int MAX_REMEMBERED_LENGTH = 256;
 
@@ -91,7 +76,7 @@ public final class Rights {
 
   /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
   public static void check(Role role) {
-    Compiled.of(
+    patternsOf(
         role,
         flaw -> {
           throw Refused.invalid(flaw);
@@ -101,8 +86,29 @@ public final class Rights {
   /** Why some of a stored role's rules fail closed. Empty for a role that {@link #check} takes. */
   public static List<String> flaws(Role role) {
     var flaws = new ArrayList<String>();
-    Compiled.of(role, flaws::add);
+    patternsOf(role, flaws::add);
     return flaws;
+  }
+
+  /** The patterns that are safe to run, by the index of their rules. */
+  private static SortedMap<Integer, CommandPattern> patternsOf(Role role, Consumer<String> onFlaw) {
+    var patterns = new TreeMap<Integer, CommandPattern>();
+    long steps = 0;
+    for (int index = 0; index < role.rules().size(); index++) {
+      Role.Rule rule = role.rules().get(index);
+      try {
+        steps += stepsOf(rule);
+        if (steps > MAX_ROLE_STEPS) {
+          throw Refused.invalid("With the rules before it, it is too large. Use smaller counts.");
+        }
+        patterns.put(index, CommandPattern.of(rule.pattern()));
+      } catch (Refused flaw) {
+        onFlaw.accept(
+            "Role %s has a bad pattern in rule %d. %s"
+                .formatted(role.name(), index + 1, flaw.getMessage()));
+      }
+    }
+    return patterns;
   }
 
   /** How large the role's patterns can be once compiled. This compiles none. */
@@ -142,8 +148,9 @@ public final class Rights {
   public Ruling explain(String command) {
     List<String> parts = Commands.parts(command, hasPaths);
     Ruling first = null;
-    var budget = new Budget();
+    var budget = new PatternSet.Budget(MAX_COMMAND_WORK);
     for (Compiled role : roles) {
+      budget.raiseTo(MIN_ROLE_WORK);
       Ruling ruling = new Ruling(false, role.role().name(), 0, "");
       for (String part : parts) {
         ruling = role.rule(part, budget);

@@ -7,9 +7,13 @@ import com.google.re2j.Pattern;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +71,7 @@ class CommandPatternTest {
         "traceroute|PING .*"
       })
   void anOrdinaryPatternWorks(String pattern) {
-    assertThat(CommandPattern.of(pattern).matches("ping 192.0.2.1")).isTrue();
+    assertThat(firstMatch(setOf(List.of(pattern)), "ping 192.0.2.1")).isZero();
   }
 
   /** These depend on the Unicode tables of both RE2/J and the JDK. */
@@ -101,11 +105,7 @@ class CommandPatternTest {
           var random = new Random(SEED);
           int taken = 0;
           for (int i = 0; i < PATTERNS; i++) {
-            var text = new StringBuilder();
-            random
-                .ints(1 + random.nextInt(9), 0, PIECES.size())
-                .forEach(n -> text.append(PIECES.get(n)));
-            taken += checkIfTaken(text.toString()) ? 1 : 0;
+            taken += checkIfTaken(drawn(random, PIECES, 9)) ? 1 : 0;
           }
           assertThat(taken).isGreaterThan(PATTERNS / 10);
         });
@@ -129,6 +129,60 @@ class CommandPatternTest {
         });
   }
 
+  @Test
+  void manyPatternsTogetherFindTheFirstThatRe2jMatches() {
+    var random = new Random(SEED);
+    List<String> pieces =
+        List.of(".*", ".*", "a", "b", " ", "(a|b )", "\\b", "\\B", "$", "[^a]?", "\u00e9", ".{3}");
+    int matched = 0;
+    for (int round = 0; round < 100; round++) {
+      List<String> texts = Stream.generate(() -> drawn(random, pieces, 7)).limit(20).toList();
+      List<Pattern> plain =
+          texts.stream().map(text -> Pattern.compile(text, Pattern.CASE_INSENSITIVE)).toList();
+      PatternSet together = setOf(texts);
+      for (int i = 0; i < 300; i++) {
+        String command = drawn(random, List.of("a", "B", " ", "_", "\u00c9", "\ud83d\ude00"), 12);
+        int first =
+            IntStream.range(0, texts.size())
+                .filter(index -> plain.get(index).matches(command))
+                .findFirst()
+                .orElse(PatternSet.NONE);
+        assertThat(firstMatch(together, command)).as("%s on %s", texts, command).isEqualTo(first);
+        matched += first > 0 && first < PatternSet.NONE ? 1 : 0;
+      }
+    }
+    assertThat(matched).isGreaterThan(10_000);
+  }
+
+  @Test
+  void aPatternWithMoreStatesThanAreKeptStillMatches() {
+    var random = new Random(SEED);
+    PatternSet set = setOf(List.of(".*a.{20}"));
+    for (int i = 0; i < 1000; i++) {
+      String tail = drawn(random, List.of("a", "b"), 20);
+      String command = drawn(random, List.of("a", "b"), 40) + "b".repeat(21 - tail.length()) + tail;
+      assertThat(firstMatch(set, command + "a"))
+          .isEqualTo(command.charAt(command.length() - 20) == 'a' ? 0 : PatternSet.NONE);
+    }
+  }
+
+  private static String drawn(Random random, List<String> pieces, int most) {
+    return random
+        .ints(1 + random.nextInt(most), 0, pieces.size())
+        .mapToObj(pieces::get)
+        .collect(Collectors.joining());
+  }
+
+  private static PatternSet setOf(List<String> texts) {
+    var patterns = new TreeMap<Integer, CommandPattern>();
+    texts.forEach(text -> patterns.put(patterns.size(), CommandPattern.of(text)));
+    return new PatternSet(patterns);
+  }
+
+  private static int firstMatch(PatternSet set, String command) {
+    return set.firstMatch(command, new PatternSet.Budget(Long.MAX_VALUE));
+  }
+
   private static boolean checkIfTaken(String text) {
     CommandPattern pattern;
     try {
@@ -138,9 +192,10 @@ class CommandPatternTest {
     }
     Pattern plain = Pattern.compile(text, Pattern.CASE_INSENSITIVE);
     // Every program also has one step that fails and one that matches.
-    assertThat(plain.programSize() - 2L).as(text).isLessThanOrEqualTo(pattern.steps());
+    assertThat(plain.programSize() - 2L).as(text).isLessThanOrEqualTo(PatternCost.of(text).steps());
+    var alone = new PatternSet(new TreeMap<>(Map.of(0, pattern)));
     for (String command : COMMANDS) {
-      assertThat(pattern.matches(command))
+      assertThat(firstMatch(alone, command) == 0)
           .as("%s on %s", text, command)
           .isEqualTo(plain.matches(command));
     }

@@ -150,6 +150,7 @@ class RightsTest {
 
     assertThat(rights(false, costly).permits("x".repeat(100))).isTrue();
     assertThat(rights(false, costly).permits(longest)).isFalse();
+    assertThat(rights(false, costly, OPERATOR).permits(longest)).isTrue();
     assertThat(rights(false, new Role("plain", 1, rules)).permits(longest)).isTrue();
   }
 
