@@ -305,7 +305,12 @@ components:
       description: Names exactly one subject. A principal, a device and a key can be locked.
       required: [kind]
       properties:
-        kind: {type: string, enum: [revoke, lock, unlock]}
+        kind:
+          type: string
+          enum: [revoke, lock, unlock, logout]
+          description: >-
+            A logout is the only mark in its request, and names the sign-in that sends it. A job's expires that
+            sign-in's logins and bars nothing. An engineer's is saved as a revocation.
         principal: {type: string}
         device: {type: string}
         sign_in: {type: string}

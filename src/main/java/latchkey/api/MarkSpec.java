@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One mark to write. It names exactly one subject.
  *
- * @param kind {@code revoke}, {@code lock} or {@code unlock}
+ * @param kind {@code revoke}, {@code lock}, {@code unlock} or {@code logout}
  * @param lock for an unlock, the index of the lock to release; if absent, the standing ones
  */
 public record MarkSpec(

@@ -1,11 +1,17 @@
 package latchkey.cli;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -28,7 +34,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "close",
     description = {
-      "End the logins on a line, or on all lines of a user or of a device, and lift their bars.",
+      "End the logins on a line, or on the lines of a user or of a device, and lift their bars.",
+      "With only a user or only a device, lines that are in good use are left alone.",
       "First check on the device that no revoked shell is left: the next login would revive it."
     },
     footer = "%nExits 0, or 4 if a line changed meanwhile or a region did not answer.")
@@ -36,8 +43,17 @@ final class CloseCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 4;
   private static final int AT_ONCE = 16;
 
-  /** {@code changed} are the lines that were left open, because they were no longer as listed. */
-  private record Report(List<LineSpec> closed, List<LineSpec> changed, List<String> unanswered) {}
+  /**
+   * @param closed in a dry run, those that would be
+   * @param changed left open, because they were no longer as listed
+   * @param inUse left open, because they have a live login and nothing revoked
+   */
+  private record Report(
+      List<LineSpec> closed,
+      List<LineSpec> changed,
+      List<LineSpec> inUse,
+      List<String> unanswered,
+      boolean dryRun) {}
 
   @Parameters(
       index = "0",
@@ -49,10 +65,10 @@ final class CloseCommand implements Callable<Integer> {
   @Parameters(index = "1", arity = "0..1", paramLabel = "DEVICE")
   private @Nullable String device;
 
-  @Option(names = "--user", paramLabel = "NAME", description = "By itself, all this user's lines.")
+  @Option(names = "--user", paramLabel = "NAME", description = "By itself, on every device.")
   private @Nullable String userOption;
 
-  @Option(names = "--device", paramLabel = "NAME", description = "By itself, all its lines.")
+  @Option(names = "--device", paramLabel = "NAME", description = "By itself, of every user.")
   private @Nullable String deviceOption;
 
   @Option(names = "--from", paramLabel = "ADDRESS", description = "The line's remote address.")
@@ -61,8 +77,11 @@ final class CloseCommand implements Callable<Integer> {
   @Option(names = "--port", paramLabel = "PORT", description = "The line's port.")
   private @Nullable String port;
 
-  @Option(names = "--all", description = "Close every line that matches, if several do.")
+  @Option(names = "--all", description = "Close every line that matches, even one in good use.")
   private boolean all;
+
+  @Option(names = "--dry-run", description = "Show what would be closed, and close nothing.")
+  private boolean dryRun;
 
   @Option(names = "--reason", paramLabel = "TEXT", description = "For the audit log.")
   private @Nullable String reason;
@@ -81,10 +100,23 @@ final class CloseCommand implements Callable<Integer> {
     try (Connection connection = cluster.connect()) {
       Client client = connection.client();
       String credential = connection.credential();
-      var query = new LoginsQuery(name == null ? null : name.principal(), where, false, 0);
+      var query =
+          new LoginsQuery(
+              name == null || name.isAbbreviated() ? null : name.principal(), where, false, 0);
       LoginsReply found = new LoginPages(client, credential, query).readAll();
       boolean whole = userOption != null ? where == null : who == null;
-      Report report = close(client, credential, chosen(found, name, whole), found.unanswered());
+      Set<LineSpec> spared = whole && !all ? inGoodUse(found) : Set.of();
+      Map<Boolean, List<LineSpec>> bySparing =
+          chosen(found, name, whole).stream()
+              .collect(partitioningBy(it -> spared.contains(it.unseen())));
+      var report =
+          new Report(
+              new ArrayList<>(),
+              new ArrayList<>(),
+              requireNonNull(bySparing.get(true)),
+              found.unanswered(),
+              dryRun);
+      close(client, credential, requireNonNull(bySparing.get(false)), report);
       output.report(report, describe(report));
       return report.changed().isEmpty() && report.unanswered().isEmpty() ? 0 : INCOMPLETE;
     }
@@ -116,15 +148,36 @@ final class CloseCommand implements Callable<Integer> {
     return lines;
   }
 
-  /** A record of anybody's shells is closed only with its whole device. */
-  private static boolean isUnder(LoginName name, LineSpec line) {
-    return line.user().equals(name.principal())
-        && (name.number() == 0 || name.text().equals(line.loginName()));
+  /** Where a device never asks, a revoked login can share a line with a live one and not bar it. */
+  private static Set<LineSpec> inGoodUse(LoginsReply found) {
+    Set<LineSpec> lines = linesThatAre("live", found).collect(toCollection(HashSet::new));
+    linesThatAre("unstoppable", found).forEach(lines::remove);
+    return lines;
   }
 
-  private Report close(
-      Client client, String credential, List<LineSpec> lines, List<String> unanswered) {
-    var report = new Report(new ArrayList<>(), new ArrayList<>(), unanswered);
+  private static Stream<LineSpec> linesThatAre(String state, LoginsReply found) {
+    return Stream.concat(
+            found.logins().stream()
+                .filter(it -> it.state().equals(state))
+                .map(LoginsReply.Login::line),
+            found.unnamed().stream()
+                .filter(it -> it.state().equals(state))
+                .map(LoginsReply.Unnamed::line))
+        .map(LineSpec::unseen);
+  }
+
+  /** A record of anybody's shells is closed only with its whole device. */
+  private static boolean isUnder(LoginName name, LineSpec line) {
+    return name.canBeOf(line.user())
+        && (name.number() == 0
+            || name.number() == LoginName.parse(requireNonNullElse(line.loginName(), "")).number());
+  }
+
+  private void close(Client client, String credential, List<LineSpec> lines, Report report) {
+    if (dryRun) {
+      report.closed().addAll(lines);
+      return;
+    }
     for (List<LineSpec> some : lines.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
       List<CompletableFuture<LineSpec>> sent =
           some.stream()
@@ -134,7 +187,6 @@ final class CloseCommand implements Callable<Integer> {
         (isClosed(sent.get(at)) ? report.closed() : report.changed()).add(some.get(at));
       }
     }
-    return report;
   }
 
   private static boolean isClosed(CompletableFuture<LineSpec> reply) {
@@ -150,8 +202,14 @@ final class CloseCommand implements Callable<Integer> {
   }
 
   private static String describe(Report report) {
+    String closed = report.dryRun() ? "Would close the line of " : "Closed the line of ";
     return Stream.of(
-            report.closed().stream().map(it -> "Closed the line of " + LoginTable.describe(it)),
+            report.closed().stream().map(it -> closed + LoginTable.describe(it)),
+            report.inUse().stream()
+                .map(
+                    it ->
+                        "Left open, since it is in good use (--all closes it too): "
+                            + LoginTable.describe(it)),
             report.changed().stream()
                 .map(
                     it ->

@@ -60,7 +60,7 @@ final class Connection implements AutoCloseable {
   /** Signs in, and keeps the sign-in and these servers for later commands. */
   SignInReply logIn(SignInRequest request) throws IOException {
     SignInReply signIn = await(client.signIn(request));
-    SavedSignIn.of(servers, ca, signIn).save();
+    SavedSignIn.of(servers, ca, signIn, request.key() != null).save();
     return signIn;
   }
 

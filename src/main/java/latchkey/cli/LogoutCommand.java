@@ -17,16 +17,22 @@ import latchkey.client.ProblemException;
 import latchkey.model.Refusal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code latchkey logout}. */
 @Command(
-    description =
-        "Revoke your sign-in, even an expired one, with its tokens and logins, and delete it from disk.",
+    description = {
+      "End your sign-in, even an expired one, with its tokens and logins, and delete it from disk.",
+      "An engineer's logins are revoked. A job's only expire, so that its other runs go on."
+    },
     footer = {
       "",
-      "Unless the revocation is saved (exit 0), the sign-in stays on disk so that you can try again."
+      "Unless the logout is saved (exit 0), the sign-in stays on disk so that you can try again."
     })
 final class LogoutCommand implements Callable<Integer> {
+  private static final String EXPIRY_NOTE =
+      "The job's logins have expired, and no line is barred. A shell that was left open may still work beside another run's.";
+
   private static final Set<String> ALREADY_DEAD =
       Set.of(Refusal.REVOKED.code(), Refusal.LOCKED.code());
 
@@ -37,18 +43,21 @@ final class LogoutCommand implements Callable<Integer> {
   private static final Set<String> UNUSABLE =
       Set.of(Refusal.SIGN_IN_EXPIRED.code(), Refusal.BAD_SIGN_IN.code());
 
+  @Option(names = "--revoke", description = "Revoke a job's logins too, which bars their lines.")
+  private boolean revoke;
+
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     SavedSignIn saved = SavedSignIn.load().orElse(null);
     ChangeReply reply =
-        saved == null ? new ChangeReply(Outcome.SAVED, null, null, null) : revoke(saved);
+        saved == null ? new ChangeReply(Outcome.SAVED, null, null, null) : end(saved);
     if (reply.outcome() == Outcome.SAVED) {
       Files.deleteIfExists(SavedSignIn.file());
       output.report(reply, "Signed out.");
       if (reply.index() != null && !output.isJson()) {
-        output.warn(Enforcement.NAMES_NOTE);
+        output.warn(revoke ? Enforcement.NAMES_NOTE : EXPIRY_NOTE);
       }
     } else {
       output.report(reply, "Not signed out: " + reply.detail());
@@ -56,9 +65,24 @@ final class LogoutCommand implements Callable<Integer> {
     return ChangeOptions.exitCode(reply.outcome());
   }
 
-  private ChangeReply revoke(SavedSignIn saved) throws IOException {
+  private ChangeReply end(SavedSignIn saved) throws IOException {
+    if (!revoke && Boolean.TRUE.equals(saved.job())) {
+      try {
+        return send("logout", saved);
+      } catch (ProblemException e) {
+        // A cluster that has not been upgraded knows only revocations.
+        if (!e.problem().code().equals(Refusal.INVALID.code())) {
+          throw e;
+        }
+      }
+    }
+    revoke = true;
+    return send("revoke", saved);
+  }
+
+  private static ChangeReply send(String kind, SavedSignIn saved) throws IOException {
     SignInReply signIn = saved.signIn();
-    var mark = MarkSpec.of("revoke", SubjectKind.SIGN_IN, signIn.id(), "logout");
+    var mark = MarkSpec.of(kind, SubjectKind.SIGN_IN, signIn.id(), "logout");
     try (var connection = new Connection(saved.servers(), Path.of(saved.ca()), null)) {
       return Connection.await(
           connection

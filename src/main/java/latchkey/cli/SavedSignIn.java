@@ -13,14 +13,20 @@ import java.util.Optional;
 import latchkey.api.Json;
 import latchkey.api.SignInReply;
 import latchkey.config.SecretFile;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** What {@code latchkey login} leaves on disk, readable by its owner alone. */
-record SavedSignIn(int version, List<URI> servers, String ca, SignInReply signIn) {
+/**
+ * What {@code latchkey login} leaves on disk, readable by its owner alone.
+ *
+ * @param job whether it was traded for a key. Earlier releases did not say
+ */
+record SavedSignIn(
+    int version, List<URI> servers, String ca, SignInReply signIn, @Nullable Boolean job) {
   private static final int VERSION = 1;
 
-  static SavedSignIn of(List<URI> servers, Path ca, SignInReply signIn) {
-    return new SavedSignIn(VERSION, servers, ca.toAbsolutePath().toString(), signIn);
+  static SavedSignIn of(List<URI> servers, Path ca, SignInReply signIn, boolean job) {
+    return new SavedSignIn(VERSION, servers, ca.toAbsolutePath().toString(), signIn, job);
   }
 
   static Path file() {

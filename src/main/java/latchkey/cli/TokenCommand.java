@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import latchkey.api.TokenReply;
 import latchkey.lab.LabFile;
 import latchkey.model.LoginName;
+import latchkey.model.Subject;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -42,15 +43,12 @@ final class TokenCommand implements Callable<Integer> {
   }
 
   private static Optional<String> noteOnTheName(TokenReply token) {
-    LoginName name = LoginName.parse(token.user());
-    return name.number() == 0
-        ? Optional.empty()
-        : Optional.of(
-            "Log in as "
-                + name.text()
-                + ". A revoked shell may still be open there under the name "
-                + name.principal()
-                + ".");
+    if (!LoginName.isNumbered(token.user())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "Log in as %s. A revoked shell may still be open there under the name %s."
+            .formatted(token.user(), Subject.parse(Subject.Kind.TOKEN, token.id()).principal()));
   }
 
   static String firstJobKey(LabFile lab) {

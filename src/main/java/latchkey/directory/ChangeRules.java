@@ -1,5 +1,6 @@
 package latchkey.directory;
 
+import java.util.List;
 import java.util.function.LongPredicate;
 import latchkey.feed.View;
 import latchkey.model.Account;
@@ -19,6 +20,16 @@ public final class ChangeRules {
     Refusal refusal = view.marks().againstUse(by, nowMs);
     if (refusal != null) {
       throw new Refused(refusal);
+    }
+  }
+
+  /** Anyone may end their own credentials, and a sign-in that has logged out may revoke itself. */
+  static void checkMayMark(SignIn by, List<Mark> marks, View view, long nowMs) {
+    boolean onlyLoggedOut = view.marks().hasLoggedOut(by) && view.marks().revocationOf(by) == null;
+    if (!Mark.allOwnedBy(marks, by.principal())) {
+      checkAdmin(by, view, nowMs);
+    } else if (!onlyLoggedOut || !marks.equals(List.of(Mark.revoke(by.subject())))) {
+      checkLive(by, view, nowMs);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
@@ -132,9 +133,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private Object decide(Proposal proposal) {
     return switch (proposal) {
       case Proposal.WriteMarks(Proposal.Origin origin, List<Mark> marks) ->
-          change(origin, !Mark.allOwnedBy(marks, origin.by().principal()), () -> write(marks));
+          change(
+              origin, by -> ChangeRules.checkMayMark(by, marks, view(), nowMs), () -> write(marks));
       case Proposal.ApplyEdits(Proposal.Origin origin, List<Edit> edits) ->
-          change(origin, true, () -> publish(new Delta.Edited(edits)));
+          change(origin, this::checkAdmin, () -> publish(new Delta.Edited(edits)));
       case Proposal.Stage stage -> stage(stage);
       case Proposal.SwitchOn switchOn -> switchOn(switchOn);
       case Proposal.SpendCode spend ->
@@ -169,15 +171,16 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   /**
    * A retry is answered even if its sign-in has died since: the change itself may have killed it.
    */
-  private Object change(Proposal.Origin origin, boolean needsAdmin, Supplier<Object> decide) {
+  private Object change(
+      Proposal.Origin origin, Consumer<SignIn> checkRight, Supplier<Object> decide) {
     if (!changes.has(origin.id())) {
-      if (needsAdmin) {
-        ChangeRules.checkAdmin(origin.by(), view(), nowMs);
-      } else {
-        ChangeRules.checkLive(origin.by(), view(), nowMs);
-      }
+      checkRight.accept(origin.by());
     }
     return changes.once(origin.id(), origin.content(), nowMs, decide);
+  }
+
+  private void checkAdmin(SignIn by) {
+    ChangeRules.checkAdmin(by, view(), nowMs);
   }
 
   private Saved write(List<Mark> marks) {
@@ -202,7 +205,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   private Done stage(Proposal.Stage stage) {
-    ChangeRules.checkAdmin(stage.by(), view(), nowMs);
+    checkAdmin(stage.by());
     int have = view().chunksOf(stage.bulk()).size();
     if (stage.number() > have) {
       throw bulkLost();
@@ -224,7 +227,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       throw bulkLost();
     }
     try {
-      return change(switchOn.origin(), true, () -> publish(new Delta.SwitchedOn(bulk)));
+      return change(switchOn.origin(), this::checkAdmin, () -> publish(new Delta.SwitchedOn(bulk)));
     } finally {
       discard(bulk);
     }

@@ -1,9 +1,10 @@
 package latchkey.model;
 
 import java.util.List;
+import latchkey.wire.Since;
 
 /**
- * A revocation, a lock or an unlock.
+ * A revocation, a lock, an unlock or a job's logout.
  *
  * @param lock for an unlock, the index of the lock that it releases; otherwise 0. In a request to a
  *     server, 0 means whichever locks stand when the request arrives.
@@ -15,11 +16,22 @@ public record Mark(Kind kind, Subject subject, long lock) {
   public enum Kind {
     REVOKE,
     LOCK,
-    UNLOCK
+    UNLOCK,
+    /** Ends a sign-in and its unspent tokens, and expires its logins. It bars no line. */
+    @Since(3)
+    LOGOUT;
+
+    /** Whether the shells of what it hits may never run again. */
+    public boolean revokes() {
+      return this == REVOKE || this == LOCK;
+    }
   }
 
   public Mark {
-    if (kind != Kind.REVOKE && subject.kind().isCredential()) {
+    if (kind == Kind.LOGOUT && subject.kind() != Subject.Kind.SIGN_IN) {
+      throw Refused.invalid("A logout names a sign-in.");
+    }
+    if ((kind == Kind.LOCK || kind == Kind.UNLOCK) && subject.kind().isCredential()) {
       throw Refused.invalid("A sign-in or a token can be revoked, but not locked or unlocked.");
     }
     if (lock < 0 || (kind != Kind.UNLOCK && lock != 0)) {
@@ -37,5 +49,9 @@ public record Mark(Kind kind, Subject subject, long lock) {
 
   public static Mark revoke(Subject subject) {
     return new Mark(Kind.REVOKE, subject, 0);
+  }
+
+  public static Mark logOut(SignIn signIn) {
+    return new Mark(Kind.LOGOUT, signIn.subject(), 0);
   }
 }

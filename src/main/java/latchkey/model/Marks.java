@@ -28,6 +28,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   /** Starts the id of the standing that a principal has as an admin. No subject's id does. */
   private static final String AS_ADMIN = "admin:";
 
+  /** Starts the id of a logout, so that it never stands in for a revocation of its sign-in. */
+  private static final String LOGOUT = "logout:";
+
   public static Marks of(long horizon, List<Standing> standings, Fingerprints credentials) {
     var table = NONE.standings.edit();
     standings.forEach(standing -> table.put(standing.subjectId(), standing));
@@ -47,6 +50,17 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
 
   /** Why this sign-in is dead, or null if no mark hits it. */
   public @Nullable Refusal against(SignIn signIn) {
+    Refusal refusal = revocationOf(signIn);
+    return refusal == null && hasLoggedOut(signIn) ? Refusal.REVOKED : refusal;
+  }
+
+  /** Only a job's sign-in can have. */
+  public boolean hasLoggedOut(SignIn signIn) {
+    return signIn.keySerial() != 0 && credentials.indexOf(LOGOUT + signIn.subject().id()) != 0;
+  }
+
+  /** The same as {@link #against(SignIn)}, but for its own logout. */
+  public @Nullable Refusal revocationOf(SignIn signIn) {
     Refusal refusal =
         against(Subject.principal(signIn.principal()), signIn.epoch(), Refusal.LOCKED);
     if (refusal == null && signIn.keySerial() != 0) {
@@ -66,7 +80,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return refusal == null && credentials.contains(token.subject()) ? Refusal.REVOKED : refusal;
   }
 
-  /** Whether a mark in force hits this sign-in. Unlike {@link #against}, it ignores the horizon. */
+  /**
+   * Whether a mark in force revokes this sign-in. Unlike {@link #against}, it ignores the horizon.
+   */
   public boolean names(SignIn signIn) {
     return revokedAt(Subject.principal(signIn.principal())) > signIn.epoch()
         || (signIn.keySerial() != 0
@@ -99,7 +115,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   public Marks withOwnersOf(List<Mark> marks, long index) {
     List<String> owners =
         marks.stream()
-            .filter(mark -> mark.kind() != Mark.Kind.UNLOCK)
+            .filter(mark -> mark.kind().revokes())
             .map(Mark::subject)
             .filter(it -> it.kind().isCredential() || it.kind() == Subject.Kind.KEY)
             .map(it -> ownerId(it.principal(), it.device()))
@@ -113,7 +129,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     var revoked = new ArrayList<String>();
     for (Mark mark : marks) {
       if (mark.subject().kind().isCredential()) {
-        revoked.add(mark.subject().id());
+        revoked.add((mark.kind() == Mark.Kind.LOGOUT ? LOGOUT : "") + mark.subject().id());
       } else {
         String id = mark.subject().id();
         Standing old = Objects.requireNonNullElse(table.get(id), new Standing(id, 0, 0));
@@ -165,6 +181,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
               id, mark.subject().kind() == Subject.Kind.KEY ? FOR_GOOD : index, old.lockedAt());
       case LOCK -> new Standing(id, Math.max(old.revokedAt(), index), index);
       case UNLOCK -> old.lockedAt() == mark.lock() ? new Standing(id, old.revokedAt(), 0) : old;
+      case LOGOUT -> throw new IllegalArgumentException("a sign-in has no standing");
     };
   }
 

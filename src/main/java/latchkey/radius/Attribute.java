@@ -32,7 +32,6 @@ public record Attribute(int type, byte[] value) {
   public static final int STATUS_START = 1;
 
   public static final int STATUS_STOP = 2;
-  public static final int STATUS_ON = 7;
 
   static final int HEADER_BYTES = 2;
   private static final int MAX_VALUE_BYTES = 253;

@@ -4,9 +4,7 @@ import java.util.Arrays;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
-import latchkey.model.Names;
 import latchkey.model.Prefix;
-import latchkey.wire.Feature;
 
 /**
  * Who a device says is asking: its request's user, port and remote address, as they came.
@@ -17,19 +15,15 @@ import latchkey.wire.Feature;
 public record Asker(
     Device device, Prefix address, String user, String port, String remoteAddress, Line line) {
 
-  /** {@code level} is the committed one. The first has no numbered names. */
+  /** {@code name} is how {@code user} was read. */
   public static Asker of(
-      int level,
+      LoginName name,
       Device device,
       Prefix address,
       String user,
       String port,
       String remoteAddress,
       boolean overRadius) {
-    LoginName name =
-        Feature.COUNTED_SHELLS.isOnAt(level)
-            ? LoginName.parse(user)
-            : new LoginName(Names.fold(user), 0);
     String box = device.prefix().isHost() ? "" : address.toString();
     Line line =
         overRadius

@@ -20,6 +20,7 @@ import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.LoginName;
+import latchkey.model.Names;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.runtime.HealthLog;
@@ -170,6 +171,13 @@ public final class Broker {
 
   public View view() {
     return core.view();
+  }
+
+  /** Reads the user name that a device has sent. The first feature level has no numbered names. */
+  public LoginName loginName(int level, String typed) {
+    return Feature.COUNTED_SHELLS.isOnAt(level)
+        ? core.loginName(typed)
+        : new LoginName(Names.fold(typed), 0);
   }
 
   /**

@@ -26,6 +26,7 @@ import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,12 +68,13 @@ public final class Changes {
   public CompletableFuture<Saved> mark(
       String credential,
       String requestId,
-      List<Mark> marks,
+      List<Mark> asked,
       List<String> reasons,
       String source,
       Arrival arrival) {
-    Optional<SignIn> by =
-        SignIn.verify(credential, core.keyring).map(signIn -> forLogout(signIn, marks));
+    Optional<SignIn> signedIn = SignIn.verify(credential, core.keyring);
+    List<Mark> marks = signedIn.map(signIn -> asMeantBy(signIn, asked)).orElse(asked);
+    Optional<SignIn> by = signedIn.map(signIn -> forLogout(signIn, marks));
     Digest content = Digest.of(MARKS.encode(new MarkList(marks)));
     boolean unlocks = marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK);
     Stake stake = unlocks ? Stake.CHANGE : Stake.RESCUE;
@@ -86,6 +88,7 @@ public final class Changes {
               checkMarks(origin.by(), marks);
               return arrival
                   .waitFor(core.directory.checkMajority())
+                  .thenCompose(majority -> checkLevel(marks, majority))
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
                   .thenApply(named -> new Proposal.WriteMarks(origin, named));
             },
@@ -248,12 +251,35 @@ public final class Changes {
     return core.directory.propose(proposal, Saved.class);
   }
 
+  /** An engineer logs out to be rid of whatever is still open, so that is a revocation. */
+  private static List<Mark> asMeantBy(SignIn by, List<Mark> marks) {
+    return by.keySerial() == 0 && marks.equals(List.of(Mark.logOut(by)))
+        ? List.of(Mark.revoke(by.subject()))
+        : marks;
+  }
+
+  private CompletableFuture<?> checkLevel(List<Mark> marks, Majority majority) {
+    if (marks.getFirst().kind() != Mark.Kind.LOGOUT
+        || Feature.JOB_LOGOUT.isOnAt(core.mirror.level())) {
+      return completedFuture(Done.DONE);
+    }
+    return viewAt(majority)
+        .thenAccept(
+            view -> {
+              if (!Feature.JOB_LOGOUT.isOnAt(view.level())) {
+                throw Refused.invalid(
+                    "The cluster takes a logout once an admin has run: latchkey upgrade. Until then, revoke the sign-in.");
+              }
+            });
+  }
+
   /**
-   * A sign-in's logins outlive it, so it may revoke itself however old it is. For that one mark,
-   * and for nothing else, neither its expiry nor the horizon counts against it.
+   * A sign-in's logins outlive it, so it may end itself however old it is. For that one mark, and
+   * for nothing else, neither its expiry nor the horizon counts against it.
    */
   private SignIn forLogout(SignIn by, List<Mark> marks) {
-    if (!marks.equals(List.of(Mark.revoke(by.subject())))) {
+    if (!marks.equals(List.of(Mark.revoke(by.subject())))
+        && !marks.equals(List.of(Mark.logOut(by)))) {
       return by;
     }
     long epoch = Math.max(by.epoch(), core.view().marks().horizon());
@@ -263,6 +289,11 @@ public final class Changes {
   private void checkMarks(SignIn by, List<Mark> marks) {
     if (marks.isEmpty() || marks.size() > Mark.MAX_PER_CHANGE) {
       throw Refused.invalid("A request holds 1 to " + Mark.MAX_PER_CHANGE + " marks.");
+    }
+    if (marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.LOGOUT)
+        && !marks.equals(List.of(Mark.logOut(by)))) {
+      throw Refused.invalid(
+          "A logout is the only mark in its request, and names the sign-in that sends it.");
     }
     if (marks.stream().filter(Changes::namesNoLock).count() > MAX_UNLOCK_LOOKUPS) {
       throw Refused.invalid(

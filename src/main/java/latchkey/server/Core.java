@@ -14,10 +14,12 @@ import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.model.Abbreviations;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.LoginName;
+import latchkey.model.Platform;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
@@ -49,6 +51,8 @@ final class Core {
   final DirectoryClient directory;
   final StoreClient witness;
   final Map<Layout.Shard, StoreClient> shards = new LinkedHashMap<>();
+
+  private final Abbreviations abbreviations = new Abbreviations();
 
   /** Rechecked whenever the mirror moves. */
   final Gate progress;
@@ -89,7 +93,16 @@ final class Core {
 
   /** A known principal's name, or nothing: the rest may be a secret, typed at the wrong prompt. */
   String loggable(String user) {
-    return view().estate().accounts().get(LoginName.parse(user).principal()) == null ? "" : user;
+    return view().estate().accounts().get(loginName(user).principal()) == null ? "" : user;
+  }
+
+  LoginName loginName(String typed) {
+    return abbreviations.read(typed, view().estate());
+  }
+
+  /** As a mint spells it for this device. */
+  String spell(LoginName name, Platform platform) {
+    return name.textOn(platform, mirror.level());
   }
 
   StoreClient homeOf(Device device) {

@@ -91,7 +91,7 @@ public final class Mints {
       return new MintedToken(
           requireNonNull(token),
           subject.id(),
-          new LoginName(signIn.principal(), issued.number()).text(),
+          core.spell(new LoginName(signIn.principal(), issued.number()), device.platform()),
           issued.expiresAtMs());
     }
   }

@@ -102,7 +102,7 @@ public final class Roster {
         "user",
         line.user(),
         "login_name",
-        line.number() == 0 ? "" : line.loginName().text(),
+        line.number() == 0 ? "" : core.spell(line.loginName(), closing.place().platform()),
         "port",
         line.devicePort(),
         "remote_address",

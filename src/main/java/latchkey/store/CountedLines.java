@@ -77,22 +77,22 @@ final class CountedLines implements Lines {
   public Object apply(StoreCommand.FromServer command, long nowMs) {
     switch (command) {
       case StoreCommand.Inspect(Line line) -> {
-        requireNumberRead(line);
+        requireNumberRead(line, mirror.level());
         return summary(line, nowMs);
       }
       case StoreCommand.Exec(Line line, Prefix address, long permit) -> {
-        requireNumberRead(line);
+        requireNumberRead(line, mirror.level());
         requireAt(line.device(), address);
         return summaryOf(shells.exec(line, permit, nowMs), nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
-        requireNumberRead(line);
+        requireNumberRead(line, mirror.level());
         requireAt(line.device(), stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : Digest.of(line + task).high();
         shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
       }
       case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
-        requireNumberRead(stop.line());
+        requireNumberRead(stop.line(), mirror.level());
         requireAt(stop.line().device(), stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : stop.record().high();
         long elapsedMs = timed ? stop.elapsedMs() : Report.UNTIMED;
@@ -152,8 +152,8 @@ final class CountedLines implements Lines {
   }
 
   /** A server that has yet to learn of this feature level takes a numbered name for a user's. */
-  static void requireNumberRead(Line line) {
-    if (line.number() == 0 && LoginName.isNumbered(line.user())) {
+  static void requireNumberRead(Line line, int level) {
+    if (line.number() == 0 && LoginName.isNumberedAt(level, line.user())) {
       throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the upgrade. Try again.");
     }
   }
@@ -192,7 +192,7 @@ final class CountedLines implements Lines {
             named.token(),
             0,
             named.openedAtMs(),
-            named.expiresAtMs(),
+            named.rightsUntilMs(),
             false,
             row.line().isOverRadius() ? LineState.taskOf(named, state.count()) : "",
             "");

@@ -33,7 +33,7 @@ final class LinesMigration {
       logins =
           logins.with(
               new LineLogins.Named(
-                  login.token(), login.openedAtMs(), login.expiresAtMs(), revoked));
+                  login.token(), login.openedAtMs(), login.expiresAtMs(), revoked, false));
       expiresAtMs = Math.max(expiresAtMs, login.expiresAtMs());
       count = login.stopped() ? count : count.with(shellOf(login, nowMs));
     }

@@ -144,7 +144,7 @@ final class Tokens {
           Refusal.UNKNOWN_TOKEN, token == null ? "" : token.minted().subject().id());
     }
     if (Feature.COUNTED_SHELLS.isOnAt(mirror.level())) {
-      CountedLines.requireNumberRead(redeem.line());
+      CountedLines.requireNumberRead(redeem.line(), mirror.level());
     }
     if (!isFor(token.minted(), redeem)) {
       return refuseMisuse(token, redeem, nowMs);

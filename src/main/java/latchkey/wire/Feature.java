@@ -23,6 +23,15 @@ public enum Feature {
   /** Store members hold copies of the audit log, and closed files are compressed. */
   AUDIT_COPIES(2),
 
+  /** A job's logout expires its logins, and bars nothing. */
+  JOB_LOGOUT(3),
+
+  /** A numbered name is spelt so that its device takes it. */
+  NAMES_THAT_FIT(3),
+
+  /** A guess empties no line on a port of its own, and is not made beside a forgotten shell. */
+  CAUTIOUS_GUESSES(3),
+
   /** Members say how long their work takes. */
   MEMBER_TIMES(2);
 

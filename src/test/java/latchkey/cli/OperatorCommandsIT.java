@@ -94,6 +94,24 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void closingAUsersLinesSparesThoseInGoodUse() throws Exception {
+    LabFile.Device good = fleet.device("west-eos-0");
+    assertThat(fleet.logIn("job-11", fleet.device("west-nxos-0"), "0")).isEqualTo("yes");
+    run(0, "revoke job-11");
+    assertThat(fleet.logIn("job-11", good, "0")).isEqualTo("yes");
+
+    assertThat(run(0, "logins close --user job-11 --dry-run"))
+        .contains("Would close the line of job-11 on west-nxos-0");
+    assertThat(run(0, "logins close --user job-11"))
+        .contains("Closed the line of job-11 on west-nxos-0")
+        .containsPattern("Left open.*job-11 on west-eos-0");
+
+    assertThat(run(0, "logins --user job-11")).contains("west-eos-0").doesNotContain("nxos");
+    run(0, "logins close --user job-11 --all");
+    assertThat(json("logins --user job-11").get("logins")).isEmpty();
+  }
+
+  @Test
   void aRevocationListsWhatItCannotStop() throws Exception {
     fleet.logIn("job-3", fleet.device("east-junos-0"), "");
     fleet.logIn("job-3", fleet.device("east-ios-0"), "tty9");

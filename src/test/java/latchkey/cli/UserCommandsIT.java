@@ -83,6 +83,14 @@ class UserCommandsIT {
   }
 
   @Test
+  void aJobsLogoutRevokesOnlyIfItIsToldTo() throws Exception {
+    run(0, "login job-7 --lab LAB");
+    assertThat(run(0, "logout").err()).contains("no line is barred");
+    run(0, "login job-7 --lab LAB");
+    assertThat(run(0, "logout --revoke").err()).contains("keeps its login name out of use");
+  }
+
+  @Test
   void aLogoutThatRevokesNothingSaysSo() throws Exception {
     String id = run(0, "login job-7 --lab LAB --json").json().get("id").asString();
     Path saved = home.resolve("sign-in.json");

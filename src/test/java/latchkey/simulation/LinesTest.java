@@ -231,9 +231,62 @@ class LinesTest {
     assertThat(west.revoke(revoked)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
 
-    assertThat(delayed.redeem()).isIn(ACCEPTED, BARRED);
+    assertThat(delayed.redeem()).isEqualTo(BARRED);
 
-    assertThat(revoked.run("show version")).isIn(REVOKED, BARRED);
+    assertThat(revoked.run("show version")).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void norDoesItAfterAStopRecordThatMayBeAnothers(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var delayed = west.connect(alice, ROUTER, "tty-a");
+    var revoked = west.connect(alice, ROUTER, "tty-a");
+    assertThat(revoked.redeem()).isEqualTo(ACCEPTED);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    assertThat(revoked.strayStop("task_id=76", "service=shell")).isEqualTo(DONE);
+
+    assertThat(delayed.redeem()).isEqualTo(BARRED);
+
+    assertThat(revoked.run("show version")).isEqualTo(REVOKED);
+    assertThat(west.open(west.connect(alice, ROUTER, "tty-a")).run("show version"))
+        .isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void theStopOfAShellThatWasDroppedFromItsPortDoesNotEndTheNext(long seed) {
+    var world =
+        World.threeRegions(
+            seed,
+            Map.of("login_lifetime", "8s", "token_lifetime", "10s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(ROUTER).setHabits(new Habits(true, true, false, true, true));
+    var dropped = west.open(west.connect(alice, ROUTER, "tty-a"));
+    west.logIn(BOB, ROUTER);
+    world.runFor(ofSeconds(15));
+    var next = west.connect(alice, ROUTER, "tty-a");
+    assertThat(next.redeem()).isEqualTo(ACCEPTED);
+
+    assertThat(dropped.strayStop("task_id=" + dropped.task(), "service=shell")).isEqualTo(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void everySpellingOfANumberedNameIsTheSameLine(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var usual = west.open(west.connectAs("alice+1", alice, SWITCH));
+    var forLinux = west.open(west.connectAs("_alice.1", alice, SWITCH));
+    assertThat(forLinux.run("show version")).isEqualTo(PERMITTED);
+
+    assertThat(west.revoke(usual)).isEqualTo(SAVED);
+
+    assertThat(usual.run("show version")).isEqualTo(BARRED);
+    assertThat(forLinux.run("show version")).isEqualTo(BARRED);
   }
 
   @InWorlds

@@ -2,23 +2,29 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.DONE;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
 import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Holder;
 import latchkey.simulation.world.World;
+import latchkey.store.shells.LineLogins;
 
-/** An expired sign-in can revoke itself, and can do nothing else. */
+/** An engineer's logout revokes and a job's expires. An expired sign-in can do nothing else. */
 class LogoutTest {
   /** With these settings a mark is dropped within three minutes. */
   static final Map<String, String> NEAR_HORIZON =
@@ -50,6 +56,63 @@ class LogoutTest {
     world.runFor(ofSeconds(2));
     assertThat(shell.run("show version")).isEqualTo(REVOKED);
     assertThat(alice.logOut()).as("it cannot fill the log").isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aJobsLogoutEndsItsSignInItsTokensAndItsLoginsAndBarsNothing(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var run = new Holder(west.server(), west.signIn(BACKUP));
+    var shells = List.of(west.logIn(run.signedIn(), ROUTER), west.logIn(run.signedIn(), SWITCH));
+    var unspent = west.connect(run.signedIn(), SWITCH);
+
+    assertThat(run.logOut()).isEqualTo(SAVED);
+
+    assertThat(west.tryMint(run.signedIn(), SWITCH)).isEqualTo(REVOKED);
+    assertThat(unspent.redeem()).isEqualTo(REVOKED);
+    assertThat(shells).allSatisfy(it -> assertThat(it.run("show version")).isEqualTo(NO_LOGIN));
+    assertThat(run.logOut()).as("it cannot fill the log").isEqualTo(REVOKED);
+    var next = west.logIn(BACKUP, SWITCH);
+    assertThat(next.name()).isEqualTo(BACKUP);
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+    assertThat(next.stop()).isEqualTo(DONE);
+    assertThat(shells.getLast().run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void anotherRunsShellOutlastsAnyNumberOfLogoutsAndThenItsOwnEndsIt(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var longRun = new Holder(west.server(), west.signIn(BACKUP));
+    var lasting = west.logIn(longRun.signedIn(), SWITCH);
+
+    for (int runs = 0; runs < 3; runs++) {
+      var run = new Holder(west.server(), west.signIn(BACKUP));
+      for (int logins = 0; logins < LineLogins.MAX_NAMED / 2; logins++) {
+        assertThat(west.logIn(run.signedIn(), SWITCH).stop()).isEqualTo(DONE);
+      }
+      assertThat(run.logOut()).isEqualTo(SAVED);
+      assertThat(lasting.run("show version")).isEqualTo(PERMITTED);
+    }
+
+    assertThat(longRun.logOut()).isEqualTo(SAVED);
+    assertThat(lasting.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void aJobsLogoutAbsorbsNoRevocationOfItsSignIn(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var run = new Holder(west.server(), west.signIn(BACKUP));
+    var stolen = west.logIn(run.signedIn(), SWITCH);
+    assertThat(run.logOut()).isEqualTo(SAVED);
+    Mark another = Mark.revoke(new Subject(Subject.Kind.SIGN_IN, BACKUP, "", 7));
+    assertThat(run.send(another)).isEqualTo(REVOKED);
+
+    assertThat(run.send(Mark.revoke(run.signedIn().signIn().subject()))).isEqualTo(SAVED);
+
+    assertThat(west.logIn(BACKUP, SWITCH).name()).isEqualTo(BACKUP + "+1");
+    assertThat(stolen.run("show version")).isEqualTo(REVOKED);
   }
 
   /** Its shells may still be open, and only a mark bars their lines. */

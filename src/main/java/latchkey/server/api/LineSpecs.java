@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.api.LineSpec;
+import latchkey.feed.View;
 import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -27,14 +28,14 @@ final class LineSpecs {
   private LineSpecs() {}
 
   /** A listing of the first feature level has seen nothing, and has the time 0. */
-  static LineSpec of(Line line, Scope scope, Seen seen) {
+  static LineSpec of(Line line, Scope scope, Seen seen, View view) {
     return new LineSpec(
         line.device(),
         scope == Scope.DEVICE ? LineSpec.ANY_USER : line.user(),
         scope != Scope.LINE ? LineSpec.ANY_PROTOCOL : line.isOverRadius() ? "radius" : "tacacs",
         orAbsent(line.remoteAddress()),
         orAbsent(line.devicePort()),
-        line.number() == 0 ? null : line.loginName().text(),
+        line.number() == 0 ? null : spelt(line, view),
         orAbsent(line.box()),
         seen.atMs() == 0
             ? null
@@ -76,13 +77,19 @@ final class LineSpecs {
     return text.isEmpty() ? null : text;
   }
 
+  private static String spelt(Line line, View view) {
+    Place place = view.estate().lastPlaceOf(line.device());
+    LoginName name = line.loginName();
+    return place == null ? name.text() : name.textOn(place.platform(), view.level());
+  }
+
   private static LoginName nameOf(LineSpec spec) {
     String principal = Names.principal(spec.user());
     LoginName name = LoginName.parse(requireNonNullElse(spec.loginName(), principal));
-    if (!name.principal().equals(principal)) {
+    if (!name.canBeOf(principal)) {
       throw Refused.invalid("'login_name' is the user's name with a number, as in alice+1.");
     }
-    return name;
+    return new LoginName(principal, name.number());
   }
 
   private static Seen seenOf(String text) {

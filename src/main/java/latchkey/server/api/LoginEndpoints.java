@@ -63,7 +63,7 @@ record LoginEndpoints(Broker broker) {
     return broker
         .roster()
         .list(credential, query, index, text(given, "after", ""), (int) limit, call.source())
-        .thenApplyAsync(page -> Bodies.reply(new LoginPicture(broker.view().estate()).of(page)));
+        .thenApplyAsync(page -> Bodies.reply(new LoginPicture(broker.view()).of(page)));
   }
 
   private CompletableFuture<Reply> close(Call call) {
@@ -75,7 +75,8 @@ record LoginEndpoints(Broker broker) {
     return broker
         .roster()
         .close(call.bearer(), closing, Bodies.arrival(call, broker), call.source())
-        .thenApplyAsync(_ -> Bodies.reply(LineSpecs.of(closing.line(), closing.scope(), seen)));
+        .thenApplyAsync(
+            _ -> Bodies.reply(LineSpecs.of(closing.line(), closing.scope(), seen, broker.view())));
   }
 
   private static String text(Map<String, List<String>> given, String name, String otherwise) {

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import latchkey.api.LoginsReply;
+import latchkey.feed.View;
 import latchkey.model.Device;
-import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Refusal;
@@ -20,7 +20,7 @@ import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 
 /** Puts the shards' logins into the API's words. */
-record LoginPicture(Estate estate) {
+record LoginPicture(View view) {
   LoginsReply of(Roster.Page page) {
     var logins = new ArrayList<LoginsReply.Login>();
     var unnamed = new ArrayList<LoginsReply.Unnamed>();
@@ -40,9 +40,9 @@ record LoginPicture(Estate estate) {
         unnamed);
   }
 
-  private static LoginsReply.Unnamed of(UnnamedRow row, String region) {
+  private LoginsReply.Unnamed of(UnnamedRow row, String region) {
     return new LoginsReply.Unnamed(
-        LineSpecs.of(row.line(), row.scope(), row.seen()),
+        LineSpecs.of(row.line(), row.scope(), row.seen(), view),
         region,
         !row.revoked() ? "open" : row.unasked() ? "unstoppable" : "barred",
         row.shells() == 0 ? null : row.shells());
@@ -51,9 +51,9 @@ record LoginPicture(Estate estate) {
   private LoginsReply.Login of(LoginPage.Listed listed, String region) {
     Login login = listed.login();
     SignIn signIn = login.token().signIn();
-    Device device = estate.devices().get(login.line().device());
+    Device device = view.estate().devices().get(login.line().device());
     return new LoginsReply.Login(
-        LineSpecs.of(login.line(), Scope.LINE, listed.seen()),
+        LineSpecs.of(login.line(), Scope.LINE, listed.seen(), view),
         region,
         state(listed),
         Instant.ofEpochMilli(login.openedAtMs()).toString(),

@@ -86,14 +86,13 @@ record Activity(
         "");
   }
 
+  /** Accounting-On is no restart (RFC 2866 §5.1): Junos sends it at a commit, with shells open. */
   static Activity of(Packet record) {
     long status = record.integer(Attribute.ACCT_STATUS_TYPE).orElse(0);
     Kind kind =
         status == Attribute.STATUS_START
             ? Kind.START
-            : status == Attribute.STATUS_STOP
-                ? Kind.STOP
-                : status == Attribute.STATUS_ON ? Kind.RESTART : Kind.OTHER;
+            : status == Attribute.STATUS_STOP ? Kind.STOP : Kind.OTHER;
     String session = record.text(Attribute.ACCT_SESSION_ID);
     String task = RadiusSession.task(record.text(Attribute.CLASS), session);
     var details = new ArrayList<>(List.of("status_type=" + status, "session_id=" + session));

@@ -39,7 +39,14 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   }
 
   Asker asker(String user, String port, String remoteAddress, boolean overRadius) {
-    return Asker.of(broker.view().level(), device, address, user, port, remoteAddress, overRadius);
+    return Asker.of(
+        broker.loginName(broker.view().level(), user),
+        device,
+        address,
+        user,
+        port,
+        remoteAddress,
+        overRadius);
   }
 
   /** Makes a request once this server knows how to read the user's name. */
@@ -55,12 +62,14 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   }
 
   /** What the user is told, which for a bar includes the way past it. */
-  static String explain(Refusal refusal, Asker asker, Redemption redemption) {
+  String explain(Refusal refusal, Asker asker, Redemption redemption) {
     if (refusal != Refusal.BARRED || redemption.freeNumber() == asker.line().number()) {
       return refusal.message();
     }
     var free = new LoginName(asker.line().user(), redemption.freeNumber());
-    return refusal.message() + " Log in as " + free.text();
+    return refusal.message()
+        + " Log in as "
+        + free.textOn(device.platform(), broker.view().level());
   }
 
   /** Completes once the record is kept and, if it counts shells, the device's shard has it. */

@@ -171,7 +171,8 @@ public final class Disconnector implements AutoCloseable {
     Line line = login.line();
     var to = new InetSocketAddress(device.prefix().firstAddress(), device.disconnectPort());
     Exchange.Result result =
-        new Exchange(from, to, broker.secretsOf(device), WAITS).disconnect(line, session);
+        new Exchange(from, to, broker.secretsOf(device), WAITS)
+            .disconnect(line, line.loginName().spellingsOn(device.platform()), session);
     broker
         .audit()
         .record(

@@ -52,22 +52,32 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
   /**
    * A device need not say why it refuses, so each refusal is followed by a request that says less.
    *
+   * @param users the spellings of the name that the shell may be open under
    * @param sessionId the shell's Acct-Session-Id, or empty
    */
-  Result disconnect(Line line, String sessionId) {
+  Result disconnect(Line line, List<String> users, String sessionId) {
     if (line.devicePort().indexOf('\uFFFD') >= 0) {
       return new Result("unsupported", "the port's name was not UTF-8, and cannot be repeated");
     }
-    Result result = ask(line, sessionId);
-    return result.outcome().equals(Result.NAK) && !sessionId.isEmpty() ? ask(line, "") : result;
+    Result result = ask(line, users, sessionId);
+    return result.outcome().equals(Result.NAK) && !sessionId.isEmpty()
+        ? ask(line, users, "")
+        : result;
+  }
+
+  private Result ask(Line line, List<String> users, String sessionId) {
+    Result result = ask(line, users.getFirst(), sessionId);
+    return result.outcome().equals(Result.NAK) && users.size() > 1
+        ? ask(line, users.subList(1, users.size()), sessionId)
+        : result;
   }
 
   /** Names the device by its address (§3) and then not: behind NAT it knows itself by another. */
-  private Result ask(Line line, String sessionId) {
-    List<Attribute> named = identify(line, sessionId);
+  private Result ask(Line line, String user, String sessionId) {
+    List<Attribute> named = identify(line, user, sessionId);
     named.add(Attribute.nasAddress(to.getAddress()));
     Result result = send(named);
-    return result.outcome().equals(Result.NAK) ? send(identify(line, sessionId)) : result;
+    return result.outcome().equals(Result.NAK) ? send(identify(line, user, sessionId)) : result;
   }
 
   /** During a rotation the device may hold either secret, so each copy goes out under both. */
@@ -100,9 +110,8 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
   }
 
   /** Only what the login itself said: one attribute that does not match fails all (§3). */
-  private static List<Attribute> identify(Line line, String sessionId) {
-    var attributes =
-        new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, line.loginName().text())));
+  private static List<Attribute> identify(Line line, String user, String sessionId) {
+    var attributes = new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, user)));
     String port = line.devicePort();
     if (port.matches("0|[1-9][0-9]{0,9}") && Long.parseLong(port) >>> Integer.SIZE == 0) {
       attributes.add(Attribute.integer(Attribute.NAS_PORT, Integer.parseUnsignedInt(port)));

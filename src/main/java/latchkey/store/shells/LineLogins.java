@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
+import latchkey.wire.Since;
 
 /**
  * Every login that may have a shell on a line: all since the line was last empty, because one login
@@ -13,23 +14,50 @@ import latchkey.model.SignIn;
  * @param signIns those of the logins that are no longer named
  * @param anyToken there may be a login of any other credential of the principal's
  * @param unnamedRevoked a mark may have hit a login that is not named
+ * @param unnamedUntilMs no login that is not named has rights after this. It is 0 until one of them
+ *     is known to have logged out
  */
 public record LineLogins(
-    List<Named> named, List<SignIn> signIns, boolean anyToken, boolean unnamedRevoked) {
+    List<Named> named,
+    List<SignIn> signIns,
+    boolean anyToken,
+    boolean unnamedRevoked,
+    @Since(3) long unnamedUntilMs) {
 
   /** One login. Once revoked it stays so, even after its mark is pruned. */
-  public record Named(Minted token, long openedAtMs, long expiresAtMs, boolean revoked) {
+  public record Named(
+      Minted token,
+      long openedAtMs,
+      long expiresAtMs,
+      boolean revoked,
+      @Since(3) boolean loggedOut) {
+    /** A logout is taken to have ended them as soon as they began. */
+    public long rightsUntilMs() {
+      return loggedOut ? openedAtMs : expiresAtMs;
+    }
+
     Named asRevoked() {
-      return new Named(token, openedAtMs, expiresAtMs, true);
+      return new Named(token, openedAtMs, expiresAtMs, true, loggedOut);
+    }
+
+    private Named after(NewMarks marks) {
+      boolean hit = revoked || marks.hit(token);
+      boolean out = loggedOut || marks.logOut(token.signIn());
+      return hit == revoked && out == loggedOut
+          ? this
+          : new Named(token, openedAtMs, expiresAtMs, hit, out);
     }
   }
 
-  public static final LineLogins NONE = new LineLogins(List.of(), List.of(), false, false);
+  public static final LineLogins NONE = new LineLogins(List.of(), List.of(), false, false, 0);
   public static final int MAX_NAMED = 256;
   private static final int MAX_SIGN_INS = 64;
 
   /** Once some logins are unnamed, more names would make a mark hardly any more exact. */
   private static final int MAX_NAMED_BESIDE_UNNAMED = 64;
+
+  /** A time that has passed, and is not the 0 that stands for an unknown one. */
+  private static final long LONG_AGO_MS = 1;
 
   public boolean anyRevoked() {
     return unnamedRevoked || Lists.indexOf(named, Named::revoked) != Lists.NOWHERE;
@@ -43,8 +71,27 @@ public record LineLogins(
     return anyToken || unnamedRevoked || !signIns.isEmpty();
   }
 
+  /**
+   * When the rights end of a shell that was given this expiry. It may be the shell of any login up
+   * to the one with that expiry, so it keeps the rights of the last of them that has not logged
+   * out.
+   */
+  long rightsWithin(long expiryMs) {
+    if (unnamedUntilMs == 0 && Lists.indexOf(named, Named::loggedOut) == Lists.NOWHERE) {
+      return expiryMs;
+    }
+    long untilMs = Math.min(expiryMs, lastUnnamedRightsMs());
+    for (Named login : named) {
+      if (!login.loggedOut() && login.expiresAtMs() <= expiryMs) {
+        untilMs = Math.max(untilMs, login.expiresAtMs());
+      }
+    }
+    return untilMs;
+  }
+
   public LineLogins with(Named login) {
-    var more = new LineLogins(Lists.plus(named, login), signIns, anyToken, unnamedRevoked);
+    var more =
+        new LineLogins(Lists.plus(named, login), signIns, anyToken, unnamedRevoked, unnamedUntilMs);
     if (named.size() < (signIns.isEmpty() && !anyToken ? MAX_NAMED : MAX_NAMED_BESIDE_UNNAMED)) {
       return more;
     }
@@ -52,26 +99,24 @@ public record LineLogins(
   }
 
   public LineLogins withAnyToken() {
-    return new LineLogins(named, List.of(), true, unnamedRevoked);
+    return new LineLogins(named, List.of(), true, unnamedRevoked, unnamedUntilMs);
   }
 
   public LineLogins withUnnamedRevoked() {
-    return new LineLogins(named, List.of(), anyToken, true);
+    return new LineLogins(named, List.of(), anyToken, true, unnamedUntilMs);
   }
 
   /** This very object if the marks change nothing. */
   LineLogins after(NewMarks marks) {
-    List<Named> checked = named;
-    if (Lists.indexOf(named, login -> isNewlyHit(login, marks)) != Lists.NOWHERE) {
-      checked = named.stream().map(it -> isNewlyHit(it, marks) ? it.asRevoked() : it).toList();
-    }
+    List<Named> checked = named.stream().map(login -> login.after(marks)).toList();
     boolean revoked =
         unnamedRevoked
             || (anyToken && marks.mayHitAnyToken())
             || signIns.stream().anyMatch(marks::mayHitATokenOf);
-    return checked.equals(named) && revoked == unnamedRevoked
-        ? this
-        : new LineLogins(checked, signIns, anyToken, revoked);
+    boolean allOut = !signIns.isEmpty() && signIns.stream().allMatch(marks::logOut);
+    var after =
+        new LineLogins(checked, signIns, anyToken, revoked, allOut ? LONG_AGO_MS : unnamedUntilMs);
+    return after.equals(this) ? this : after;
   }
 
   LineLogins unnamingExpired(long beforeMs) {
@@ -84,19 +129,35 @@ public record LineLogins(
     List<SignIn> known = signIns;
     boolean any = anyToken;
     boolean revoked = unnamedRevoked;
+    boolean anyOut = unnamedUntilMs != 0;
+    long untilMs = lastUnnamedRightsMs();
     for (Named login : named.subList(0, count)) {
+      anyOut |= login.loggedOut();
+      untilMs = Math.max(untilMs, login.rightsUntilMs());
       revoked |= login.revoked();
       if (!any && !known.contains(login.token().signIn())) {
         any = known.size() >= MAX_SIGN_INS;
         known = any ? List.of() : Lists.plus(known, login.token().signIn());
       }
     }
-    return new LineLogins(List.copyOf(named.subList(count, named.size())), known, any, revoked);
+    return new LineLogins(
+        List.copyOf(named.subList(count, named.size())), known, any, revoked, anyOut ? untilMs : 0);
+  }
+
+  /** A login loses its name before its expiry only on a line that is too full, oldest first. */
+  private long lastUnnamedRightsMs() {
+    if (unnamedUntilMs != 0) {
+      return unnamedUntilMs;
+    }
+    return hasUnnamed() && named.size() >= MAX_NAMED_BESIDE_UNNAMED
+        ? named.getFirst().expiresAtMs()
+        : LONG_AGO_MS;
   }
 
   /** For logins that are proven to have no shell. */
   LineLogins without(Predicate<Named> ended) {
-    return new LineLogins(Lists.keeping(named, ended.negate()), signIns, anyToken, unnamedRevoked);
+    return new LineLogins(
+        Lists.keeping(named, ended.negate()), signIns, anyToken, unnamedRevoked, unnamedUntilMs);
   }
 
   /** With the other's logins too, all as revoked. */
@@ -108,9 +169,5 @@ public record LineLogins(
       }
     }
     return all;
-  }
-
-  private static boolean isNewlyHit(Named login, NewMarks marks) {
-    return !login.revoked() && marks.hit(login.token());
   }
 }

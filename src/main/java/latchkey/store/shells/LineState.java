@@ -46,7 +46,7 @@ public record LineState(
 
   /** When the last shell's rights end, or may. */
   public long untilMs() {
-    return count.blurred() ? expiresAtMs : count.untilMs();
+    return logins.rightsWithin(count.blurred() ? expiresAtMs : count.untilMs());
   }
 
   /** Where devices never ask about commands, a bar would stop nothing but good logins. */
@@ -71,7 +71,7 @@ public record LineState(
     long untilMs = nowMs + opening.lifetimeMs();
     LineState before = isReplacedBy(kind, opening.mint()) ? closed(nowMs) : this;
     return new LineState(
-        before.logins.with(new LineLogins.Named(opening.token(), nowMs, untilMs, false)),
+        before.logins.with(new LineLogins.Named(opening.token(), nowMs, untilMs, false, false)),
         before.count.tidied(nowMs).with(Shell.opened(opening.token().serial(), nowMs, untilMs)),
         Math.max(before.expiresAtMs, untilMs),
         opening.lastMint(),
@@ -84,24 +84,29 @@ public record LineState(
   }
 
   /** A shell that starts where none is counted is that of some login which was forgotten. */
-  public LineState start(LineKind kind, Report start) {
-    LineState after = counted(count.start(start, expiresAtMs), start.arrivedAtMs());
+  public LineState start(LineKind kind, Report start, int level) {
+    LineState after = counted(count.start(start, expiresAtMs, level), start.arrivedAtMs());
     if (hasShells() || !after.hasShells()) {
       return after;
     }
     return kind == LineKind.OWN_PORT ? this : after.with(LineLogins.NONE.withAnyToken());
   }
 
-  public LineState stop(LineKind kind, Report stop) {
-    ShellCount left = count.stop(stop, expiresAtMs, kind == LineKind.SHARED && logins.anyToken());
+  public LineState stop(LineKind kind, Report stop, Guess guess) {
+    boolean besideUnknown =
+        guess == Guess.NOTHING || (kind == LineKind.SHARED && logins.anyToken());
+    ShellCount left = count.stop(stop, expiresAtMs, besideUnknown);
     LineState after = counted(left, stop.arrivedAtMs());
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
       after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));
     }
-    // A guess may end a line only where no later login could revive a shell that it missed.
-    boolean mayGuess =
-        kind == LineKind.UNASKED || (kind == LineKind.OWN_PORT && logins.named().size() == 1);
-    return mayGuess && after.count.isAllProbablyStopped()
+    // A device that never asks has no bar for a wrong guess to lift.
+    boolean mayEmpty =
+        kind == LineKind.UNASKED
+            || (guess == Guess.EMPTIES_A_PORT
+                && kind == LineKind.OWN_PORT
+                && logins.named().size() == 1);
+    return mayEmpty && after.count.isAllProbablyStopped()
         ? after.closed(stop.arrivedAtMs())
         : after;
   }

@@ -19,6 +19,11 @@ public record MarksSince(Marks marks, long index, String principal, String devic
   }
 
   @Override
+  public boolean logOut(SignIn signIn) {
+    return marks.hasLoggedOut(signIn);
+  }
+
+  @Override
   public boolean mayHitATokenOf(SignIn signIn) {
     return wereMissed() || marks.names(signIn) || marks.newestOnTokens(principal, device) > index;
   }

@@ -7,6 +7,9 @@ import latchkey.model.SignIn;
 public interface NewMarks {
   boolean hit(Minted token);
 
+  /** Whether they end the rights of this sign-in's logins without revoking them. */
+  boolean logOut(SignIn signIn);
+
   /** Whether they may hit some token that this sign-in minted for the device. */
   boolean mayHitATokenOf(SignIn signIn);
 

@@ -4,6 +4,7 @@ import static latchkey.store.shells.Lists.NOWHERE;
 
 import java.util.List;
 import java.util.function.Predicate;
+import latchkey.wire.Feature;
 
 /**
  * The shells that may be open on a line. The count is never below the true number, however records
@@ -97,7 +98,7 @@ public record ShellCount(
         : having(Lists.replacing(shells, waiting, shells.get(waiting).withExec(permit)));
   }
 
-  ShellCount start(Report start, long newestExpiryMs) {
+  ShellCount start(Report start, long newestExpiryMs, int level) {
     long nowMs = start.arrivedAtMs();
     Shell fresh = Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs);
     int early = Lists.indexOf(earlyStops, it -> fresh.mayEndBy(it.stop()));
@@ -109,9 +110,15 @@ public record ShellCount(
           || earlyStops.get(early).awaited()
           || !shells.get(ended).counts()
           || findInDoubt() != NOWHERE) {
+        List<EarlyStop> others = Lists.without(earlyStops, early);
+        boolean swapped =
+            Feature.CAUTIOUS_GUESSES.isOnAt(level)
+                && earlyStops.get(early).awaited()
+                && guessed != NOWHERE
+                && !shells.get(guessed).counts();
         return new ShellCount(
             ended == NOWHERE ? shells : stopping(ended, newestExpiryMs),
-            Lists.without(earlyStops, early),
+            swapped ? awaitingOneMore(others) : others,
             untracked,
             blurred);
       }
@@ -218,6 +225,15 @@ public record ShellCount(
         : Lists.without(
             Lists.replacing(shells, at, shell.withStartOf(shells.get(doubt), newestExpiryMs)),
             doubt);
+  }
+
+  /** Newer records have taken the place of a shell that is gone, so its own may take theirs. */
+  private static List<EarlyStop> awaitingOneMore(List<EarlyStop> stops) {
+    int newest = Lists.indexOf(stops.reversed(), it -> !it.awaited());
+    int at = stops.size() - 1 - newest;
+    return newest == NOWHERE
+        ? stops
+        : Lists.replacing(stops, at, new EarlyStop(stops.get(at).stop(), true));
   }
 
   private int findInDoubt() {

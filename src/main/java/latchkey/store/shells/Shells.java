@@ -125,7 +125,7 @@ public final class Shells {
       change(
           line,
           state -> {
-            LineState after = state.start(line.kind(), start);
+            LineState after = state.start(line.kind(), start, table.mirror.level());
             return state.hasShells() ? after : after.after(all);
           });
     }
@@ -133,7 +133,9 @@ public final class Shells {
 
   public void stop(Line line, Report stop) {
     if (isNews(line, stop)) {
-      change(line, state -> state.stop(line.kind(), stop));
+      CoarseRecord dropped = table.device(line.device()).coarse.get(line.user());
+      Guess guess = Guess.on(line, dropped, table.mirror.level());
+      change(line, state -> state.stop(line.kind(), stop, guess));
     }
   }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ActivityTest {
+  private static final int ACCOUNTING_ON = 7;
   private static final int ACCT_DELAY_TIME = 41;
 
   @ParameterizedTest
@@ -69,6 +70,17 @@ class ActivityTest {
     assertThat(radiusStop("a", 0).details())
         .isEqualTo(radiusStop("a", 5).details())
         .isNotEqualTo(radiusStop("b", 0).details());
+  }
+
+  @Test
+  void aRadiusAccountingOnIsNoRestart() {
+    var attributes =
+        List.of(
+            Attribute.integer(Attribute.ACCT_STATUS_TYPE, ACCOUNTING_ON),
+            Attribute.integer(Attribute.EVENT_TIMESTAMP, 1_800_000_000));
+
+    assertThat(Activity.of(new Secret(new byte[16]).accountingRequest(1, attributes)).kind())
+        .isEqualTo(Activity.Kind.OTHER);
   }
 
   private static Activity tacacs(Platform platform, int flags, String... arguments) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Platform;
 import latchkey.radius.Attribute;
 import latchkey.radius.Code;
 import latchkey.radius.Packet;
@@ -141,6 +142,7 @@ class ExchangeTest {
     var exchange = new Exchange(InetAddress.getLoopbackAddress(), device.address(), keys, waits);
     var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED, 0, "");
     return CompletableFuture.supplyAsync(
-        () -> exchange.disconnect(line, session), Thread::startVirtualThread);
+        () -> exchange.disconnect(line, line.loginName().spellingsOn(Platform.LINUX), session),
+        Thread::startVirtualThread);
   }
 }

@@ -8,7 +8,7 @@ import latchkey.server.SignIns.SignedIn;
 /** Someone who acts with a sign-in of their own, and not with the admin's. */
 public record Holder(Server server, SignedIn signedIn) {
   public Outcome logOut() {
-    return send(Mark.revoke(signedIn.signIn().subject()));
+    return send(Mark.logOut(signedIn.signIn()));
   }
 
   /** The invitation must be granted. */

@@ -153,7 +153,7 @@ public final class Server extends Node {
                   request.apply(
                       broker,
                       Asker.of(
-                          level,
+                          broker.loginName(level, caller.user()),
                           record,
                           Prefix.of(source),
                           caller.user(),

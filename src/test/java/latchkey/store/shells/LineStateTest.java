@@ -24,6 +24,7 @@ class LineStateTest {
     A_REVOKED_SHELL_IS_DENIED,
     A_GOOD_SHELL_IS_PERMITTED_UNLESS_BARRED,
     A_BAR_HAS_A_MARK_BEHIND_IT,
+    A_LINE_WITH_NO_LIVE_LOGIN_IS_DENIED,
     A_FRESH_LOGIN_WORKS,
     THE_PLAIN_NAME_COMES_BACK
   }
@@ -62,6 +63,12 @@ class LineStateTest {
           || world.shells().stream().anyMatch(it -> it.login() == number && it.isOpen())) {
         checkOpen(world, login);
       }
+    }
+    if (world.logins().stream().allMatch(it -> it.expiresAtMs() <= world.nowMs())) {
+      require(
+          Property.A_LINE_WITH_NO_LIVE_LOGIN_IS_DENIED,
+          world.logins().stream().noneMatch(world::permits),
+          world);
     }
     require(Property.A_FRESH_LOGIN_WORKS, world.wouldOpenAFreshShell(), world);
     boolean distinct =

@@ -7,6 +7,7 @@ import latchkey.model.DeviceTimes;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
+import latchkey.wire.Level;
 
 /**
  * One user on one device, with what is really open there beside what the lines say. It gives every
@@ -33,7 +34,9 @@ record SmallWorld(
     REUSED_WITHOUT_TIMES
   }
 
-  /** The {@code rare} events are a resent exec, a coarsening and an admin's close. */
+  /**
+   * The {@code rare} events are a resent exec, a coarsening, an admin's close and a job's logout.
+   */
   record Rules(LineKind kind, Tasks tasks, int mostShells, boolean rare) {}
 
   /** {@code pending} until its first exec has been asked for. */
@@ -120,6 +123,9 @@ record SmallWorld(
       if (!login.marked()) {
         next.add(mark(at));
       }
+      if (mayBeRare()) {
+        next.add(logOut(at).inDoubt());
+      }
     }
     for (int shell = 0; shell < shells.size(); shell++) {
       next.add(deliver(shell, startOf(shell), true));
@@ -177,7 +183,7 @@ record SmallWorld(
   private SmallWorld mark(int at) {
     Login login = logins.get(at);
     var marked = new Login(login.name(), login.expiresAtMs(), login.pending(), true);
-    var marks = new OneToken(token(at));
+    var marks = new OneMark(token(at), true);
     return new SmallWorld(
         rules,
         lines.stream().map(line -> line.after(marks)).toList(),
@@ -188,6 +194,13 @@ record SmallWorld(
         doubtful);
   }
 
+  private SmallWorld logOut(int at) {
+    Login login = logins.get(at);
+    var expired = new Login(login.name(), 0, login.pending(), login.marked());
+    return having(Lists.replacing(logins, at, expired), shells)
+        .on(login.name(), line -> line.after(new OneMark(token(at), false)));
+  }
+
   private SmallWorld deliver(int shell, Report record, boolean isStart) {
     if (has(record)) {
       return this;
@@ -196,7 +209,10 @@ record SmallWorld(
     return new SmallWorld(rules, lines, logins, shells, all, expiries, doubtful)
         .on(
             logins.get(shells.get(shell).login()).name(),
-            line -> isStart ? line.start(rules.kind(), record) : line.stop(rules.kind(), record));
+            line ->
+                isStart
+                    ? line.start(rules.kind(), record, Level.NEWEST)
+                    : line.stop(rules.kind(), record, Guess.ENDS_RIGHTS));
   }
 
   private boolean has(Report record) {
@@ -241,23 +257,29 @@ record SmallWorld(
   }
 
   private static Minted token(int login) {
-    return new Minted(new SignIn("alice", 1, 0, 1, 0), "leaf-1", login + 1, 1);
+    return new Minted(new SignIn("backup", login + 1, 1, 1, 0), "leaf-1", login + 1, 1);
   }
 
-  private record OneToken(Minted token) implements NewMarks {
+  /** The revocation of a token, or else the logout of its sign-in. */
+  private record OneMark(Minted token, boolean revokes) implements NewMarks {
     @Override
     public boolean hit(Minted other) {
-      return token.equals(other);
+      return revokes && token.equals(other);
+    }
+
+    @Override
+    public boolean logOut(SignIn signIn) {
+      return !revokes && token.signIn().equals(signIn);
     }
 
     @Override
     public boolean mayHitATokenOf(SignIn signIn) {
-      return true;
+      return revokes;
     }
 
     @Override
     public boolean mayHitAnyToken() {
-      return true;
+      return revokes;
     }
   }
 }

@@ -1,0 +1,91 @@
+package latchkey.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import latchkey.wire.Feature;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LoginNameTest {
+  /** Of every length, each the start of the next, with dots and digits where numbers have them. */
+  private static final List<String> PRINCIPALS =
+      IntStream.rangeClosed(1, 64)
+          .mapToObj(length -> "svc.1-a_b.23".repeat(6).substring(0, length))
+          .toList();
+
+  @ParameterizedTest
+  @EnumSource(Platform.class)
+  void everyNumberedNameFitsItsDeviceAndIsReadBackAndIsNoPrincipals(Platform platform) {
+    Estate estate = estateOf(PRINCIPALS);
+    var abbreviations = new Abbreviations();
+    for (String principal : PRINCIPALS) {
+      for (long number : LongStream.iterate(1, it -> 10 * it + 9).limit(15).toArray()) {
+        var name = new LoginName(principal, number);
+        String text = name.textOn(platform, Level.NEWEST);
+
+        assertThat(text.length()).isLessThanOrEqualTo(platform.longestUserName());
+        assertThat(text)
+            .matches(platform == Platform.LINUX ? "[a-z_][a-z0-9_.-]*" : "[a-z0-9][a-z0-9+._-]*");
+        assertThat(abbreviations.read(text, estate)).isEqualTo(name);
+        assertThat(abbreviations.read(name.text(), estate)).isEqualTo(name);
+        assertThatThrownBy(() -> Names.principal(text)).isInstanceOf(Refused.class);
+      }
+    }
+  }
+
+  @Test
+  void anAbbreviatedNameIsNobodysOnceItsPrincipalHasGone() {
+    var abbreviations = new Abbreviations();
+    var name = new LoginName(PRINCIPALS.getLast(), 1);
+    String text = name.textOn(Platform.NXOS, Level.NEWEST);
+    assertThat(abbreviations.read(text, estateOf(PRINCIPALS))).isEqualTo(name);
+
+    LoginName later = abbreviations.read(text, estateOf(PRINCIPALS.subList(0, 63)));
+
+    assertThat(later.isAbbreviated()).isTrue();
+  }
+
+  @Test
+  void theNewSpellingsWaitForTheirLevel() {
+    int before = Feature.NAMES_THAT_FIT.level() - 1;
+    var name = new LoginName("alice", 1);
+
+    assertThat(name.textOn(Platform.LINUX, before)).isEqualTo("alice+1");
+    assertThat(LoginName.isNumberedAt(before, "_alice.1")).isFalse();
+    assertThat(LoginName.isNumberedAt(before, "Alice+1")).isTrue();
+    assertThat(name.spellingsOn(Platform.LINUX)).containsExactly("_alice.1", "alice+1");
+  }
+
+  @Test
+  void otherTextIsAPlainName() {
+    assertThat(
+            List.of(
+                "",
+                "_",
+                "_.1",
+                "+1",
+                "a.1",
+                "a+",
+                "a+01",
+                "a+b1",
+                "_a.",
+                "a+1+1",
+                "a+" + "1".repeat(16)))
+        .allSatisfy(text -> assertThat(LoginName.parse(text)).isEqualTo(new LoginName(text, 0)));
+  }
+
+  private static Estate estateOf(List<String> names) {
+    var editor = new EstateEditor(Estate.EMPTY);
+    for (String name : names) {
+      editor.apply(
+          new Edit.PutPrincipal(new Principal(name, Principal.Kind.JOB, List.of(), false)));
+    }
+    return editor.done();
+  }
+}
