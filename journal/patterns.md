@@ -32,3 +32,28 @@ so a JDK or an RE2/J with other tables fails the build.
   budget of 50 million, and rules past it fail closed. Forty rules like `(.*x){500}y` on 8,000 characters took 190 to 310 ms under it, on a shared machine.
   The budget counts bounds and not time, so every server gives the same answer. To keep it from denying long commands under large, plain roles, a
   pattern is skipped for free when its leading words differ.
+
+## Many rules
+
+A role of 500 rules such as `.*(secret7|community7).*` cost 3.07 ms of CPU for each command that the server had not seen, since each rule
+was a pass of its own. A push of 4,000 distinct lines took 4.3 s, and held a bystander's login for 2.4 s.
+
+| Option | Why not |
+|---|---|
+| Join the rules with `\|` into one RE2/J pattern | RE2/J has no DFA, so each letter still visits every rule's steps |
+| Skip rules whose literal words are absent, as RE2's filter does | It needs a parser of our own, and does nothing for rules that share their words or have none |
+| A library that builds the whole DFA | Another syntax than the stored patterns', and `.*a.{20}` has two million states |
+| **Build DFA states as commands need them, from RE2/J's own compiled steps** | Chosen |
+
+Only the last was built. The same push then took 0.3 s, at 0.24 ms a command with the connection and a cold JVM included. RE2/J does not publish its steps,
+so they are read by reflection, and a seeded test compares the outcome with RE2/J's matcher.
+
+The budget now counts the steps that are really live, and charges a kept state as much as a new one, so that the answer does not depend on what a server has
+seen. One pass cannot stop at an early rule that matches, so a role that uses up the budget fails closed as a whole. Each later role is therefore
+given a million steps of its own.
+
+## Many grants
+
+Each mint and redemption walked every grant, on all three members. With 5,000 grants that concerned nobody, a login cost the leader 0.60 ms against
+0.21 with 500. An index by principal group alone would still walk the grants of `"*"`, and one by device group likewise, so it is by the pair:
+0.17 ms with 5,000 grants and 0.23 with none, on a busy machine.
