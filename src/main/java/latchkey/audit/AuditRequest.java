@@ -2,6 +2,7 @@ package latchkey.audit;
 
 import java.util.Optional;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
 /** What a store member is asked on the audit lane, which is used from feature level 2 on. */
 sealed interface AuditRequest {
@@ -10,6 +11,9 @@ sealed interface AuditRequest {
   Codec<Batch> BATCH = Codec.of(Batch.class);
   Codec<Ranges> RANGES = Codec.of(Ranges.class);
   Codec<Found> FOUND = Codec.of(Found.class);
+  Codec<Report> REPORT = Codec.of(Report.class);
+  Codec<Holding> HOLDING = Codec.of(Holding.class);
+  Codec<Sighting> SIGHTING = Codec.of(Sighting.class);
 
   /** The reply is empty. */
   record Keep(Batch batch, boolean vital) implements AuditRequest {}
@@ -28,4 +32,16 @@ sealed interface AuditRequest {
    * {@link Ranges}.
    */
   record HoldBack(Optional<Ranges> delivered) implements AuditRequest {}
+
+  /** The reply is a {@link Report}. The caller has the base with this id, or gives 0. */
+  @Since(3)
+  record Compare(long baseId) implements AuditRequest {}
+
+  /** The reply is a {@link Holding}. */
+  @Since(3)
+  record Describe() implements AuditRequest {}
+
+  /** The reply is a {@link Sighting}. */
+  @Since(3)
+  record Look(Search search) implements AuditRequest {}
 }

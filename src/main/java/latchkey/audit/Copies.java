@@ -9,11 +9,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import latchkey.audit.Members.Member;
 import latchkey.link.Identity;
-import latchkey.link.Link;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.runtime.Loop;
@@ -37,7 +35,11 @@ public final class Copies {
   private final Settings settings;
   private final Loop loop;
   private final Holder own;
-  private final BooleanSupplier withMembers;
+  private final Channel watching;
+  private final Loop keeping;
+  private final boolean searched;
+  private final Claims claims = new Claims();
+  private final Coverage coverage;
   private final Members members;
   private final Keeper keeper;
   private final Repair repair;
@@ -51,28 +53,34 @@ public final class Copies {
   private volatile Health health = Health.UNKNOWN;
   private volatile Ranges heldByTwo = Ranges.NONE;
 
+  private volatile Ranges expired = Ranges.NONE;
+  private volatile long owed;
+
   /**
-   * @param link its replies arrive on {@code loop}
-   * @param withMembers whether {@link Feature#AUDIT_COPIES} is on
+   * @param keeping for new records alone, so that they never wait for the work of {@code watching}
+   * @param searched whether these are a store member's copies of others' records
    */
   public Copies(
       Identity self,
       Layout layout,
       Settings settings,
-      Loop loop,
-      Link link,
+      Channel keeping,
+      Channel watching,
       Holder own,
-      BooleanSupplier withMembers) {
+      boolean searched) {
     this.self = self;
     this.settings = settings;
-    this.loop = loop;
+    this.keeping = keeping.loop();
+    this.watching = watching;
     this.own = own;
-    this.withMembers = withMembers;
+    this.searched = searched;
+    loop = watching.loop();
     exported.add(self.id());
     exported.addAll(layout.membersIn(self.region()));
-    members = new Members(self, layout, loop, link);
-    keeper = new Keeper(loop, own, members);
-    repair = new Repair(loop, own, members, this::oldestKeptMs, self.kind() == Identity.Kind.STORE);
+    members = new Members(self, layout, loop, watching.link(), searched ? claims::recall : _ -> {});
+    keeper = new Keeper(keeping.loop(), keeping.link(), own, members);
+    repair = new Repair(loop, own, members, this::oldestKeptMs, this::unexported, searched);
+    coverage = new Coverage(members);
   }
 
   /** Starts watching the members, and repairing. */
@@ -83,9 +91,9 @@ public final class Copies {
     }
   }
 
-  /** Completes, on the loop, once two machines have synced the batch, or one below the level. */
+  /** Completes once two machines have synced the batch, or one below the level. */
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    return loop.call(() -> keeper.keep(batch, vital, withMembers.getAsBoolean()));
+    return keeping.call(() -> keeper.keep(batch, vital, withMembers()));
   }
 
   public Health health() {
@@ -97,9 +105,34 @@ public final class Copies {
     return !records.ranges().isEmpty() && records.newestMs() < oldestKeptMs();
   }
 
-  /** Whether two members hold these, so that this machine's copy may go. */
-  public boolean areSpare(Ranges records) {
-    return !withMembers.getAsBoolean() || heldByTwo.containsAll(records);
+  /**
+   * Whether two members hold these, or the cluster makes no copies, so that this machine's may go.
+   *
+   * @param levelIsCurrent false while the process may have yet to hear of the committed level
+   */
+  public boolean areSpare(Ranges records, boolean levelIsCurrent) {
+    return withMembers() ? heldByTwo.containsAll(records) : levelIsCurrent;
+  }
+
+  /** What a member has heard of its servers' exporters. */
+  public Claims claims() {
+    return claims;
+  }
+
+  Holding holding(Stock stock) {
+    return new Holding(stock.room(), owed, coverage.isRefilling());
+  }
+
+  List<String> spareMembers() {
+    return coverage.spare();
+  }
+
+  Ranges expired() {
+    return expired;
+  }
+
+  long owed() {
+    return owed;
   }
 
   /** See {@link Trail#holdBack}. */
@@ -148,6 +181,14 @@ public final class Copies {
     return Ranges.union(exported.stream().map(records::ofServer).toList());
   }
 
+  private Ranges unexported(Ranges records) {
+    return delivered().map(records::minus).orElseGet(() -> claims.undelivered(records));
+  }
+
+  private boolean withMembers() {
+    return watching.has(Feature.AUDIT_COPIES);
+  }
+
   private long oldestKeptMs() {
     return settings.auditRetention().map(age -> loop.wallMs() - age.toMillis()).orElse(0L);
   }
@@ -159,10 +200,14 @@ public final class Copies {
         .whenComplete((_, _) -> loop.schedule(ROUND_GAP_MS, this::round));
   }
 
-  /** A member that holds nothing has no need to know the others' stock. */
+  /** A member with no records of its own has no need to know the others' stock for their sake. */
   private CompletableFuture<?> poll(@Nullable Stock stock) {
-    boolean idle = self.kind() != Identity.Kind.SERVER && (stock == null || stock.held().isEmpty());
-    return idle || !withMembers.getAsBoolean() ? completedFuture(null) : members.poll();
+    boolean idle =
+        self.kind() != Identity.Kind.SERVER
+            && (stock == null || (!searched && stock.held().isEmpty()));
+    return idle || !withMembers()
+        ? completedFuture(null)
+        : members.poll(watching.has(Feature.AUDIT_REPORTS));
   }
 
   /** The stock is null while this machine is still reading its files. */
@@ -172,11 +217,12 @@ public final class Copies {
       stocks.put(self.id(), stock);
     }
     for (Member member : members.all) {
-      if (member.stock != null) {
-        stocks.put(member.holder.id(), member.stock);
+      Stock last = member.stock;
+      if (last != null) {
+        stocks.put(member.holder.id(), last);
       }
     }
-    boolean copying = withMembers.getAsBoolean();
+    boolean copying = withMembers();
     long full = stocks.values().stream().filter(Stock::isFull).count();
     boolean enough = copying ? 1 + members.all.size() - full >= 2 : full == 0;
     boolean low = stocks.values().stream().anyMatch(Stock::isLow);
@@ -186,10 +232,21 @@ public final class Copies {
     if (room != health.room() && self.kind() == Identity.Kind.SERVER) {
       LOG.warn("The room for audit records is now {}. Bytes left: {}", room.label(), roomBytes);
     }
+    owed = repair.owed();
+    expired = repair.expired();
+    long owedByMembers =
+        members.all.stream().filter(Member::answers).mapToLong(it -> it.owed).sum();
     health =
         new Health(
-            room, roomBytes, repair.owed(), keeper.ownIsBad() || (stock != null && stock.isFull()));
-    heldByTwo = members.heldByTwo(Member::answers);
+            room,
+            roomBytes,
+            owed + owedByMembers,
+            keeper.ownIsBad() || (stock != null && stock.isFull()));
+    if (!searched) {
+      heldByTwo = members.heldByTwo(Member::answers);
+    } else if (stock != null && copying) {
+      coverage.look(stock.held(), expired);
+    }
     if (stock != null && !exporters.isEmpty()) {
       exportable = stock.held().plus(exportedOf(members.heldByOne(_ -> true)));
     }
@@ -197,7 +254,7 @@ public final class Copies {
   }
 
   private void tellDelivered() {
-    if (withMembers.getAsBoolean()) {
+    if (withMembers()) {
       Optional<Ranges> delivered = delivered();
       for (Member member : members.all) {
         member.holder.holdBack(delivered).thenAccept(before -> remind(member, before));

@@ -7,7 +7,8 @@ import java.util.Map;
  * How well a server can keep records, as of its last look at its region's disks.
  *
  * @param roomBytes by process, the free space above its reserve
- * @param owed this server's records that no member is known to hold
+ * @param owed the region's records that are overdue on a member: this server's that none holds, and
+ *     those that only one holds
  * @param ownDiskIsBad whether the last write to the server's own disk failed or was slow
  */
 public record Health(Room room, Map<String, Long> roomBytes, long owed, boolean ownDiskIsBad) {

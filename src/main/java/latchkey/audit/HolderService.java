@@ -3,9 +3,9 @@ package latchkey.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import latchkey.link.Identity;
 import latchkey.link.Service;
@@ -13,39 +13,86 @@ import latchkey.link.Service;
 /**
  * A store member's side of the audit lane. Any server may search and take stock. All else is for
  * its own region.
- *
- * @param holds is told what each server's exporters have delivered, and gives what it was told
- *     before
  */
-public record HolderService(
-    String region,
-    Holder copies,
-    BooleanSupplier leads,
-    BiFunction<String, Optional<Ranges>, Ranges> holds)
-    implements Service {
+public final class HolderService implements Service {
+  /** A report with more changes than this starts a new base. */
+  private static final int MOST_CHANGES = 2000;
+
+  private final String region;
+  private final Holder own;
+  private final Copies copies;
+  private final BooleanSupplier leads;
+  private Ranges base = Ranges.NONE;
+  private long baseId;
+
+  /**
+   * @param firstBaseId must differ from one start of the process to the next
+   */
+  public HolderService(
+      String region, Holder own, Copies copies, BooleanSupplier leads, long firstBaseId) {
+    this.region = region;
+    this.own = own;
+    this.copies = copies;
+    this.leads = leads;
+    baseId = firstBaseId;
+  }
+
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] bytes) {
     AuditRequest request = AuditRequest.CODEC.decode(bytes);
-    boolean asksOnly =
-        request instanceof AuditRequest.Find || request instanceof AuditRequest.TakeStock;
-    if (!caller.region().equals(region) && !(asksOnly && caller.kind() == Identity.Kind.SERVER)) {
+    if (!caller.region().equals(region)
+        && !(asksOnly(request) && caller.kind() == Identity.Kind.SERVER)) {
       return failedFuture(new IllegalArgumentException(caller.id() + " may not ask for that"));
     }
     return switch (request) {
       case AuditRequest.Keep(Batch batch, boolean vital) ->
-          copies.keep(batch, vital).thenApply(_ -> new byte[0]);
-      case AuditRequest.TakeStock() ->
-          copies
-              .stock()
-              .thenApply(
-                  it -> new Stock(it.held(), it.roomBytes(), it.diskBytes(), leads.getAsBoolean()))
-              .thenApply(AuditRequest.STOCK::encode);
+          own.keep(batch, vital).thenApply(_ -> new byte[0]);
+      case AuditRequest.TakeStock() -> stock().thenApply(AuditRequest.STOCK::encode);
       case AuditRequest.Read(Ranges wanted) ->
-          copies.read(wanted).thenApply(AuditRequest.BATCH::encode);
+          own.read(wanted).thenApply(AuditRequest.BATCH::encode);
       case AuditRequest.Find(Search search) ->
-          copies.search(search).thenApply(AuditRequest.FOUND::encode);
+          own.search(search).thenApply(AuditRequest.FOUND::encode);
       case AuditRequest.HoldBack(Optional<Ranges> delivered) ->
-          completedFuture(AuditRequest.RANGES.encode(holds.apply(caller.id(), delivered)));
+          completedFuture(
+              AuditRequest.RANGES.encode(
+                  copies.claims().tell(new Claims.Claim(caller.id(), delivered))));
+      case AuditRequest.Compare(long known) ->
+          stock().thenApply(stock -> AuditRequest.REPORT.encode(report(stock, known)));
+      case AuditRequest.Describe() ->
+          stock().thenApply(stock -> AuditRequest.HOLDING.encode(copies.holding(stock)));
+      case AuditRequest.Look(Search search) -> {
+        List<String> spare = copies.spareMembers();
+        yield own.search(search)
+            .thenApply(found -> AuditRequest.SIGHTING.encode(new Sighting(found, spare)));
+      }
     };
+  }
+
+  private static boolean asksOnly(AuditRequest request) {
+    return request instanceof AuditRequest.Find
+        || request instanceof AuditRequest.Look
+        || request instanceof AuditRequest.TakeStock
+        || request instanceof AuditRequest.Describe;
+  }
+
+  private CompletableFuture<Stock> stock() {
+    return own.stock()
+        .thenApply(
+            it -> new Stock(it.held(), it.roomBytes(), it.diskBytes(), leads.getAsBoolean()));
+  }
+
+  private synchronized Report report(Stock stock, long knownBaseId) {
+    Ranges added = stock.held().minus(base);
+    Ranges gone = base.minus(stock.held());
+    if (added.list().size() + gone.list().size() > MOST_CHANGES) {
+      base = stock.held();
+      baseId++;
+      return report(stock, knownBaseId);
+    }
+    var whole =
+        knownBaseId == baseId
+            ? Optional.<Report.Base>empty()
+            : Optional.of(new Report.Base(base, copies.claims().all()));
+    return new Report(stock.with(added), gone, baseId, whole, copies.expired(), copies.owed());
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.Members.Member;
+import latchkey.link.Link;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,13 @@ final class Keeper {
   static final long GIVE_UP_MS = 4000;
 
   private final Loop loop;
+  private final Link link;
   private final Holder own;
   private final Members members;
-  private boolean ownIsBad;
+  private volatile boolean ownIsBad;
 
-  Keeper(Loop loop, Holder own, Members members) {
+  Keeper(Loop loop, Link link, Holder own, Members members) {
+    this.link = link;
     this.loop = loop;
     this.own = own;
     this.members = members;
@@ -92,8 +95,7 @@ final class Keeper {
       tried.add(member);
       expected.add(member);
       unanswered++;
-      member
-          .holder
+      new RemoteHolder(link, member.holder.id())
           .keep(batch, vital)
           .whenComplete(
               (_, failure) -> {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import latchkey.link.Identity;
 import latchkey.link.Link;
@@ -14,7 +15,10 @@ import latchkey.model.Layout;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** The other store members of a process's region, as places for copies. For the loop alone. */
+/**
+ * The other store members of a process's region, as places for copies. For the loop that watches
+ * them, but any thread may choose or shun one.
+ */
 final class Members {
   /** A member that has been silent for this long no longer counts as holding anything. */
   static final long LOST_AFTER_MS = 60_000;
@@ -25,15 +29,22 @@ final class Members {
   /** One member, and what it said last. */
   final class Member {
     final RemoteHolder holder;
-    @Nullable Stock stock;
+    volatile @Nullable Stock stock;
+
+    /** As in its {@link Report}. */
+    Ranges expired = Ranges.NONE;
+
+    long owed;
 
     /** Whether it has said what it remembers of this server's exporters. */
     boolean hasReminded;
 
     private long heardAtMs = loop.monotonicMs();
-    private long shunnedUntilMs = Long.MIN_VALUE;
+    private volatile long shunnedUntilMs = Long.MIN_VALUE;
     private long unreadableUntilMs = Long.MIN_VALUE;
-    private boolean silent;
+    private volatile boolean silent;
+    private long baseId;
+    private Ranges base = Ranges.NONE;
     private boolean asking;
 
     private Member(RemoteHolder holder) {
@@ -45,7 +56,13 @@ final class Members {
     }
 
     boolean isFull() {
-      return stock != null && stock.isFull();
+      Stock last = stock;
+      return last != null && last.isFull();
+    }
+
+    boolean leads() {
+      Stock last = stock;
+      return last != null && last.leads();
     }
 
     boolean isSilent() {
@@ -72,17 +89,21 @@ final class Members {
     }
 
     Ranges held() {
-      return stock == null || isLost() ? Ranges.NONE : stock.held();
+      return isLost() ? Ranges.NONE : lastHeld();
+    }
+
+    Ranges lastHeld() {
+      Stock last = stock;
+      return last == null ? Ranges.NONE : last.held();
     }
 
     private boolean isLost() {
       return silent && loop.monotonicMs() - heardAtMs > LOST_AFTER_MS;
     }
 
-    private CompletableFuture<?> ask() {
+    private CompletableFuture<?> ask(boolean forReport) {
       asking = true;
-      return holder
-          .stock()
+      return (forReport ? holder.compare(baseId).thenApply(this::take) : holder.stock())
           .whenComplete(
               (answer, failure) -> {
                 asking = false;
@@ -93,8 +114,20 @@ final class Members {
                 }
               });
     }
+
+    private Stock take(Report report) {
+      if (report.base().isPresent()) {
+        base = report.base().get().held();
+        baseId = report.baseId();
+        report.base().get().claims().forEach(claims);
+      }
+      expired = report.expired();
+      owed = report.owed();
+      return report.stock(base);
+    }
   }
 
+  private final Consumer<Claims.Claim> claims;
   private final Loop loop;
   final List<Member> all = new ArrayList<>();
 
@@ -102,7 +135,8 @@ final class Members {
    * Processes start from different shards, to spread the load. Within a shard they all prefer the
    * same member, so that the two others can commit without waiting behind its syncs.
    */
-  Members(Identity self, Layout layout, Loop loop, Link link) {
+  Members(Identity self, Layout layout, Loop loop, Link link, Consumer<Claims.Claim> claims) {
+    this.claims = claims;
     this.loop = loop;
     var shards = new ArrayList<>(layout.shards());
     shards.removeIf(shard -> shard.region() != layout.indexOf(self.region()));
@@ -114,13 +148,13 @@ final class Members {
   }
 
   /** Asks each for its stock. Waits only for those that answered last time, and never fails. */
-  CompletableFuture<?> poll() {
+  CompletableFuture<?> poll(boolean forReports) {
     var awaited = new ArrayList<CompletableFuture<?>>();
     for (Member member : all) {
       if (!member.silent) {
-        awaited.add(member.ask());
+        awaited.add(member.ask(forReports));
       } else if (!member.asking) {
-        member.ask();
+        member.ask(forReports);
       }
     }
     return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new))
@@ -136,7 +170,7 @@ final class Members {
             Comparator.comparing(Member::isFull)
                 .thenComparing(Member::isSilent)
                 .thenComparingLong(member -> Math.max(nowMs, member.shunnedUntilMs))
-                .thenComparing(member -> member.stock != null && member.stock.leads()));
+                .thenComparing(Member::leads));
   }
 
   /** How many have not spoken since this process started, and may yet turn up with copies. */
@@ -146,7 +180,7 @@ final class Members {
 
   /** What at least one of these members holds. */
   Ranges heldByOne(Predicate<Member> counted) {
-    return Ranges.union(all.stream().filter(counted).map(Member::held).toList());
+    return all.stream().filter(counted).map(Member::held).reduce(Ranges.NONE, Ranges::plus);
   }
 
   Ranges heldByTwo(Predicate<Member> counted) {

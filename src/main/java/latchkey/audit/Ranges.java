@@ -2,10 +2,12 @@ package latchkey.audit;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.RandomAccess;
+import java.util.function.Predicate;
 
 /**
  * A set of records, by their numbers. It says what a file or a machine holds, what is owed, and how
@@ -23,6 +25,11 @@ public record Ranges(List<Range> list) {
       return order != 0 ? order : run.compareTo(other.run);
     }
 
+    private int compareStarts(Range other) {
+      int order = compareRuns(other);
+      return order != 0 ? order : Long.compare(first, other.first);
+    }
+
     private boolean isBefore(Range other) {
       int order = compareRuns(other);
       return order < 0 || (order == 0 && end <= other.first);
@@ -33,20 +40,52 @@ public record Ranges(List<Range> list) {
     }
   }
 
-  /** Takes ranges in any order, and they may overlap. */
-  public Ranges {
-    var sorted = new ArrayList<>(list);
-    sorted.sort(((Comparator<Range>) Range::compareRuns).thenComparingLong(Range::first));
-    var merged = new ArrayList<Range>();
-    for (Range next : sorted) {
-      Range last = merged.isEmpty() ? null : merged.getLast();
-      if (last != null && last.compareRuns(next) == 0 && next.first <= last.end) {
-        merged.set(merged.size() - 1, last.with(last.first, Math.max(last.end, next.end)));
+  /** Ranges that are known to be in order, with no two that touch. It is built from the first. */
+  private static final class Ordered extends AbstractList<Range> implements RandomAccess {
+    private final ArrayList<Range> ranges = new ArrayList<>();
+
+    @Override
+    public Range get(int index) {
+      return ranges.get(index);
+    }
+
+    @Override
+    public int size() {
+      return ranges.size();
+    }
+
+    /** It must not start before the last one does. */
+    void append(Range next) {
+      Range last = ranges.isEmpty() ? null : ranges.getLast();
+      if (last != null && next.first <= last.end && last.compareRuns(next) == 0) {
+        if (next.end > last.end) {
+          ranges.set(ranges.size() - 1, last.with(last.first, next.end));
+        }
       } else if (next.first < next.end) {
-        merged.add(next);
+        ranges.add(next);
       }
     }
-    list = List.copyOf(merged);
+
+    /** Once one of them stands apart from those before it, the rest are copied unseen. */
+    void append(List<Range> ordered, int from, int to) {
+      for (int size = size(); from < to && size() == size; from++) {
+        append(ordered.get(from));
+      }
+      if (from < to) {
+        ranges.addAll(((Ordered) ordered).ranges.subList(from, to));
+      }
+    }
+  }
+
+  /** Takes ranges in any order, and they may overlap. */
+  public Ranges {
+    if (!(list instanceof Ordered)) {
+      var sorted = new ArrayList<>(list);
+      sorted.sort(Range::compareStarts);
+      var merged = new Ordered();
+      sorted.forEach(merged::append);
+      list = merged;
+    }
   }
 
   public static Ranges of(String server, String run, long first, long end) {
@@ -77,35 +116,78 @@ public record Ranges(List<Range> list) {
     return list.stream().mapToLong(range -> range.end - range.first).sum();
   }
 
+  /** Like {@link #minus}, it compares about as many ranges as the smaller set has. */
   public Ranges plus(Ranges other) {
-    return union(List.of(this, other));
+    if (other.list.size() > list.size()) {
+      return other.plus(this);
+    }
+    if (other.isEmpty()) {
+      return this;
+    }
+    var both = new Ordered();
+    int copied = 0;
+    for (Range range : other.list) {
+      int next = first(copied, it -> it.compareStarts(range) > 0);
+      both.append(list, copied, next);
+      both.append(range);
+      copied = next;
+    }
+    both.append(list, copied, list.size());
+    return new Ranges(both);
   }
 
   public Ranges minus(Ranges other) {
-    var left = new ArrayList<Range>();
-    for (Range range : list) {
-      long from = range.first;
-      for (int i = other.firstNotBefore(range); other.meets(i, range); i++) {
-        left.add(range.with(from, other.list.get(i).first));
-        from = other.list.get(i).end;
-      }
-      left.add(range.with(from, range.end));
+    if (other.isEmpty()) {
+      return this;
     }
-    left.removeIf(range -> range.first >= range.end);
+    var left = new Ordered();
+    for (int mine = 0, theirs = 0; mine < list.size(); ) {
+      Range range = list.get(mine);
+      if (theirs < other.list.size() && range.equals(other.list.get(theirs))) {
+        mine++;
+        theirs++;
+        continue;
+      }
+      theirs = other.first(theirs, it -> !it.isBefore(range));
+      if (other.meets(theirs, range)) {
+        long from = range.first;
+        for (int i = theirs; other.meets(i, range); i++) {
+          if (from < other.list.get(i).first) {
+            left.append(range.with(from, other.list.get(i).first));
+          }
+          from = other.list.get(i).end;
+        }
+        if (from < range.end) {
+          left.append(range.with(from, range.end));
+        }
+        mine++;
+      } else {
+        Range cut = theirs < other.list.size() ? other.list.get(theirs) : null;
+        int next = first(mine, it -> cut != null && !it.isBefore(cut));
+        left.append(list, mine, next);
+        mine = next;
+      }
+    }
     return new Ranges(left);
   }
 
   /** What both have. */
   public Ranges within(Ranges other) {
-    return minus(minus(other));
+    return other.list.size() < list.size() ? other.within(this) : minus(minus(other));
   }
 
   public Ranges ofServer(String server) {
-    return new Ranges(list.stream().filter(range -> range.server.equals(server)).toList());
+    int from = first(0, it -> it.server.compareTo(server) >= 0);
+    var own = new Ordered();
+    own.append(list, from, first(from, it -> !it.server.equals(server)));
+    return new Ranges(own);
   }
 
-  /** Costs little however large the other is. */
+  /** Costs little if either is small. */
   public boolean overlaps(Ranges other) {
+    if (other.list.size() < list.size()) {
+      return other.overlaps(this);
+    }
     return list.stream().anyMatch(range -> other.meets(other.firstNotBefore(range), range));
   }
 
@@ -123,13 +205,23 @@ public record Ranges(List<Range> list) {
   }
 
   private int firstNotBefore(Range range) {
-    int low = 0;
-    for (int high = list.size(); low < high; ) {
+    return first(0, it -> !it.isBefore(range));
+  }
+
+  /** The first index from this one at which the test holds, as it must at all later ones. */
+  private int first(int from, Predicate<Range> test) {
+    int low = from;
+    int high = from;
+    for (int step = 1; high < list.size() && !test.test(list.get(high)); step *= 2) {
+      low = high + 1;
+      high += step;
+    }
+    for (high = Math.min(high, list.size()); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (list.get(middle).isBefore(range)) {
-        low = middle + 1;
-      } else {
+      if (test.test(list.get(middle))) {
         high = middle;
+      } else {
+        low = middle + 1;
       }
     }
     return low;

@@ -31,6 +31,20 @@ record RemoteHolder(Link link, String id) implements Holder {
     return ask(new AuditRequest.Find(search), TIMEOUT_MS).thenApply(AuditRequest.FOUND::decode);
   }
 
+  CompletableFuture<Report> compare(long baseId) {
+    return ask(new AuditRequest.Compare(baseId), STOCK_TIMEOUT_MS)
+        .thenApply(AuditRequest.REPORT::decode);
+  }
+
+  CompletableFuture<Holding> describe() {
+    return ask(new AuditRequest.Describe(), STOCK_TIMEOUT_MS)
+        .thenApply(AuditRequest.HOLDING::decode);
+  }
+
+  CompletableFuture<Sighting> look(Search search) {
+    return ask(new AuditRequest.Look(search), TIMEOUT_MS).thenApply(AuditRequest.SIGHTING::decode);
+  }
+
   /** Gives what the member was told before. */
   CompletableFuture<Ranges> holdBack(Optional<Ranges> delivered) {
     return ask(new AuditRequest.HoldBack(delivered), TIMEOUT_MS)

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import latchkey.audit.Members.Member;
 import latchkey.consensus.Done;
 import latchkey.runtime.Loop;
@@ -19,10 +20,17 @@ final class Repair {
   /** A round starts no new copy after this long, so that it soon looks at newer records. */
   private static final long ROUND_MS = 1000;
 
+  /** So many batches share one sync of the member that gets them. */
+  private static final int BATCHES_AT_ONCE = 8;
+
+  /** A member that takes longer over those is passed over for another. */
+  private static final long PATIENCE_MS = 500;
+
   private final Loop loop;
   private final Holder own;
   private final Members members;
   private final LongSupplier oldestKeptMs;
+  private final UnaryOperator<Ranges> undelivered;
   private final boolean searched;
 
   /** What the last round saw. Only that is copied, since newer records may be on their way. */
@@ -31,13 +39,20 @@ final class Repair {
   private Ranges seenBefore = Ranges.NONE;
   private @Nullable Ranges atStart;
 
-  /** Past the retention. A copy would only bring back what a member has deleted. */
-  private Ranges expired = Ranges.NONE;
+  /** What has turned out to be past the retention. */
+  private Ranges old = Ranges.NONE;
 
   private Ranges owed = Ranges.NONE;
 
   /** {@code searched} says whether this machine is a store member, and so answers searches. */
-  Repair(Loop loop, Holder own, Members members, LongSupplier oldestKeptMs, boolean searched) {
+  Repair(
+      Loop loop,
+      Holder own,
+      Members members,
+      LongSupplier oldestKeptMs,
+      UnaryOperator<Ranges> undelivered,
+      boolean searched) {
+    this.undelivered = undelivered;
     this.searched = searched;
     this.loop = loop;
     this.own = own;
@@ -50,10 +65,16 @@ final class Repair {
     return owed.count();
   }
 
+  /** Old, and wanted by no exporter. A copy would only bring back what a member has deleted. */
+  Ranges expired() {
+    return old.minus(undelivered.apply(old));
+  }
+
   /** Call it just after the members were polled, with what this machine holds. Never fails. */
   CompletableFuture<?> round(Ranges held) {
     atStart = atStart == null ? held : atStart;
-    owed = seen.within(held).minus(covered()).minus(expired);
+    old = old.within(held);
+    owed = seen.minus(covered()).within(held).minus(expired());
     if (members.unheard() > (searched ? 0 : 1)) {
       owed = owed.minus(atStart);
     }
@@ -78,15 +99,26 @@ final class Repair {
     if (owed.isEmpty() || loop.monotonicMs() > endMs || to == null || to.isFull()) {
       return completedFuture(Done.DONE);
     }
-    Ranges newer = owed.minus(older);
-    return own.read(newer.isEmpty() ? owed : newer)
+    return sendSome(owed, older, to, BATCHES_AT_ONCE)
+        .thenCompose(any -> any ? copyUntil(endMs, older) : completedFuture(Done.DONE));
+  }
+
+  /** Reads each batch while the ones before it are on their way. Says whether there was any. */
+  private CompletableFuture<Boolean> sendSome(Ranges unsent, Ranges older, Member to, int most) {
+    if (most == 0 || unsent.isEmpty()) {
+      return completedFuture(false);
+    }
+    Ranges newer = unsent.minus(older);
+    return own.read(newer.isEmpty() ? unsent : newer)
         .thenComposeAsync(
             batch ->
                 batch.isEmpty()
-                    ? completedFuture(Done.DONE)
+                    ? completedFuture(false)
                     : send(unexpired(batch), to)
                         .thenRun(() -> owed = owed.minus(batch.ranges()))
-                        .thenCompose(_ -> copyUntil(endMs, older)),
+                        .thenCombine(
+                            sendSome(unsent.minus(batch.ranges()), older, to, most - 1),
+                            (_, _) -> true),
             loop);
   }
 
@@ -95,20 +127,25 @@ final class Repair {
     if (batch.extent().oldestMs() >= oldestMs) {
       return batch;
     }
-    Batch kept = Batch.of(batch.records().stream().filter(it -> it.timeMs() >= oldestMs).toList());
-    expired = expired.plus(batch.ranges().minus(kept.ranges()));
-    return kept;
+    List<Stored> records = batch.records();
+    old =
+        old.plus(
+            Extent.of(records.stream().filter(it -> it.timeMs() < oldestMs).toList()).ranges());
+    Ranges expired = expired();
+    return Batch.of(records.stream().filter(it -> !expired.contains(it)).toList());
   }
 
-  private static CompletableFuture<Done> send(Batch batch, Member to) {
+  private CompletableFuture<Done> send(Batch batch, Member to) {
     if (batch.isEmpty()) {
       return completedFuture(Done.DONE);
     }
+    Loop.Timer patience = loop.schedule(PATIENCE_MS, to::shun);
     return to.holder
         .keep(batch, false)
         .thenApply(_ -> Done.DONE)
         .whenComplete(
             (_, failure) -> {
+              patience.cancel();
               if (failure != null) {
                 to.shun();
               }

@@ -10,6 +10,10 @@ public record Stock(Ranges held, long roomBytes, long diskBytes, boolean leads) 
   /** The share of a disk below which its room counts as low. */
   private static final double LOW_SHARE = 0.1;
 
+  Stock with(Ranges other) {
+    return new Stock(other, roomBytes, diskBytes, leads);
+  }
+
   public boolean isFull() {
     return roomBytes <= 0;
   }

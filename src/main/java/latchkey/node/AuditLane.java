@@ -1,29 +1,28 @@
 package latchkey.node;
 
+import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Holder;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
-import latchkey.wire.Feature;
 
 /**
  * A loop and a link for audit traffic, so that it and the process's decisions never wait for each
  * other.
  */
-record AuditLane(Node node, NettyLoop loop, TlsLink link) {
-  static AuditLane open(Node node, String name) {
+final class AuditLane {
+  private AuditLane() {}
+
+  static Channel open(Node node, String name) {
     NettyLoop loop = node.own(new NettyLoop(name));
-    return new AuditLane(node, loop, node.own(new TlsLink(loop, node.credentials, node.addresses)));
+    TlsLink link = node.own(new TlsLink(loop, node.credentials, node.addresses));
+    return new Channel(loop, link, node.around.level()::get);
   }
 
   /** Not started yet. */
-  Copies copiesOf(Holder own) {
+  static Copies copies(Node node, Channel keeping, Channel watching, Holder own, boolean searched) {
     var config = node.config;
     return new Copies(
-        config.identity(), config.layout(), config.settings(), loop, link, own, this::hasCopies);
-  }
-
-  boolean hasCopies() {
-    return Feature.AUDIT_COPIES.isOnAt(node.around.level().get());
+        config.identity(), config.layout(), config.settings(), keeping, watching, own, searched);
   }
 }

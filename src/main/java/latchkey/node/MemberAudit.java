@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Extent;
 import latchkey.audit.Health;
@@ -15,7 +17,9 @@ import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
 import latchkey.link.LinkListener;
+import latchkey.link.NettyLoop;
 import latchkey.server.audit.AuditWriter;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** A member's part in the audit log: its own few records and, in a store, copies of others'. */
@@ -47,10 +51,10 @@ final class MemberAudit {
   /** A folder that cannot be used is logged, and stops nothing else that the member does. */
   void holdCopies(LinkListener listener, BooleanSupplier leads) {
     Path dir = node.config.auditDir().resolve("copies");
-    AuditLane lane = AuditLane.open(node, "audit-copies");
+    Channel lane = AuditLane.open(node, "audit-watch");
     Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space::of));
-    Copies copies = lane.copiesOf(shelf);
-    var holds = new Holds(dir);
+    Copies copies = AuditLane.copies(node, lane, lane, shelf, true);
+    var holds = new Holds(dir, copies.claims());
     shelf.start(
         new Retention() {
           @Override
@@ -65,21 +69,24 @@ final class MemberAudit {
         });
     copies.start();
     String region = node.config.identity().region();
-    listener.serveAudit(lane.loop(), new HolderService(region, shelf, leads, holds::tell));
+    long firstBaseId = new SecureRandom().nextLong(1, Long.MAX_VALUE / 2);
+    listener.serveAudit(
+        node.own(new NettyLoop("audit-copies")),
+        new HolderService(region, shelf, copies, leads, firstBaseId));
   }
 
   private synchronized Shelf own() {
     if (own == null) {
-      AuditLane lane = AuditLane.open(node, "audit-own");
+      Channel lane = AuditLane.open(node, "audit-own");
       own = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space::of));
       own.start(
           new Retention() {
             @Override
             public boolean compresses() {
-              return lane.hasCopies();
+              return lane.has(Feature.AUDIT_COPIES);
             }
           });
-      lane.copiesOf(own).start();
+      AuditLane.copies(node, lane, lane, own, false).start();
     }
     return own;
   }

@@ -10,8 +10,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import latchkey.audit.Batch;
+import latchkey.audit.Channel;
 import latchkey.audit.ClusterSearch;
 import latchkey.audit.Copies;
 import latchkey.audit.Extent;
@@ -20,48 +22,56 @@ import latchkey.audit.Trail;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
+import latchkey.audit.disk.Zstandard;
 import latchkey.config.Endpoint;
 import latchkey.config.ServerOptions;
 import latchkey.export.Exporters;
 import latchkey.linux.DurableFile;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.metrics.AuditMetrics;
+import latchkey.wire.Feature;
 
 /** A server's audit log, wired to its own disk and to its region's store members. */
 final class ServerAudit implements Trail, Retention {
   final AuditWriter writer;
   final ClusterSearch search;
 
-  private final AuditLane lane;
+  private final Channel lane;
   private final Shelf shelf;
   private final Copies copies;
   private final int mostFiles;
   private final Exporters exporters;
+  private volatile BooleanSupplier levelIsCurrent = () -> false;
 
   ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
     Path dir = node.config.auditDir();
     mostFiles = options.auditFiles() == 0 ? Integer.MAX_VALUE : options.auditFiles();
     claim(node, dir);
+    Zstandard.load();
     boolean blank = Files.notExists(dir.resolve(Shelf.LIVE_FILE));
-    lane = AuditLane.open(node, "audit-copies");
+    lane = AuditLane.open(node, "audit-watch");
     shelf = node.own(new Shelf(dir, (long) options.auditFileMib() << 20, Space::of));
     try {
       shelf.open();
     } catch (IOException e) {
       throw new IOException("cannot open the audit log in " + dir + ": " + e, e);
     }
-    copies = lane.copiesOf(shelf);
+    copies = AuditLane.copies(node, AuditLane.open(node, "audit-copies"), lane, shelf, false);
     var syslog = options.syslog().map(Endpoint::resolve).orElse(null);
     writer =
         node.own(new AuditWriter(node.id(), copies::keep, () -> copies.health().room(), syslog));
-    AuditLane searching = AuditLane.open(node, "audit-search");
-    search = new ClusterSearch(node.config.layout(), searching.loop(), searching.link());
+    search = new ClusterSearch(node.config.layout(), AuditLane.open(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters = node.own(new Exporters(options, node.id(), this, dir, blank, metrics));
   }
 
-  /** Call it once the level is known from the snapshots. */
-  void start() {
+  /**
+   * Call it once the snapshots have been read.
+   *
+   * @param serves whether the server holds a lease. Until then its level may be an old one
+   */
+  void start(BooleanSupplier serves) {
+    levelIsCurrent = serves;
     shelf.start(this);
     copies.start();
     exporters.start();
@@ -97,13 +107,15 @@ final class ServerAudit implements Trail, Retention {
 
   @Override
   public boolean compresses() {
-    return lane.hasCopies();
+    return lane.has(Feature.AUDIT_COPIES);
   }
 
   @Override
   public boolean mayDelete(Extent file, int newerFiles) {
     boolean due =
-        copies.isExpired(file) || (newerFiles >= mostFiles && copies.areSpare(file.ranges()));
+        copies.isExpired(file)
+            || (newerFiles >= mostFiles
+                && copies.areSpare(file.ranges(), levelIsCurrent.getAsBoolean()));
     return due && copies.delivered().map(all -> all.containsAll(file.ranges())).orElse(true);
   }
 

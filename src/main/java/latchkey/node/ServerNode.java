@@ -67,7 +67,7 @@ public final class ServerNode {
     Broker broker =
         Broker.start(
             node.around, keyring, audit, restoreMirror(), passwordPool(), () -> devicePortsOpen);
-    log.start();
+    log.start(() -> broker.status().standing().serves());
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, audit, region);
     MemberMetrics.register(metrics, broker, node.loop, region);

@@ -23,6 +23,9 @@ public enum Feature {
   /** Store members hold copies of the audit log, and closed files are compressed. */
   AUDIT_COPIES(2),
 
+  /** Store members say what copies they owe, pass on exporters' claims, and vouch for searches. */
+  AUDIT_REPORTS(3),
+
   /** A job's logout expires its logins, and bars nothing. */
   JOB_LOGOUT(3),
 

@@ -72,7 +72,8 @@ class CopiesTest {
     region.load(3000);
     region.scheduler.runFor(3000);
     assertThat(region.members.stream().map(it -> it.disk.size())).containsExactly(0, 150, 150);
-    assertThat(region.server.copies.areSpare(Extent.of(region.acknowledged).ranges())).isTrue();
+    assertThat(region.server.copies.areSpare(Extent.of(region.acknowledged).ranges(), true))
+        .isTrue();
   }
 
   @Test
@@ -82,7 +83,8 @@ class CopiesTest {
     region.scheduler.runFor(5000);
     assertThat(region.server.disk).hasSize(1);
     assertThat(region.server.copies.health().owed()).isEqualTo(1);
-    assertThat(region.server.copies.areSpare(Ranges.of(region.server.id, "run", 1, 2))).isFalse();
+    assertThat(region.server.copies.areSpare(Ranges.of(region.server.id, "run", 1, 2), true))
+        .isFalse();
   }
 
   @Test
@@ -99,11 +101,11 @@ class CopiesTest {
 
   @Test
   void belowTheLevelNothingIsSentAndAfterwardsAllIsCopied() {
-    region.withMembers = false;
+    region.level = 1;
     region.load(2000);
     region.scheduler.runFor(3000);
     assertThat(region.acknowledged).hasSize(100).allMatch(it -> copiesOf(it, region.members) == 0);
-    region.withMembers = true;
+    region.level = 2;
     region.scheduler.runFor(4000);
     assertThat(region.acknowledged).allMatch(it -> copiesOf(it, region.members) == 2);
   }
@@ -185,8 +187,7 @@ class CopiesTest {
     region.load(1000);
     region.scheduler.runFor(8000);
 
-    var cluster =
-        new ClusterSearch(SimulatedRegion.LAYOUT, region.server.machine.process(), region.server);
+    var cluster = new ClusterSearch(SimulatedRegion.LAYOUT, region.server.channel);
     var found = new ArrayList<Stored>();
     for (var after = Optional.of(Place.before(0)); after.isPresent(); ) {
       var search = new Search(List.of(), after.get(), Long.MAX_VALUE, 7);
@@ -197,6 +198,85 @@ class CopiesTest {
     }
     assertThat(found.stream().map(Stored::seq))
         .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
+  }
+
+  @Test
+  void aServerThatMayNotKnowTheLevelDeletesNothing() {
+    region.level = 1;
+    region.load(100);
+    Ranges written = Extent.of(region.acknowledged).ranges();
+    assertThat(region.server.copies.areSpare(written, false)).isFalse();
+    assertThat(region.server.copies.areSpare(written, true)).isTrue();
+  }
+
+  @Test
+  void aSlowMemberDoesNotHoldUpTheThirdCopy() {
+    region.members.getLast().leads = true;
+    region.members.get(1).syncMs = 3000;
+    region.readLimit = 2;
+    region.load(20_000);
+    region.scheduler.runFor(3000);
+    assertThat(region.acknowledged).allMatch(it -> copiesOf(it, region.members) >= 2);
+    assertThat(region.server.copies.health().owed()).isZero();
+  }
+
+  @Test
+  void recordsOnOneMemberCountAsOwed() {
+    region.members.stream().skip(1).forEach(member -> member.roomBytes = 0);
+    region.load(2000);
+    region.scheduler.runFor(3000);
+    assertThat(region.server.copies.health().owed()).isEqualTo(100);
+    assertThat(settle(cluster().holders()).join().values().stream().map(Holding::owed))
+        .containsExactly(100L, 0L, 0L);
+  }
+
+  @Test
+  void whatAnExporterAwaitsIsRepairedPastTheRetentionEvenWhileItsServerIsAway() {
+    region = new SimulatedRegion(1, Map.of("audit_retention", "1m"));
+    region.server.copies.holdBack(() -> Ranges.of(region.server.id, "run", 1, 21));
+    region.load(1000);
+    region.scheduler.runFor(70_000);
+    region.server.destroy();
+    for (int turn = 0; turn < 6; turn++) {
+      region.members.get(turn % 3).destroy();
+      region.members.get(turn % 3).start();
+      region.scheduler.runFor(5000);
+    }
+    assertThat(region.acknowledged)
+        .allMatch(it -> copiesOf(it, region.members) == (it.seq() > 20 ? 2 : 0));
+  }
+
+  @Test
+  void aSearchNamesARegionWhoseCopiesAreStillRefilling() {
+    region.load(2000);
+    region.scheduler.runFor(3000);
+    region.server.wipe();
+    region.members.forEach(member -> member.roomBytes = 0);
+    Host replaced = region.members.get(0);
+    Host survivor = region.members.get(1);
+    replaced.destroy();
+    replaced.start();
+    region.scheduler.runFor(2000);
+    assertThat(settle(cluster().holders()).join().get(replaced.id).refilling()).isTrue();
+    assertThat(unanswered()).doesNotContain("west");
+    survivor.machine.process().kill();
+    assertThat(unanswered()).contains("west");
+
+    survivor.start();
+    replaced.roomBytes = 500;
+    region.scheduler.runFor(5000);
+    assertThat(settle(cluster().holders()).join().get(replaced.id).refilling()).isFalse();
+    survivor.machine.process().kill();
+    assertThat(unanswered()).doesNotContain("west");
+  }
+
+  private ClusterSearch cluster() {
+    return new ClusterSearch(SimulatedRegion.LAYOUT, region.server.channel);
+  }
+
+  private List<String> unanswered() {
+    var search = new Search(List.of(), Place.before(0), Long.MAX_VALUE, 1000);
+    return settle(cluster().search(search, Set.of())).join().unanswered();
   }
 
   private Health.Room roomAfter(long... roomBytes) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import latchkey.audit.disk.Holds;
 import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.Link;
@@ -24,6 +22,7 @@ import latchkey.simulation.machine.Machine;
 import latchkey.simulation.machine.Network;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.machine.SimulatedProcess;
+import latchkey.wire.Level;
 
 /** One server and three store members, whose real audit logic runs on simulated disks and links. */
 final class SimulatedRegion {
@@ -37,7 +36,8 @@ final class SimulatedRegion {
   final List<Stored> acknowledged = new ArrayList<>();
   long longestWaitMs;
   int refused;
-  boolean withMembers = true;
+  int readLimit = 100;
+  int level = Level.NEWEST;
 
   private final Settings settings;
   private final Network network;
@@ -80,7 +80,7 @@ final class SimulatedRegion {
               refused += failure == null ? 0 : 1;
               if (failure == null) {
                 acknowledged.add(record);
-                if (withMembers && copiesOf(record, hosts()) < 2 && !anyWasJustDestroyed()) {
+                if (level > 1 && copiesOf(record, hosts()) < 2 && !anyWasJustDestroyed()) {
                   scheduler.fail(new AssertionError("acknowledged with one copy: " + record));
                 }
               }
@@ -101,6 +101,7 @@ final class SimulatedRegion {
     final Machine machine;
     final TreeMap<Place, Stored> disk = new TreeMap<>();
     Copies copies;
+    Channel channel;
     long syncMs = 2;
     long roomBytes = 500;
     boolean leads;
@@ -116,10 +117,10 @@ final class SimulatedRegion {
 
     void start() {
       SimulatedProcess loop = machine.startProcess();
-      copies =
-          new Copies(machine.identity(), LAYOUT, settings, loop, this, this, () -> withMembers);
-      service =
-          new HolderService("west", this, () -> leads, new Holds(Path.of("never-saved"))::tell);
+      channel = new Channel(loop, this, () -> level);
+      boolean member = machine.identity().kind() == Identity.Kind.STORE;
+      copies = new Copies(machine.identity(), LAYOUT, settings, channel, channel, this, member);
+      service = new HolderService("west", this, copies, () -> leads, scheduler.nowMs() * 1000 + 1);
       copies.start();
     }
 
@@ -158,7 +159,7 @@ final class SimulatedRegion {
     @Override
     public CompletableFuture<Batch> read(Ranges wanted) {
       return completedFuture(
-          Batch.of(disk.values().stream().filter(wanted::contains).limit(100).toList()));
+          Batch.of(disk.values().stream().filter(wanted::contains).limit(readLimit).toList()));
     }
 
     @Override

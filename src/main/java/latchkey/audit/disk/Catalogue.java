@@ -6,14 +6,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import latchkey.audit.Ranges;
+import latchkey.linux.DurableFile;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,22 +19,21 @@ import org.slf4j.LoggerFactory;
 /** The files of one folder, and what they hold. Its lock is never held while the disk is used. */
 final class Catalogue {
   private static final Logger LOG = LoggerFactory.getLogger(Catalogue.class);
-  private static final Pattern CLOSED = Pattern.compile("audit-([0-9]{9})\\.jsonl(\\.zst)?");
 
   private final Path folder;
   private Volume live;
 
-  /** By file name, without the suffix of compression, and so from the oldest. */
+  /** By file name, and so from the oldest. */
   private final TreeMap<String, Volume> closed = new TreeMap<>();
 
   /** What the closed files hold, or null if that has to be worked out again. */
   private @Nullable Ranges heldInClosed;
 
-  /** The writer's thread alone uses it. */
-  private long lastNumber = -1;
+  private final FileNumbers numbers;
 
   Catalogue(Path folder) {
     this.folder = folder;
+    numbers = new FileNumbers(folder);
     live = new Volume(folder.resolve(Shelf.LIVE_FILE));
   }
 
@@ -79,17 +76,11 @@ final class Catalogue {
 
   /** Gives the live file the next number. */
   void closeLive() throws IOException {
-    if (lastNumber < 0) {
-      lastNumber = list().stream().mapToLong(Catalogue::numberOf).max().orElse(0);
-    }
-    Path path;
-    do {
-      path = folder.resolve(String.format(Locale.ROOT, "audit-%09d.jsonl", ++lastNumber));
-    } while (Files.exists(path) || Files.exists(Path.of(path + Volume.COMPRESSED)));
+    Path path = numbers.next();
     Volume full = live();
     full.rename(path);
     synchronized (this) {
-      closed.put(stem(path), full);
+      closed.put(nameOf(path), full);
       heldInClosed = heldInClosed == null ? null : heldInClosed.plus(full.extent().ranges());
       live = new Volume(folder.resolve(Shelf.LIVE_FILE));
     }
@@ -100,20 +91,49 @@ final class Catalogue {
     List<Volume> known = closed();
     Set<Path> present = list();
     for (Volume volume : known) {
-      if (!present.contains(volume.path())) {
+      if (!present.contains(volume.path()) || volume.hasChanged()) {
         forget(volume);
       }
     }
     for (Path path : present) {
       if (!knows(path)) {
-        takeIn(new Volume(path));
+        takeIn(path);
       }
     }
   }
 
+  /** Replaces a plain closed file with its archive, and never replaces another archive. */
+  void compress(Volume volume) throws IOException {
+    Path draft = folder.resolve(Volume.DRAFT);
+    try {
+      volume.compressTo(draft);
+      if (!volume.isAtRest()) {
+        return;
+      }
+      Path archive = Volume.archiveOf(volume.path());
+      if (Files.exists(archive) && Files.mismatch(archive, draft) >= 0) {
+        archive = Volume.archiveOf(numbers.next());
+      }
+      Path plain = volume.path();
+      boolean numbering = volume.hasUnnumbered();
+      DurableFile.rename(draft, archive);
+      volume.moveTo(archive);
+      synchronized (this) {
+        closed.remove(nameOf(plain));
+        closed.put(nameOf(archive), volume);
+        heldInClosed = numbering ? null : heldInClosed;
+      }
+      Files.delete(plain);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
   void delete(Volume volume) throws IOException {
-    forget(volume);
-    Files.deleteIfExists(volume.path());
+    if (volume.isCompressed() || volume.isAtRest()) {
+      forget(volume);
+      Files.deleteIfExists(volume.path());
+    }
   }
 
   /** A damaged file is put aside, so that its records count as lost and are copied here again. */
@@ -130,27 +150,30 @@ final class Catalogue {
     }
   }
 
-  private void takeIn(Volume volume) throws IOException {
+  private void takeIn(Path path) throws IOException {
+    var volume = new Volume(path);
     try {
+      numbers.taken(path);
       volume.load();
     } catch (Archive.DamagedException | NoSuchFileException e) {
-      unreadable(volume, e);
+      if (volume.isAtRest()) {
+        unreadable(volume, e);
+      }
       return;
     }
     synchronized (this) {
-      closed.putIfAbsent(stem(volume.path()), volume);
+      closed.putIfAbsent(nameOf(path), volume);
       heldInClosed = null;
     }
   }
 
   private synchronized void forget(Volume volume) {
-    closed.remove(stem(volume.path()), volume);
+    closed.remove(nameOf(volume.path()), volume);
     heldInClosed = null;
   }
 
-  /** Of a file and its archive the file comes first, and is then compressed again. */
   private synchronized boolean knows(Path path) {
-    return closed.containsKey(stem(path));
+    return closed.containsKey(nameOf(path));
   }
 
   private synchronized Ranges heldInClosed() {
@@ -163,16 +186,11 @@ final class Catalogue {
 
   private Set<Path> list() throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return new TreeSet<>(files.filter(file -> numberOf(file) >= 0).toList());
+      return new TreeSet<>(files.filter(FileNumbers::isNumbered).toList());
     }
   }
 
-  private static long numberOf(Path file) {
-    Matcher name = CLOSED.matcher(file.getFileName().toString());
-    return name.matches() ? Long.parseLong(name.group(1)) : -1;
-  }
-
-  private static String stem(Path file) {
-    return file.getFileName().toString().replace(Volume.COMPRESSED, "");
+  private static String nameOf(Path file) {
+    return file.getFileName().toString();
   }
 }

@@ -6,14 +6,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import latchkey.audit.Claims;
 import latchkey.audit.Ranges;
 import latchkey.linux.DurableFile;
 
 /**
- * What each server's exporters have delivered, as a member remembers it: one file for each server
- * that has any. A server that is away thus still holds back the member's retention.
+ * A member's {@link Claims} on disk: one file for each server that has an exporter. A server that
+ * is away thus still holds back the member's retention. For one thread.
  */
 public final class Holds {
   private static final String SUFFIX = ".delivered";
@@ -22,29 +22,18 @@ public final class Holds {
   private static final long SAVE_GAP_MS = 600_000;
 
   private final Path folder;
-  private final Map<String, Optional<Ranges>> told = new ConcurrentHashMap<>();
+  private final Claims claims;
   private final Map<String, Long> savedAtMs = new HashMap<>();
   private boolean loaded;
 
-  public Holds(Path folder) {
+  public Holds(Path folder, Claims claims) {
     this.folder = folder;
-  }
-
-  /** Gives what the server said before. For any thread. The other methods are for one. */
-  public Ranges tell(String server, Optional<Ranges> delivered) {
-    Optional<Ranges> before = told.put(server, delivered);
-    return before == null ? Ranges.NONE : before.orElse(Ranges.NONE);
+    this.claims = claims;
   }
 
   /** Whether no exporter waits for any of these. */
   public boolean releases(Ranges records) {
-    return loaded
-        && told.entrySet().stream()
-            .allMatch(
-                hold ->
-                    hold.getValue()
-                        .map(delivered -> delivered.containsAll(records.ofServer(hold.getKey())))
-                        .orElse(true));
+    return loaded && claims.undelivered(records).isEmpty();
   }
 
   /** Reads the files the first time, and brings them up to date. */
@@ -52,15 +41,15 @@ public final class Holds {
     if (!loaded) {
       load();
     }
-    for (var hold : told.entrySet()) {
-      Path file = folder.resolve(hold.getKey() + SUFFIX);
-      Long lastMs = savedAtMs.get(hold.getKey());
-      if (hold.getValue().isEmpty()) {
+    for (Claims.Claim hold : claims.all()) {
+      Path file = folder.resolve(hold.server() + SUFFIX);
+      Long lastMs = savedAtMs.get(hold.server());
+      if (hold.delivered().isEmpty()) {
         Files.deleteIfExists(file);
-        savedAtMs.remove(hold.getKey());
+        savedAtMs.remove(hold.server());
       } else if (lastMs == null || nowMs - lastMs > SAVE_GAP_MS) {
-        DurableFile.replace(file, hold.getValue().get().text());
-        savedAtMs.put(hold.getKey(), nowMs);
+        DurableFile.replace(file, hold.delivered().get().text());
+        savedAtMs.put(hold.server(), nowMs);
       }
     }
   }
@@ -69,9 +58,8 @@ public final class Holds {
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.filter(it -> it.toString().endsWith(SUFFIX)).toList()) {
         String name = file.getFileName().toString();
-        told.putIfAbsent(
-            name.substring(0, name.length() - SUFFIX.length()),
-            Optional.of(Ranges.parse(Files.readString(file))));
+        String server = name.substring(0, name.length() - SUFFIX.length());
+        claims.recall(new Claims.Claim(server, Optional.of(Ranges.parse(Files.readString(file)))));
       }
     }
     loaded = true;

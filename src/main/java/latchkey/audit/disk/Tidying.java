@@ -75,6 +75,7 @@ final class Tidying implements Runnable {
   }
 
   private void load() throws IOException, ExecutionException, InterruptedException {
+    Zstandard.load();
     if (!liveIsLoaded) {
       RotatingFile.Inherited found = writer.submit(file::inherited).get();
       found.volume().loadStart(found.length());
@@ -105,12 +106,8 @@ final class Tidying implements Runnable {
       writer.submit(this::rotate).get();
     }
     for (Volume volume : catalogue.closed().reversed()) {
-      if (!volume.isCompressed()) {
-        boolean numbering = volume.hasUnnumbered();
-        volume.compress();
-        if (numbering) {
-          catalogue.recount();
-        }
+      if (!volume.isCompressed() && volume.isAtRest()) {
+        catalogue.compress(volume);
         return;
       }
     }

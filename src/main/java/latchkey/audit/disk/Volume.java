@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.audit.Extent;
 import latchkey.audit.Stored;
 import latchkey.linux.DurableFile;
+import latchkey.linux.FileWriters;
 
 /**
  * One file of records through its life: live, closed, and then compressed. Its name and its form
@@ -20,14 +22,23 @@ final class Volume {
   static final String COMPRESSED = ".zst";
   static final String DRAFT = "compressing.draft";
 
+  /** Where the kernel does not say who writes a file, it is whole once it has rested this long. */
+  private static final long REST_MS = 600_000;
+
   private volatile Path path;
   private volatile Extent extent = Extent.EMPTY;
   private volatile boolean hasUnnumbered;
+  private volatile long closedBytes;
+  private volatile boolean closedHere;
   private final List<Page> pages = new ArrayList<>();
 
   /** Its extent is empty until it is {@linkplain #load loaded}. */
   Volume(Path path) {
     this.path = path;
+  }
+
+  static Path archiveOf(Path plain) {
+    return plain.resolveSibling(plain.getFileName() + COMPRESSED);
   }
 
   Path path() {
@@ -49,6 +60,7 @@ final class Volume {
 
   /** Reads what a closed file holds. One that starts and ends without numbers is not read yet. */
   void load() throws IOException {
+    closedBytes = Files.size(path);
     if (isCompressed()) {
       extent = Archive.extentOf(path);
       return;
@@ -96,23 +108,41 @@ final class Volume {
   }
 
   synchronized void rename(Path to) throws IOException {
+    closedBytes = Files.size(path);
+    closedHere = true;
     path = Files.move(path, to);
+  }
+
+  /** Whether somebody has written to a closed file since it was read, or has taken it away. */
+  boolean hasChanged() {
+    return path.toFile().length() != closedBytes;
+  }
+
+  /** Whether a closed file is whole, and as it was read. One that is moved in comes in pieces. */
+  boolean isAtRest() throws IOException {
+    FileWriters writers = FileWriters.of(path);
+    if (writers == FileWriters.SOME || hasChanged()) {
+      return false;
+    }
+    return writers == FileWriters.NONE || closedHere || restedMs() >= REST_MS;
+  }
+
+  /** A move keeps the old time of modification, but not that of change. */
+  private long restedMs() throws IOException {
+    var changed = (FileTime) Files.getAttribute(path, "unix:ctime");
+    return System.currentTimeMillis() - changed.toMillis();
   }
 
   synchronized Pages open() throws IOException {
     return isCompressed() ? Archive.open(path) : new PlainPages(openFile(), List.copyOf(pages));
   }
 
-  /** Replaces a closed file with its archive. After a crash, either or both may be left. */
-  void compress() throws IOException {
-    Path plain = path;
-    Path archive = plain.resolveSibling(plain.getFileName() + COMPRESSED);
-    Path draft = plain.resolveSibling(DRAFT);
+  /** Writes a closed file's archive, and syncs it. */
+  void compressTo(Path draft) throws IOException {
     Files.deleteIfExists(draft);
     Files.createFile(draft, RotatingFile.PERMISSIONS);
-    try (FileChannel file = FileChannel.open(plain)) {
-      DurableFile.replace(
-          archive,
+    try (FileChannel file = openFile()) {
+      DurableFile.writeDraft(
           draft,
           out -> {
             try (var writer = new Archive.Writer(out)) {
@@ -125,14 +155,18 @@ final class Volume {
             }
           });
     }
+  }
+
+  /** From now on its records are read from this archive. */
+  void moveTo(Path archive) throws IOException {
     Extent all = Archive.extentOf(archive);
+    closedBytes = Files.size(archive);
     synchronized (this) {
       path = archive;
       extent = all;
       hasUnnumbered = false;
       pages.clear();
     }
-    Files.delete(plain);
   }
 
   private static boolean lacksNumbers(FileChannel file, long offset, int length)

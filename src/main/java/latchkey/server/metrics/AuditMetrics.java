@@ -46,7 +46,7 @@ public final class AuditMetrics {
     Series.gauge(
         metrics,
         "latchkey_audit_copies_owed",
-        "This server's records that no store member is known to hold.",
+        "This server's records that no store member holds, and its region's that only one holds.",
         () -> (double) health.get().owed());
     registerRoom(metrics, () -> health.get().roomBytes(), loop);
   }

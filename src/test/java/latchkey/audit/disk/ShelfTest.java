@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import latchkey.audit.Batch;
+import latchkey.audit.Claims;
 import latchkey.audit.Extent;
 import latchkey.audit.Found;
 import latchkey.audit.Key;
@@ -185,19 +186,66 @@ class ShelfTest {
 
   @Test
   void anExportersHoldOutlastsAMembersRestartUntilItsServerLiftsIt() throws IOException {
-    var before = new Holds(dir);
-    before.tell("s", Optional.of(batch(1).ranges()));
-    before.save(0);
+    var before = new Claims();
+    before.tell(new Claims.Claim("s", Optional.of(batch(1).ranges())));
+    new Holds(dir, before).save(0);
 
-    var holds = new Holds(dir);
+    var claims = new Claims();
+    var holds = new Holds(dir, claims);
     assertThat(holds.releases(batch(1).ranges())).as("before it has read its files").isFalse();
     holds.save(0);
     assertThat(holds.releases(batch(1).ranges().plus(Ranges.of("other", "a", 1, 9)))).isTrue();
     assertThat(holds.releases(batch(2).ranges())).isFalse();
-    holds.tell("s", Optional.empty());
+    claims.tell(new Claims.Claim("s", Optional.empty()));
     holds.save(1);
     assertThat(holds.releases(batch(2).ranges())).isTrue();
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aFileThatIsStillArrivingIsLeftAloneUntilItIsWhole() throws IOException {
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      try (var arriving = Files.newBufferedWriter(dir.resolve("audit-000000009.jsonl"))) {
+        arriving.append(batch(1).lines()).flush();
+        putIn("audit-000000003.jsonl", batch(3));
+        await(() -> names().contains("audit-000000003.jsonl.zst"));
+        assertThat(names()).contains("audit-000000009.jsonl");
+        arriving.append(batch(2).lines());
+      }
+      await(() -> !names().contains("audit-000000009.jsonl"));
+    }
+    assertThat(unpacked(9)).isEqualTo(batch(1).lines() + batch(2).lines());
+  }
+
+  @Test
+  void aFileUnderAnArchivesNumberGetsANewOneUnlessItIsThatArchivesSource() throws IOException {
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      for (int seq : List.of(1, 1, 2)) {
+        putIn("audit-000000003.jsonl", batch(seq));
+        await(() -> !names().contains("audit-000000003.jsonl"));
+      }
+      assertThat(shelf.stock().join().held().count()).isEqualTo(2);
+    }
+    assertThat(names()).hasSize(3);
+    assertThat(unpacked(3)).isEqualTo(batch(1).lines());
+    assertThat(unpacked(4)).isEqualTo(batch(2).lines());
+  }
+
+  @Test
+  void aNameIsNotUsedAgainAfterItsFileHasGone() throws IOException {
+    for (int seq = 1; seq <= 4; seq++) {
+      try (Shelf shelf = shelf(dir, 1)) {
+        shelf.keep(batch(seq), false).join();
+      }
+      if (seq > 1) {
+        Files.delete(dir.resolve("audit-00000000" + (seq - 1) + ".jsonl"));
+      }
+    }
+    assertThat(names()).containsExactly("audit.jsonl");
+  }
+
+  private void putIn(String name, Batch batch) throws IOException {
+    Files.move(Files.writeString(dir.resolve(".draft"), batch.lines()), dir.resolve(name));
   }
 
   private static void compare(Shelf shelf, List<Stored> all, Random random) {
@@ -262,7 +310,7 @@ class ShelfTest {
   }
 
   private List<String> names() {
-    return Stream.of(dir.toFile().list()).sorted().toList();
+    return Stream.of(dir.toFile().list()).filter(name -> !name.startsWith(".")).sorted().toList();
   }
 
   private String unpacked(int number) throws IOException {
