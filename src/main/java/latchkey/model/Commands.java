@@ -1,76 +1,102 @@
 package latchkey.model;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Function;
 
 /** Reduces a command line to the commands that it would run, in the form that rules match. */
 final class Commands {
   static final int MAX_LENGTH = 8192;
 
-  /** Words after a pipe that only choose what is shown. */
-  private static final Set<String> FILTERS =
-      Set.of(
-          "include", "inc", "i", "exclude", "begin", "b", "section", "sec", "count", "grep",
-          "egrep", "match", "except", "head", "tail", "last", "json", "xml", "no-more", "wc");
+  private static final String END = "<cr>";
 
-  private static final List<String> SYSTEM_DIRECTORIES =
-      List.of("/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/", "/usr/local/bin/", "/usr/local/sbin/");
+  /** A command that needs a permit of its own. */
+  record Part(String text, List<Alias> aliases) {
+    static Part of(String text) {
+      return new Part(text, List.of());
+    }
+
+    /** The first of a role's rules that applies to the text or to an alias. */
+    Rights.Ruling ruling(Function<String, Rights.Ruling> role) {
+      Rights.Ruling first = role.apply(text);
+      for (Alias alias : aliases) {
+        Rights.Ruling other = role.apply(alias.text());
+        boolean applies = other.rule() != 0 && (alias.same() || !other.permit());
+        first = applies && (first.rule() == 0 || other.rule() < first.rule()) ? other : first;
+      }
+      return first;
+    }
+  }
+
+  /**
+   * Other words for a part, which a deny rule applies to as well.
+   *
+   * @param same whether they mean just what the part does, so that a permit rule applies too
+   */
+  record Alias(String text, boolean same) {}
 
   private Commands() {}
 
   /**
-   * Every part that needs a permit of its own, or none if the line can never be permitted.
-   *
-   * <p>Quotes hide no separator, because platforms disagree about quoting. A redirect keeps its
-   * {@code >} or {@code <}, so that no rule for a command can match the name of a file.
+   * Every part that needs a permit of its own, or none if the line can never be permitted. A line
+   * with no sign in it, as nearly all are, is read once.
    */
-  static List<String> parts(String line, boolean hasPaths) {
-    if (line.length() > MAX_LENGTH || line.chars().anyMatch(Commands::isControl)) {
+  static List<Part> parts(String line, Platform platform) {
+    if (line.length() > MAX_LENGTH) {
       return List.of();
     }
-    String text = Names.fold(line).stripTrailing();
-    if (text.endsWith("<cr>")) {
-      text = text.substring(0, text.length() - "<cr>".length());
-    }
-    var parts = new ArrayList<String>();
-    int start = 0;
-    boolean piped = false;
-    for (int at = 0; at <= text.length(); at++) {
-      char c = at < text.length() ? text.charAt(at) : ';';
-      boolean substitution = c == '(' && at > start && text.charAt(at - 1) == '$';
-      if (substitution || ";&|`<>".indexOf(c) >= 0) {
-        List<String> words = words(text.substring(start, substitution ? at - 1 : at), hasPaths);
-        if (!words.isEmpty() && !(piped && FILTERS.contains(words.getFirst()))) {
-          parts.add(String.join(" ", words));
+    int end = endOf(line);
+    boolean signs = false;
+    boolean looseSpaces = false;
+    boolean capitals = false;
+    char before = ' ';
+    for (int at = 0; at < end; at++) {
+      char c = line.charAt(at);
+      if (c < 'a' || c > 'z') {
+        if (Character.isISOControl(c) || c == 0x2028 || c == 0x2029) {
+          return List.of();
         }
-        start = c == '<' || c == '>' ? at : at + 1;
-        piped = c == '|' && !parts.isEmpty() && text.charAt(at - 1) != '|';
+        signs |= CommandLine.isSign(c);
+        looseSpaces |= c == ' ' && before == ' ';
+        capitals |= c >= 'A' && c <= 'Z';
+      }
+      before = c;
+    }
+    String text = looseSpaces ? withSingleSpaces(line, end) : line.substring(0, end);
+    Grammar grammar = platform.grammar();
+    if (grammar.has(Grammar.Trait.ARGUMENT_LISTS)) {
+      return Programs.parts(text);
+    }
+    if (signs) {
+      return CommandLine.split(text, grammar).stream().map(Names::fold).map(Part::of).toList();
+    }
+    String command = text.substring(CommandLine.pastDo(text, 0));
+    return command.isEmpty()
+        ? List.of()
+        : List.of(Part.of(capitals ? Names.fold(command) : command));
+  }
+
+  private static int endOf(String line) {
+    int end = beforeSpaces(line, line.length());
+    return line.regionMatches(true, end - END.length(), END, 0, END.length())
+        ? beforeSpaces(line, end - END.length())
+        : end;
+  }
+
+  private static int beforeSpaces(String line, int from) {
+    int end = from;
+    while (end > 0 && line.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return end;
+  }
+
+  private static String withSingleSpaces(String line, int end) {
+    var text = new StringBuilder(end);
+    for (int at = 0; at < end; at++) {
+      if (line.charAt(at) != ' ' || (at > 0 && line.charAt(at - 1) != ' ')) {
+        text.append(line.charAt(at));
       }
     }
-    return parts;
-  }
-
-  private static List<String> words(String part, boolean hasPaths) {
-    var words = new ArrayList<String>();
-    for (String word : part.split(" ", -1)) {
-      if (!words.isEmpty() && !word.isEmpty()) {
-        words.add(word);
-      } else if (!word.isEmpty() && !word.equals("do") && !word.equals("do-exec")) {
-        words.add(hasPaths ? program(word) : word);
-      }
-    }
-    return words;
-  }
-
-  private static String program(String path) {
-    int nameStart = path.lastIndexOf('/') + 1;
-    return SYSTEM_DIRECTORIES.contains(path.substring(0, nameStart))
-        ? path.substring(nameStart)
-        : path;
-  }
-
-  private static boolean isControl(int c) {
-    return Character.isISOControl(c) || c == 0x2028 || c == 0x2029;
+    return text.toString();
   }
 }

@@ -4,20 +4,22 @@ import java.util.Locale;
 
 /** A family of devices, and how its logins and commands are to be understood. */
 public enum Platform {
-  IOS(LineKind.OWN_PORT, true),
-  IOSXR(LineKind.SHARED, false),
-  NXOS(LineKind.SHARED, false),
-  EOS(LineKind.SHARED, false),
-  JUNOS(LineKind.UNASKED, false),
-  LINUX(LineKind.SHARED, false);
+  IOS(LineKind.OWN_PORT, true, Grammar.IOS),
+  IOSXR(LineKind.SHARED, false, Grammar.IOSXR),
+  NXOS(LineKind.SHARED, false, Grammar.NXOS),
+  EOS(LineKind.SHARED, false, Grammar.EOS),
+  JUNOS(LineKind.UNASKED, false, Grammar.JUNOS),
+  LINUX(LineKind.SHARED, false, Grammar.LINUX);
 
   private final LineKind lineKind;
   private final boolean enforcesSessionTime;
+  private final Grammar grammar;
   private final String label = name().toLowerCase(Locale.ROOT);
 
-  Platform(LineKind lineKind, boolean enforcesSessionTime) {
+  Platform(LineKind lineKind, boolean enforcesSessionTime, Grammar grammar) {
     this.lineKind = lineKind;
     this.enforcesSessionTime = enforcesSessionTime;
+    this.grammar = grammar;
   }
 
   public static Platform parse(String text) {
@@ -57,8 +59,15 @@ public enum Platform {
     return this == LINUX;
   }
 
-  /** Whether a command arrives with the full path of its program. */
-  public boolean sendsPaths() {
+  /**
+   * Whether it is the user's own shell that asks about commands. It can name any remote address, or
+   * not ask at all.
+   */
+  public boolean checksAreAdvice() {
     return this == LINUX;
+  }
+
+  Grammar grammar() {
+    return grammar;
   }
 }

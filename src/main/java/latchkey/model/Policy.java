@@ -15,7 +15,7 @@ public final class Policy {
   public static final Policy EMPTY = new Policy(Map.of(), Map.of());
   public static final int NO_ROLE = -1;
 
-  private record Held(Set<String> roles, boolean hasPaths) {}
+  private record Held(Set<String> roles, Platform platform) {}
 
   private static final Comparator<Role> HIGHEST_FIRST =
       Comparator.comparingInt(Role::privilege).reversed().thenComparing(Role::name);
@@ -54,7 +54,7 @@ public final class Policy {
     Set<String> held = index.roles(principal, device);
     return held.isEmpty()
         ? null
-        : rights.computeIfAbsent(new Held(held, device.platform().sendsPaths()), this::combine);
+        : rights.computeIfAbsent(new Held(held, device.platform()), this::combine);
   }
 
   private Rights combine(Held held) {
@@ -64,6 +64,6 @@ public final class Policy {
             .sorted(HIGHEST_FIRST)
             .map(role -> compiled.computeIfAbsent(role.name(), _ -> Rights.Compiled.of(role)))
             .toList(),
-        held.hasPaths());
+        held.platform());
   }
 }

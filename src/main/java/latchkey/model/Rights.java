@@ -66,12 +66,12 @@ public final class Rights {
   private static final int MAX_REMEMBERED_LENGTH = 256;
 
   private final List<Compiled> roles;
-  private final boolean hasPaths;
+  private final Platform platform;
   private final Map<String, Boolean> remembered = new ConcurrentHashMap<>();
 
-  Rights(List<Compiled> roles, boolean hasPaths) {
+  Rights(List<Compiled> roles, Platform platform) {
     this.roles = roles;
-    this.hasPaths = hasPaths;
+    this.platform = platform;
   }
 
   /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
@@ -146,14 +146,14 @@ public final class Rights {
 
   /** The permit of the first role that gives one, or else the first role's denial. */
   public Ruling explain(String command) {
-    List<String> parts = Commands.parts(command, hasPaths);
+    List<Commands.Part> parts = Commands.parts(command, platform);
     Ruling first = null;
     var budget = new PatternSet.Budget(MAX_COMMAND_WORK);
     for (Compiled role : roles) {
       budget.raiseTo(MIN_ROLE_WORK);
       Ruling ruling = new Ruling(false, role.role().name(), 0, "");
-      for (String part : parts) {
-        ruling = role.rule(part, budget);
+      for (Commands.Part part : parts) {
+        ruling = part.ruling(text -> role.rule(text, budget));
         if (!ruling.permit()) {
           break;
         }

@@ -32,7 +32,7 @@ class RightsTest {
         "show version ; exit"
       })
   void aReaderMayLook(String command) {
-    assertThat(rights(false, READER).permits(command)).isTrue();
+    assertThat(rights(Platform.IOS, READER).permits(command)).isTrue();
   }
 
   @ParameterizedTest
@@ -52,14 +52,14 @@ class RightsTest {
         "show version || grep x",
         "show `reload`",
         "show $(reload)",
-        "show x | include \"a|bash\"",
+        "show x | include \"a|redirect flash:x\"",
         "| grep x",
         "show version\nreload",
         "show\tversion",
         "/usr/bin/show version"
       })
   void aReaderMayNotRedirectChainOrStray(String command) {
-    assertThat(rights(false, READER).permits(command)).isFalse();
+    assertThat(rights(Platform.IOS, READER).permits(command)).isFalse();
   }
 
   @ParameterizedTest
@@ -73,20 +73,20 @@ class RightsTest {
         "echo y | reload"
       })
   void aDenyRuleCannotBeWalkedAround(String command) {
-    assertThat(rights(false, OPERATOR).permits(command)).isFalse();
+    assertThat(rights(Platform.IOS, OPERATOR).permits(command)).isFalse();
   }
 
   @Test
   void onlySystemDirectoriesAreTakenOffAProgramsPath() {
-    assertThat(rights(true, READER).permits("/usr/local/bin/show version")).isTrue();
-    assertThat(rights(true, READER).permits("/usr/bin/do show version")).isFalse();
-    assertThat(rights(true, READER).permits("/tmp/show version")).isFalse();
-    assertThat(rights(true, READER).permits("/usr/bin/../../tmp/show version")).isFalse();
+    assertThat(rights(Platform.LINUX, READER).permits("/usr/local/bin/show version")).isTrue();
+    assertThat(rights(Platform.LINUX, READER).permits("/usr/bin/do show version")).isFalse();
+    assertThat(rights(Platform.LINUX, READER).permits("/tmp/show version")).isFalse();
+    assertThat(rights(Platform.LINUX, READER).permits("/usr/bin/../../tmp/show version")).isFalse();
   }
 
   @Test
   void theRulingNamesTheRoleAndRule() {
-    Rights both = rights(false, OPERATOR, READER);
+    Rights both = rights(Platform.IOS, OPERATOR, READER);
     assertThat(both.explain("write memory"))
         .isEqualTo(new Rights.Ruling(true, "operator", 2, "write memory"));
     assertThat(both.explain("show clock ; reload"))
@@ -95,8 +95,9 @@ class RightsTest {
 
   @Test
   void aCommandPastTheLimitIsDenied() {
-    assertThat(rights(false, OPERATOR).permits("x".repeat(Commands.MAX_LENGTH))).isTrue();
-    assertThat(rights(false, OPERATOR).permits("x".repeat(Commands.MAX_LENGTH + 1))).isFalse();
+    assertThat(rights(Platform.IOS, OPERATOR).permits("x".repeat(Commands.MAX_LENGTH))).isTrue();
+    assertThat(rights(Platform.IOS, OPERATOR).permits("x".repeat(Commands.MAX_LENGTH + 1)))
+        .isFalse();
   }
 
   @Test
@@ -119,10 +120,10 @@ class RightsTest {
                 new Role.Rule(false, unsafe),
                 new Role.Rule(true, ".*")));
 
-    assertThat(rights(false, stored).permits("exit")).isTrue();
-    assertThat(rights(false, stored).explain("a"))
+    assertThat(rights(Platform.IOS, stored).permits("exit")).isTrue();
+    assertThat(rights(Platform.IOS, stored).explain("a"))
         .isEqualTo(new Rights.Ruling(false, "stored", 3, "a"));
-    assertThat(rights(false, stored, READER).permits("show clock")).isTrue();
+    assertThat(rights(Platform.IOS, stored, READER).permits("show clock")).isTrue();
     assertThat(Rights.flaws(stored)).hasSize(2);
   }
 
@@ -148,13 +149,13 @@ class RightsTest {
         new ArrayList<>(nCopies(Role.MAX_RULES - 1, new Role.Rule(false, "no " + "y".repeat(400))));
     rules.add(new Role.Rule(true, ".*"));
 
-    assertThat(rights(false, costly).permits("x".repeat(100))).isTrue();
-    assertThat(rights(false, costly).permits(longest)).isFalse();
-    assertThat(rights(false, costly, OPERATOR).permits(longest)).isTrue();
-    assertThat(rights(false, new Role("plain", 1, rules)).permits(longest)).isTrue();
+    assertThat(rights(Platform.IOS, costly).permits("x".repeat(100))).isTrue();
+    assertThat(rights(Platform.IOS, costly).permits(longest)).isFalse();
+    assertThat(rights(Platform.IOS, costly, OPERATOR).permits(longest)).isTrue();
+    assertThat(rights(Platform.IOS, new Role("plain", 1, rules)).permits(longest)).isTrue();
   }
 
-  private static Rights rights(boolean hasPaths, Role... roles) {
-    return new Rights(Stream.of(roles).map(Rights.Compiled::of).toList(), hasPaths);
+  private static Rights rights(Platform platform, Role... roles) {
+    return new Rights(Stream.of(roles).map(Rights.Compiled::of).toList(), platform);
   }
 }

@@ -1,0 +1,209 @@
+package latchkey.model;
+
+import static latchkey.model.Grammar.Trait.CHAINS;
+import static latchkey.model.Grammar.Trait.ENDLESS_PATTERNS;
+import static latchkey.model.Grammar.Trait.REDIRECTS;
+import static latchkey.model.Grammar.Trait.UNIX_PIPES;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Splits a line at the signs that chain, pipe or redirect, and drops its harmless filters.
+ *
+ * <p>A sign is text only in a description or a pattern. Releases of one platform disagree about
+ * where a pattern ends, so one that goes on like a write or a second command is split there anyway.
+ */
+final class CommandLine {
+  private static final Pattern FREE_TEXT =
+      Pattern.compile(
+          "(?:desc(?:r(?:iption)?)?|banner|(?:(?:access-list )?[0-9]++ )?remark"
+              + "|neighbor [^ ;&|`<>$]++ description|snmp-server (?:location|contact)) ",
+          Pattern.CASE_INSENSITIVE);
+
+  /** Within a command, as in {@code show ip bgp regexp}, a pattern follows these. */
+  private static final List<String> BEFORE_PATTERN =
+      List.of(" regexp ", " regex ", " quote-regexp ", " section ");
+
+  private static final Pattern FILE = Pattern.compile("/|[A-Za-z][\\w-]{0,30}:");
+
+  private final String text;
+  private final Grammar grammar;
+  private final List<String> parts = new ArrayList<>();
+
+  private CommandLine(String text, Grammar grammar) {
+    this.text = text;
+    this.grammar = grammar;
+  }
+
+  /**
+   * The text has single spaces. A redirect keeps its {@code >} or {@code <}, so that no rule for a
+   * command can match the name of a file.
+   */
+  static List<String> split(String text, Grammar grammar) {
+    var line = new CommandLine(text, grammar);
+    int at = line.command(0);
+    while (at < text.length()) {
+      at = line.afterSign(at);
+    }
+    return line.parts;
+  }
+
+  /** A dollar is a sign only before a parenthesis. */
+  static boolean isSign(char c) {
+    return c == '|' || c == ';' || c == '&' || c == '>' || c == '<' || c == '`' || c == '$';
+  }
+
+  /** Past any {@code do} or {@code do-exec}, with which a command runs in configuration mode. */
+  static int pastDo(String text, int from) {
+    int at = from;
+    while (text.regionMatches(true, at, "do", 0, 2)) {
+      int end = text.regionMatches(true, at + 2, "-exec", 0, 5) ? at + 7 : at + 2;
+      if (end < text.length() && text.charAt(end) != ' ') {
+        break;
+      }
+      at = Math.min(end + 1, text.length());
+    }
+    return at;
+  }
+
+  /** This and the next two read one part, and give the place of the sign that ends it. */
+  private int afterSign(int at) {
+    return switch (text.charAt(at)) {
+      case '>', '<' -> add("", at, nextSign(at + 1));
+      case '$' -> command(at + 2);
+      case '|' ->
+          charAt(at + 1) == '|' ? command(at + 2) : parts.isEmpty() ? command(at + 1) : piped(at);
+      default -> command(at + 1);
+    };
+  }
+
+  private int command(int from) {
+    int start = pastDo(text, pastSpace(from));
+    if (FREE_TEXT.matcher(text).region(start, text.length()).lookingAt()) {
+      int semicolon = grammar.has(CHAINS) ? text.indexOf(';', start) : -1;
+      return add("", start, semicolon < 0 ? text.length() : semicolon);
+    }
+    int end = nextSign(start);
+    for (String word : BEFORE_PATTERN) {
+      int found = text.indexOf(word, start, end);
+      if (found >= 0) {
+        return add("", start, endOfPattern(found + word.length(), false));
+      }
+    }
+    return add("", start, end);
+  }
+
+  private int piped(int bar) {
+    int start = pastSpace(bar + 1);
+    String first = wordAt(start);
+    int nameAt = grammar.isUtility(first) ? pastSpace(start + first.length()) : start;
+    String name = wordAt(nameAt);
+    int rest = nameAt + name.length();
+    Filter filter = grammar.filter(name);
+    if (filter == null || (nameAt != start && (filter.shortens() || filter.arguments() == null))) {
+      String writer = grammar.writer(first);
+      return writer == null
+          ? add("", pastDo(text, start), nextSign(start))
+          : add(writer, start + first.length(), nextSign(start));
+    }
+    int end = endOfPattern(rest, filter.arguments() != null && grammar.has(UNIX_PIPES));
+    return filter.takes(text.substring(rest, end).stripTrailing()) ? end : add("", start, end);
+  }
+
+  /** If a shell reads it, only quotes make a sign part of the pattern. */
+  private int endOfPattern(int from, boolean inShell) {
+    int closingQuote = -1;
+    for (int at = from; at < text.length(); at++) {
+      char c = text.charAt(at);
+      boolean quoted = at < closingQuote;
+      if ((c == '"' || c == '\'') && at > closingQuote && charAt(at - 1) == ' ') {
+        closingQuote = text.indexOf(c, at + 1);
+      } else if (isSignAt(at) && ((inShell && !quoted) || endsPattern(at, quoted, closingQuote))) {
+        return at;
+      }
+    }
+    return text.length();
+  }
+
+  private boolean endsPattern(int at, boolean quoted, int closingQuote) {
+    boolean alone = charAt(at - 1) == ' ' && charAt(at + 1) == ' ';
+    return switch (text.charAt(at)) {
+      case '|' -> isPipe(at, quoted);
+      case ';' -> at + 1 != closingQuote;
+      case '>' -> isRedirect(at, quoted, alone);
+      case '&', '<' -> charAt(at + 1) == '&' || (!quoted && (alone || grammar.has(UNIX_PIPES)));
+      default -> true;
+    };
+  }
+
+  private boolean isPipe(int at, boolean quoted) {
+    boolean spaced = charAt(at - 1) == ' ' || charAt(at + 1) == ' ';
+    if (charAt(at + 1) == '|'
+        || (spaced && (grammar.has(UNIX_PIPES) || !(quoted || grammar.has(ENDLESS_PATTERNS))))) {
+      return true;
+    }
+    int start = pastSpace(at + 1);
+    String word = wordAt(start);
+    if (grammar.programs().contains(word) || (word.startsWith("/") && grammar.has(UNIX_PIPES))) {
+      return true;
+    }
+    int target = start + word.length() + 1;
+    if (target >= text.length() || text.charAt(target - 1) != ' ') {
+      return false;
+    }
+    String writer = grammar.writer(word);
+    return grammar.isUtility(word)
+        || (writer != null && (spaced || word.length() > 2 || isFile(target)));
+  }
+
+  private boolean isRedirect(int at, boolean quoted, boolean alone) {
+    int target = pastSpace(charAt(at + 1) == '>' ? at + 2 : at + 1);
+    return target < text.length()
+        && (isFile(target)
+            || (!quoted && grammar.has(REDIRECTS))
+            || (!quoted && (alone || charAt(at + 1) == '>') && !Character.isDigit(charAt(target))));
+  }
+
+  private boolean isFile(int at) {
+    return FILE.matcher(text).region(at, text.length()).lookingAt();
+  }
+
+  private int add(String head, int start, int end) {
+    String part = (head + text.substring(start, end)).strip();
+    if (!part.isEmpty()) {
+      parts.add(part);
+    }
+    return end;
+  }
+
+  private String wordAt(int start) {
+    int end = start;
+    while (end < text.length() && text.charAt(end) != ' ' && !isSignAt(end)) {
+      end++;
+    }
+    return Names.fold(text.substring(start, end));
+  }
+
+  private int nextSign(int from) {
+    int at = from;
+    while (at < text.length() && !isSignAt(at)) {
+      at++;
+    }
+    return at;
+  }
+
+  private boolean isSignAt(int at) {
+    char c = text.charAt(at);
+    return isSign(c) && (c != '$' || charAt(at + 1) == '(');
+  }
+
+  private int pastSpace(int at) {
+    return charAt(at) == ' ' ? at + 1 : at;
+  }
+
+  private char charAt(int at) {
+    return at >= 0 && at < text.length() ? text.charAt(at) : '\0';
+  }
+}

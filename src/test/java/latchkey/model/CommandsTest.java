@@ -1,0 +1,253 @@
+package latchkey.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each platform's grammar, as seen through the roles that it must not let anything slip past. */
+class CommandsTest {
+  private static final Role SHOW = role("+show( .*)?");
+
+  private static final List<String> FILTERS =
+      List.of(
+          "include up",
+          "i up|down",
+          "exclude ^a b|^c d",
+          "begin \"a b\"",
+          "section 'x|y'",
+          "count",
+          "grep -v x",
+          "head -n 5",
+          "json",
+          "match \"a|b\"",
+          "include it's",
+          "include \"a",
+          "inc *>");
+
+  /** Written from the vendors' manuals, and not from {@link Grammar}. */
+  private static final Map<Platform, List<String>> WRITERS =
+      Map.of(
+          Platform.IOS, List.of("redirect", "append", "tee", "red", "a", "t", "tee /append"),
+          Platform.IOSXR, List.of("file", "f", "utility script", "utility xargs rm", "u sort -o"),
+          Platform.NXOS, List.of("email", "em", "sscp", "source", "vsh", "sed -f", "python"),
+          Platform.EOS, List.of("redirect", "append", "tee", "re", "cat", "sort -o", "bash"),
+          Platform.JUNOS, List.of("save", "s", "append", "tee", "request message", "compare"),
+          Platform.LINUX, List.of("tee", "sh", "dd", "uniq -", "/bin/rm"));
+
+  static Stream<String> harmless() {
+    return """
+        ios show logging | in BGP
+        ios show ip route | ex connected
+        ios show run | s bgp
+        ios show run | section ^ip prefix-list|^ipv6 prefix-list
+        ios show log | include up | down
+        ios show log | include crash|reload
+        ios show interfaces | i Gi|Te|Last input
+        ios show ip bgp | include *>i
+        ios show ip bgp regexp _64496_|_64497$
+        ios show interfaces description | include AT&T
+        iosxr show version | utility head -n 20
+        iosxr show running-config ipv4 access-list MGMT | utility wc
+        iosxr show log | include "a | b" | utility egrep -i 'c|d' | u tail count 5
+        nxos show running-config | section '^interface|^feature bfd'
+        nxos show vlan | json-pretty
+        nxos show ip arp vrf all | exc INCOMPLETE
+        nxos show interface | inc Ethernet|Last link flapped | no-more
+        nxos show log | grep ignore-case next 2 up|down | last 5
+        eos show running-config | include ^ip route|^ipv6 route
+        eos show interfaces counters | nz | grep -Ei "et1|et2" | wc -l
+        eos show log | grep -A 2 Eth.*up | tail -5
+        eos show version | json
+        junos show configuration | display set | match "a|b;" | no-more
+        linux /usr/local/bin/show logging a|b
+        """
+        .lines();
+  }
+
+  @ParameterizedTest
+  @MethodSource("harmless")
+  void aFilterThatOnlyChoosesWhatIsShownNeedsNoRule(String example) {
+    assertThat(permits(example, SHOW)).isTrue();
+  }
+
+  static Stream<String> harmful() {
+    return """
+        ios show run | format flash:spec
+        ios show run | include a | grep b flash:x
+        iosxr show version | utility script x
+        iosxr show version | utility head file disk0:x
+        iosxr show version | utility less
+        nxos show version | grep x bootflash:y
+        nxos show run | include a>x
+        eos show version | grep -h "" /mnt/flash/startup-config
+        eos show version | grep -f x
+        eos show version | grep -r x
+        eos show version | grep -ex y
+        eos show version | grep "-r" x
+        eos show version | grep {a,/etc/passwd}
+        eos show version | grep /mnt/flash/*
+        eos show version | grep a$IFS/etc/passwd
+        eos show version | grep count /etc/passwd
+        eos show version | grep a|reboot
+        eos show version | include a | reboot
+        eos show version | include " | reboot "
+        eos show version | tail /etc/passwd
+        eos show version | wc --files0-from=x
+        junos show version | s x
+        linux /usr/local/bin/show interfaces status Ethernet0;reboot
+        linux /usr/local/bin/show version > x
+        """
+        .lines();
+  }
+
+  @ParameterizedTest
+  @MethodSource("harmful")
+  void aFilterThatReadsAFileOrRunsSomethingNeedsOne(String example) {
+    assertThat(permits(example, SHOW)).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingThatWritesOrChainsRidesOnAShow(Platform platform) {
+    var random = new Random(platform.ordinal());
+    Rights rights = rights(platform, SHOW);
+    for (int run = 0; run < 5000; run++) {
+      var line = new StringBuilder(pick(random, List.of("show version", "do SHOW ip  route")));
+      for (int filters = random.nextInt(3); filters > 0; filters--) {
+        line.append(" | ").append(pick(random, FILTERS));
+      }
+      String before = pick(random, List.of("", " ", "  "));
+      String after = pick(random, List.of("", " "));
+      String file = pick(random, List.of("flash:x", "/tmp/x", "tftp://192.0.2.1/x"));
+      String writer = pick(random, WRITERS.getOrDefault(platform, List.of()));
+      line.append(before)
+          .append(
+              switch (random.nextInt(4)) {
+                case 0 -> pick(random, List.of(">", ">>")) + after + file;
+                case 1 -> pick(random, List.of(";", "&&", "||", "`", "$(")) + after + "reload";
+                default -> "|" + after + writer + " " + file;
+              })
+          .append(pick(random, List.of("", " <cr>", " | include x", " \"", " '")));
+
+      assertThat(rights.permits(line.toString())).as("%s", line).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noTextMakesItFail(Platform platform) {
+    var random = new Random(platform.ordinal());
+    List<String> pieces =
+        List.of(
+            " ",
+            " ",
+            "|",
+            ";",
+            ">",
+            "$(",
+            "$",
+            "\"",
+            "'",
+            "do",
+            "i",
+            "u",
+            "grep",
+            "tee",
+            "sudo",
+            "sh -c",
+            "-u",
+            "/",
+            "description",
+            " regexp ",
+            "<cr>",
+            "&");
+    for (int run = 0; run < 20_000; run++) {
+      var line = new StringBuilder();
+      random.ints(random.nextInt(9), 0, pieces.size()).forEach(i -> line.append(pieces.get(i)));
+      assertThat(Commands.parts(line.toString(), platform))
+          .allSatisfy(part -> assertThat(part.text()).as("%s", line).isNotBlank());
+    }
+  }
+
+  @Test
+  void aDescriptionRunsToTheEndOfItsCommand() {
+    Role role = role("+description .*");
+    for (String platform : List.of("ios", "iosxr", "nxos", "eos")) {
+      assertThat(permits(platform + " description up | circuit 12 | <core> & spare", role))
+          .isTrue();
+      assertThat(permits(platform + " description a ; reload", role))
+          .isEqualTo(platform.startsWith("ios"));
+      assertThat(permits(platform + " show interfaces description | tee x", SHOW)).isFalse();
+    }
+  }
+
+  @Test
+  void aRuleAgainstAWriterHoldsHoweverItIsShortened() {
+    assertThat(permits("ios show run | red flash:x", role("-redirect .*", "+.*"))).isFalse();
+  }
+
+  @Test
+  void aLinuxProgramsArgumentsAreNotSplitAgain() {
+    assertThat(permits("linux /usr/bin/grep -E Ethernet0|Ethernet4", role("+grep .*"))).isTrue();
+    assertThat(permits("linux /usr/bin/cut -d ; -f 1 > a", role("+cut .*"))).isTrue();
+    assertThat(permits("linux /usr/bin/traceroute.db 192.0.2.1", role("+traceroute .*"))).isTrue();
+  }
+
+  @Test
+  void aProgramAfterSudoIsPermittedWithItsDirectoryOrWithout() {
+    String command = "linux /usr/bin/sudo /usr/bin/decode-syseeprom";
+    assertThat(permits(command, role("+sudo decode-syseeprom", "-.*"))).isTrue();
+    assertThat(permits(command, role("+sudo /usr/bin/decode-syseeprom"))).isTrue();
+    assertThat(permits(command, role("+decode-syseeprom"))).isFalse();
+    assertThat(permits("linux /usr/bin/sudo /tmp/ls", role("+sudo ls"))).isFalse();
+  }
+
+  static Stream<String> reboots() {
+    return """
+        /usr/bin/sudo /sbin/reboot
+        /usr/bin/sudo -n -u root -- //sbin/../sbin/reboot now
+        /usr/bin/sudo --user root A=b reboot
+        /usr/bin/sudo -Hu root /usr/bin/env -i nice -n 5 reboot
+        /usr/bin/timeout -s KILL 5s sudo reboot
+        /usr/bin/sudo sh -c sync; reboot
+        /bin/bash -lc sudo 'reboot'
+        """
+        .lines();
+  }
+
+  @ParameterizedTest
+  @MethodSource("reboots")
+  void aDenyHoldsForWhatAnotherProgramRuns(String command) {
+    assertThat(permits("linux " + command, role("-sudo reboot( .*)?", "+.*"))).isFalse();
+    assertThat(permits("linux " + command, role("-reboot( .*)?", "+.*"))).isFalse();
+    assertThat(permits("linux /usr/bin/sudo grep reboot x", role("-reboot( .*)?", "+.*"))).isTrue();
+  }
+
+  private static String pick(Random random, List<String> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** The example starts with its platform. */
+  private static boolean permits(String example, Role role) {
+    String[] both = example.split(" ", 2);
+    return rights(Platform.parse(both[0]), role).permits(both[1]);
+  }
+
+  private static Rights rights(Platform platform, Role role) {
+    return new Rights(List.of(Rights.Compiled.of(role)), platform);
+  }
+
+  private static Role role(String... rules) {
+    return new Role(
+        "role",
+        1,
+        Stream.of(rules).map(it -> new Role.Rule(it.startsWith("+"), it.substring(1))).toList());
+  }
+}
