@@ -93,7 +93,8 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
     regions.forEach(reach -> lines.add(reach.region() + ": " + reach.describe() + "."));
     if (unstoppable != null) {
       if (!unstoppable.logins().isEmpty() || !unstoppable.unnamed().isEmpty()) {
-        lines.add("These devices never ask about a command. End the shells there:");
+        lines.add(
+            "These devices never ask about a command, or on Linux need not. End the shells there:");
         lines.addAll(LoginTable.of(unstoppable.logins(), unstoppable.unnamed()));
       }
       if (!unstoppable.unanswered().isEmpty()) {

@@ -36,7 +36,10 @@ public enum Feature {
   CAUTIOUS_GUESSES(3),
 
   /** Members say how long their work takes. */
-  MEMBER_TIMES(2);
+  MEMBER_TIMES(2),
+
+  /** On Linux a request is judged against every line of its login name, whatever its address. */
+  LINUX_LINES(3);
 
   private final int level;
 

@@ -33,6 +33,7 @@ final class LineTable {
   private static final int MAX_SHARED_RECORDS = 100_000;
 
   final Mirror mirror;
+  final Namesakes namesakes = new Namesakes(this);
 
   /** Every line, and every coarse record, has met the marks up to these indexes. */
   long linesCheckedAt;
@@ -168,6 +169,7 @@ final class LineTable {
   void coarsen(DeviceLines device, Line line, LineState state) {
     put(device, line, LineState.EMPTY);
     if (state.hasShells()) {
+      namesakes.outlive(device, line, state.isBarred());
       CoarseRecord old = coarseOf(device, line.user());
       CoarseRecord record =
           line.kind() == LineKind.OWN_PORT

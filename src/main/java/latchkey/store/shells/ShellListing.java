@@ -71,7 +71,9 @@ public final class ShellListing {
     for (TrackedLine tracked : some) {
       Line line = tracked.line();
       if (!filter.wants(line.user(), line.device())
-          || (filter.onlyUnstoppable() && line.kind() != LineKind.UNASKED)
+          || (filter.onlyUnstoppable()
+              && line.kind() != LineKind.UNASKED
+              && !isAdvised(line.device()))
           || !isCurrent(table.deviceOf(tracked))) {
         continue;
       }
@@ -85,7 +87,8 @@ public final class ShellListing {
                 ? add(lineRow(line, state, filter, seen), limit)
                 : (filter.onlyUnstoppable() && !logins.get(at).revoked())
                     || (rows() < limit
-                        && named.add(new NamedRow(line, logins.get(at), state, seen)));
+                        && named.add(
+                            new NamedRow(line, logins.get(at), asJudged(tracked, state), seen)));
         if (!fits) {
           return tracked.number() << LINE_PLACE_BITS | at;
         }
@@ -143,7 +146,9 @@ public final class ShellListing {
     CoarseRecord record = table.coarseOf(device, principal);
     return record.matters()
             && filter.wants(principal, device.key.name())
-            && (!filter.onlyUnstoppable() || record.unstoppable())
+            && (!filter.onlyUnstoppable()
+                || record.unstoppable()
+                || (record.isRevoked() && isAdvised(device.key.name())))
         ? row(device, principal, Scope.PRINCIPAL, record.isRevoked(), record.unasked(), nowMs)
         : null;
   }
@@ -181,6 +186,19 @@ public final class ShellListing {
     Lineage lineage = table.lineageOf(device.key.name());
     return lineage == null
         || (!lineage.succeeded() && lineage.incarnation() == device.key.incarnation());
+  }
+
+  /** A line is as good as barred if one of its namesakes is. */
+  private LineState asJudged(TrackedLine tracked, LineState state) {
+    DeviceLines device = table.deviceOf(tracked);
+    Line deciding = table.namesakes.deciding(device, tracked.line());
+    return table.stateOf(device, deciding).isBarred() ? state.besideRevokedShells() : state;
+  }
+
+  /** A revoked shell there is denied, but can go on without asking. */
+  private boolean isAdvised(String name) {
+    Device record = table.mirror.view().estate().devices().get(name);
+    return record != null && record.platform().checksAreAdvice();
   }
 
   private int rows() {

@@ -48,7 +48,7 @@ public final class Shells {
   /** Changes nothing that a snapshot holds, so a member may call it outside the log. */
   public Verdict verdict(Line asked, long nowMs) {
     DeviceLines device = table.device(asked.device());
-    Line line = counting(device, asked);
+    Line line = counting(device, table.namesakes.deciding(device, asked));
     LineState state = table.stateOf(device, line);
     boolean asks = line.kind() != LineKind.UNASKED;
     if (asks && line.number() < numbering.aboveAwaitedShells(device)) {
@@ -89,7 +89,7 @@ public final class Shells {
         && !(line.number() == given && isStillFree(device, token, mint))) {
       return false;
     }
-    return table.stateOf(device, line).admits(line.kind(), mint)
+    return table.stateOf(device, table.namesakes.deciding(device, line)).admits(line.kind(), mint)
         && table.stateOf(device, counting(device, line)).admits(line.kind(), mint);
   }
 
@@ -117,7 +117,8 @@ public final class Shells {
     return verdict;
   }
 
-  public void start(Line line, Report start) {
+  public void start(Line named, Report start) {
+    Line line = table.namesakes.counting(table.device(named.device()), named, start.task());
     if (isNews(line, start) && isRecent(line, start)) {
       // The login that such a shell belongs to may have been revoked at any time.
       long horizon = table.mirror.view().marks().horizon();
@@ -131,7 +132,8 @@ public final class Shells {
     }
   }
 
-  public void stop(Line line, Report stop) {
+  public void stop(Line named, Report stop) {
+    Line line = table.namesakes.counting(table.device(named.device()), named, stop.task());
     if (isNews(line, stop)) {
       CoarseRecord dropped = table.device(line.device()).coarse.get(line.user());
       Guess guess = Guess.on(line, dropped, table.mirror.level());

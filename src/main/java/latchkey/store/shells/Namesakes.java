@@ -1,0 +1,83 @@
+package latchkey.store.shells;
+
+import java.util.List;
+import java.util.function.Predicate;
+import latchkey.model.Device;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.wire.Feature;
+
+/**
+ * The lines of one login name on one box, where a request's remote address says nothing about its
+ * login. Each login stays on the line of the address that it came from, as earlier levels stored
+ * it, and requests are judged against all of them together.
+ */
+final class Namesakes {
+  private final LineTable table;
+
+  Namesakes(LineTable table) {
+    this.table = table;
+  }
+
+  /** The line whose state decides a request: a barred one, or else the one that is live longest. */
+  Line deciding(DeviceLines device, Line asked) {
+    Line deciding = asked;
+    long untilMs = 0;
+    for (TrackedLine tracked : of(device, asked)) {
+      LineState state = table.stateOf(tracked);
+      if (state.isBarred()) {
+        return tracked.line();
+      }
+      if (state.untilMs() > untilMs) {
+        deciding = tracked.line();
+        untilMs = state.untilMs();
+      }
+    }
+    return deciding;
+  }
+
+  /**
+   * The line that counts a start or stop record. Among several it is a guess, which could end the
+   * wrong login's shell, so the record then stays under the address that it names.
+   */
+  Line counting(DeviceLines device, Line asked, String task) {
+    List<TrackedLine> open = of(device, asked);
+    List<TrackedLine> running = open.stream().filter(it -> runs(it.state(), task)).toList();
+    List<TrackedLine> likely = running.isEmpty() ? open : running;
+    return likely.size() == 1 && !table.stateOf(device, asked).hasShells()
+        ? likely.getFirst().line()
+        : asked;
+  }
+
+  /** This line is about to be forgotten, so the others must allow for its shells. */
+  void outlive(DeviceLines device, Line line, boolean barred) {
+    for (TrackedLine tracked : of(device, line)) {
+      LineState state = table.stateOf(tracked);
+      LineState after = barred ? state.besideRevokedShells() : state.besideUnknownShells();
+      if (!after.equals(state)) {
+        table.put(device, tracked.line(), after);
+      }
+    }
+  }
+
+  /** Those that have shells. None on a platform whose addresses tell lines apart. */
+  private List<TrackedLine> of(DeviceLines device, Line line) {
+    if (line.kind() != LineKind.SHARED || !Feature.LINUX_LINES.isOnAt(table.mirror.level())) {
+      return List.of();
+    }
+    Device record = table.mirror.view().estate().devices().get(line.device());
+    if (record == null || !record.platform().checksAreAdvice()) {
+      return List.of();
+    }
+    Predicate<Line> onTheBox = it -> it.box().isEmpty() || it.box().equals(line.box());
+    return device.linesOf(line.user(), line.number(), line.number() + 1).stream()
+        .filter(it -> it.line().kind() == LineKind.SHARED && onTheBox.test(it.line()))
+        .filter(it -> it.state().hasShells())
+        .toList();
+  }
+
+  private static boolean runs(LineState state, String task) {
+    return !task.isEmpty()
+        && state.count().shells().stream().anyMatch(it -> it.counts() && it.task().equals(task));
+  }
+}
