@@ -136,7 +136,7 @@ paths:
       parameters:
         - {name: principal, in: query, schema: {type: string}}
         - {name: device, in: query, schema: {type: string}}
-        - {name: unstoppable, in: query, description: Only logins in that state., schema: {type: boolean}}
+        - {name: unstoppable, in: query, description: "Only logins in that state, and revoked ones on Linux.", schema: {type: boolean}}
         - {name: index, in: query, description: A region that lacks the marks up to here is unanswered., schema: {type: integer}}
         - {name: after, in: query, description: "The next of the page before, with the same filters.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -525,6 +525,7 @@ components:
         pattern: {type: string}
         part: {type: string, description: What the rule was matched against. Absent if no rule could permit the command.}
         notes: {type: array, description: "For people: locks, and devices that never ask.", items: {type: string}}
+        unsent: {type: boolean, description: "True if the rule permits the command, but Junos cannot be told so and will deny it."}
     AuditRecord:
       type: object
       description: As the audit files have it. The other fields depend on the event.

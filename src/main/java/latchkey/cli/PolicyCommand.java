@@ -59,7 +59,7 @@ final class PolicyCommand {
       if (reply.part() == null) {
         return List.of("Denied: the command is empty, too long, or has a control character.");
       }
-      String action = reply.permit() ? "permit" : "deny";
+      String action = reply.permit() || Boolean.TRUE.equals(reply.unsent()) ? "permit" : "deny";
       return List.of(
           reply.permit() ? "Permitted." : "Denied.",
           "  grant    " + String.join(", ", reply.grants()),

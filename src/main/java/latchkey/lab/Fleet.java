@@ -27,7 +27,11 @@ final class Fleet {
       List.of(
           new RoleSpec("operator", 15, List.of(denying("(reload|erase)( .*)?"), permitting(".*"))),
           new RoleSpec(
-              "read-only", 1, List.of(permitting("(show|ping|traceroute|terminal|exit)( .*)?"))));
+              "read-only",
+              1,
+              List.of(
+                  permitting("(show|ping|traceroute|terminal|exit)( .*)?"),
+                  permitting("set cli (screen-length|screen-width|complete-on-space) .*"))));
 
   private static final List<Platform> PLATFORMS = List.of(Platform.values());
 

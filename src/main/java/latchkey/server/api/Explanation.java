@@ -9,11 +9,13 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Grant;
 import latchkey.model.LineKind;
+import latchkey.model.Platform;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Subject;
+import latchkey.server.device.junos.JunosPatterns;
 
 /** Traces a ruling, by the code that rules on real commands, back to its rule and grants. */
 record Explanation(View view, Principal principal, Device device) {
@@ -22,7 +24,7 @@ record Explanation(View view, Principal principal, Device device) {
     Rights rights = policy.rights(principal, device);
     List<String> notes = notes();
     if (rights == null) {
-      return new ExplainReply(false, null, List.of(), null, null, null, notes);
+      return new ExplainReply(false, null, List.of(), null, null, null, notes, null);
     }
     Rights.Ruling ruling = rights.explain(command);
     if (!ruling.permit() && rights.roles().size() > 1) {
@@ -41,16 +43,25 @@ record Explanation(View view, Principal principal, Device device) {
                 notes.add(
                     flaw
                         + " Until it is replaced, it matches every command if it denies, and none if it permits."));
+    boolean permit = ruling.permit();
+    if (device.platform() == Platform.JUNOS) {
+      permit = permit && JunosPatterns.of(rights).lets(command);
+      if (ruling.permit() && !permit) {
+        notes.addFirst(
+            "The rule permits it, but Junos will deny it: the patterns that it gets at login cannot say all that the roles do.");
+      }
+    }
     List<Role.Rule> rules = role.rules();
     boolean matched = ruling.rule() != 0;
     return new ExplainReply(
-        ruling.permit(),
+        permit,
         ruling.role(),
         grants,
         matched ? ruling.rule() : null,
         matched ? rules.get(ruling.rule() - 1).pattern() : null,
         ruling.part().isEmpty() ? null : ruling.part(),
-        notes);
+        notes,
+        permit == ruling.permit() ? null : true);
   }
 
   private List<String> notes() {
@@ -62,7 +73,12 @@ record Explanation(View view, Principal principal, Device device) {
       notes.add("The device is locked, and nobody can run anything there until an unlock.");
     }
     if (device.platform().lineKind() == LineKind.UNASKED) {
-      notes.add("This device never asks about a command. It applies the patterns sent at login.");
+      notes.add(
+          "This device never asks about a command. It applies the patterns sent at login, and the class of the role's template user.");
+    }
+    if (device.platform().checksAreAdvice()) {
+      notes.add(
+          "On Linux this is advice, which a user can get around. Only Unix permissions bind.");
     }
     return notes;
   }

@@ -137,7 +137,7 @@ record Activity(
     return SECONDS.matcher(text).matches() ? Long.parseLong(text) : 0;
   }
 
-  private static boolean isNoneOr(String expected, String command) {
-    return command.isEmpty() || command.equals(expected);
+  private static boolean isNoneOr(Pattern expected, String command) {
+    return command.isEmpty() || expected.matcher(command).matches();
   }
 }

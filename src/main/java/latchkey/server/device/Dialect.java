@@ -2,7 +2,9 @@ package latchkey.server.device;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import latchkey.radius.Attribute;
+import latchkey.server.device.junos.JunosPatterns;
 
 /**
  * The attributes that grant a shell. Each device gets only its own, because some drop a session
@@ -58,13 +60,22 @@ enum Dialect {
   }
 
   private static List<Juniper> juniper(Shell shell) {
-    JunosPatterns patterns = JunosPatterns.of(shell.role());
+    JunosPatterns patterns = shell.junosPatterns();
     var attributes = new ArrayList<Juniper>();
-    attributes.add(new Juniper("local-user-name", 1, shell.role().name()));
-    attributes.add(new Juniper("allow-commands", 2, patterns.allow()));
-    attributes.add(new Juniper("deny-commands", 3, patterns.deny()));
-    attributes.removeIf(attribute -> attribute.value().isEmpty());
+    attributes.add(new Juniper("local-user-name", 1, shell.roleName()));
+    attributes.addAll(numbered("allow-commands", 2, patterns.allowCommands()));
+    attributes.addAll(numbered("deny-commands", 3, patterns.denyCommands()));
+    attributes.addAll(numbered("allow-configuration", 4, patterns.allowConfiguration()));
+    attributes.addAll(numbered("deny-configuration", 5, patterns.denyConfiguration()));
     return attributes;
+  }
+
+  /** Several values of one attribute need a number each in TACACS+, and are repeated in RADIUS. */
+  private static List<Juniper> numbered(String name, int number, List<String> values) {
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            i -> new Juniper(values.size() == 1 ? name : name + (i + 1), number, values.get(i)))
+        .toList();
   }
 
   private static Attribute vendor(int vendor, int number, String text) {

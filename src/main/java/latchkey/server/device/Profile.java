@@ -1,6 +1,7 @@
 package latchkey.server.device;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 import latchkey.model.Platform;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param execService its own name for a shell; null if the device's owner may choose any
  * @param startCommand the command in a shell's start record, where most platforms send none
  * @param stopCommand the same in its stop record
+ * @param terminalInRecords whether a record's remote address may be {@code ADDRESS@pts/N}
  */
 record Profile(
     boolean passwordInStart,
     @Nullable String execService,
-    String startCommand,
-    String stopCommand,
+    Pattern startCommand,
+    Pattern stopCommand,
+    boolean terminalInRecords,
     Dialect dialect) {
   private static final String SHELL = "shell";
+  private static final Pattern NONE = Pattern.compile("");
 
   /**
    * These start and stop on a user's port while the shell goes on (RFC 8907 §8.2, and its draft).
@@ -25,13 +29,22 @@ record Profile(
   private static final Set<String> OTHER_SERVICES =
       Set.of("connection", "system", "tty-server", "tty-daemon", "firewall", "ppp", "slip", "arap");
 
-  private static final Profile IOS = new Profile(false, SHELL, "", "", Dialect.CISCO);
-  private static final Profile IOSXR = new Profile(true, SHELL, "", "", Dialect.CISCO);
-  private static final Profile NXOS = new Profile(false, SHELL, "", "", Dialect.NEXUS);
-  private static final Profile EOS = new Profile(false, SHELL, "", "", Dialect.ARISTA);
+  private static final Profile IOS = new Profile(false, SHELL, NONE, NONE, false, Dialect.CISCO);
+  private static final Profile IOSXR = new Profile(true, SHELL, NONE, NONE, false, Dialect.CISCO);
+  private static final Profile NXOS =
+      new Profile(
+          false, SHELL, NONE, Pattern.compile("shell terminated[a-z ]*"), true, Dialect.NEXUS);
+  private static final Profile EOS = new Profile(false, SHELL, NONE, NONE, false, Dialect.ARISTA);
   private static final Profile JUNOS =
-      new Profile(false, "junos-exec", "login", "logout", Dialect.JUNIPER);
-  private static final Profile LINUX = new Profile(false, null, "", "", Dialect.STANDARD);
+      new Profile(
+          false,
+          "junos-exec",
+          Pattern.compile("login"),
+          Pattern.compile("logout"),
+          false,
+          Dialect.JUNIPER);
+  private static final Profile LINUX =
+      new Profile(false, null, NONE, NONE, false, Dialect.STANDARD);
 
   static Profile of(Platform platform) {
     return switch (platform) {
@@ -42,6 +55,12 @@ record Profile(
       case JUNOS -> JUNOS;
       case LINUX -> LINUX;
     };
+  }
+
+  /** The remote address of an accounting record, as the login had it. */
+  String addressInRecord(String remoteAddress) {
+    int at = terminalInRecords ? remoteAddress.indexOf('@') : -1;
+    return at < 0 ? remoteAddress : remoteAddress.substring(0, at);
   }
 
   /** Whether an authorization of this service is about a shell. Nothing else is permitted. */

@@ -98,7 +98,7 @@ final class RadiusDevice extends KnownDevice implements Client {
   }
 
   private Acceptance acceptance(int privilege, @Nullable Rights rights) {
-    var shell = Shell.of(privilege, rights, broker.settings().loginLifetime());
+    var shell = new Shell(privilege, rights, broker.settings().loginLifetime());
     int seconds = Math.clamp(shell.lifetime().toSeconds(), 1, Integer.MAX_VALUE);
     var attributes = new ArrayList<Attribute>();
     attributes.add(

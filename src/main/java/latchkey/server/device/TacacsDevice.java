@@ -108,7 +108,9 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   @Override
   public CompletableFuture<AccountingReply> account(AccountingRequest request) {
-    return keep(asker(request.caller()), Activity.of(request, profile))
+    Caller caller = request.caller();
+    String from = profile.addressInRecord(caller.remoteAddress());
+    return keep(asker(caller.user(), caller.port(), from, false), Activity.of(request, profile))
         .handle((_, failure) -> failure == null ? KEPT : NOT_KEPT);
   }
 
@@ -139,7 +141,7 @@ final class TacacsDevice extends KnownDevice implements Client {
   }
 
   private Arguments execArguments(Rights rights) {
-    var shell = Shell.of(rights.privilege(), rights, broker.settings().loginLifetime());
+    var shell = new Shell(rights.privilege(), rights, broker.settings().loginLifetime());
     var arguments = new ArrayList<>(profile.dialect().tacacs(shell));
     if (device.platform().enforcesSessionTime()) {
       arguments.add("timeout=" + Math.max(1, shell.lifetime().toMinutes())); // 0 would mean never

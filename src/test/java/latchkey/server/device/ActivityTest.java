@@ -31,6 +31,10 @@ class ActivityTest {
     "IOS,   10, service=shell;cmd=show version <cr>,     COMMAND",
     "IOS,   10, service=shell,                           OTHER",
     "NXOS,  4,  service=none;cmd=,                       STOP",
+    "NXOS,  4,  service=none;cmd=shell terminated gracefully, STOP",
+    "NXOS,  4,  service=none;cmd=shell terminated because of session timeout, STOP",
+    "NXOS,  4,  service=none;cmd=shell terminated gracefully (FAILURE), COMMAND",
+    "EOS,   4,  service=shell;cmd=shell terminated gracefully, COMMAND",
     "JUNOS, 2,  service=shell;cmd=login,                 START",
     "JUNOS, 4,  service=shell;cmd=logout,                STOP",
     "JUNOS, 4,  service=shell;cmd=logout <cr>,           COMMAND",
@@ -62,6 +66,13 @@ class ActivityTest {
   void aStopSaysWhenItsShellBeganOnlyBesideAStopTime(String arguments, long madeS, long beganS) {
     assertThat(tacacs(Platform.NXOS, AccountingRequest.STOP, arguments.split(";")).times())
         .isEqualTo(new DeviceTimes(madeS, beganS));
+  }
+
+  @Test
+  void aRecordOfNxosNamesItsLoginsAddressAndThenItsTerminal() {
+    assertThat(Profile.of(Platform.NXOS).addressInRecord("2001:db8::1@pts/0"))
+        .isEqualTo("2001:db8::1");
+    assertThat(Profile.of(Platform.EOS).addressInRecord("a@b")).isEqualTo("a@b");
   }
 
   @Test

@@ -1,0 +1,50 @@
+package latchkey.server.device.junos;
+
+import com.google.re2j.Pattern;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The values of one attribute, which Junos takes as alternatives. It searches for each. */
+final class Attributes {
+  /** What fits in a TACACS+ argument after "allow-configuration9=", and so in RADIUS. */
+  private static final int MAX_LENGTH = 234;
+
+  private final String before;
+  private final String after;
+  private final int maxValues;
+  private final List<String> choices = new ArrayList<>();
+
+  /** Each value is some alternatives between these two. */
+  Attributes(String before, String after, int maxValues) {
+    this.before = before + "(";
+    this.after = ")" + after;
+    this.maxValues = maxValues;
+  }
+
+  /** False if there is no room for it. An empty command needs none. */
+  boolean add(String choice) {
+    int room = MAX_LENGTH - before.length() - after.length();
+    if (choice.isEmpty() || choices.stream().anyMatch(choice::equals)) {
+      return true;
+    }
+    if (!choices.isEmpty() && choices.getLast().length() + 1 + choice.length() <= room) {
+      return choices.add(choices.removeLast() + "|" + choice);
+    }
+    return choice.length() <= room && choices.size() < maxValues && choices.add(choice);
+  }
+
+  List<String> values() {
+    return choices.stream().map(it -> before + it + after).toList();
+  }
+
+  /** One value, if all of them fit in one. */
+  static List<String> packed(List<String> values) {
+    String all = String.join("|", values);
+    return values.isEmpty() || all.length() > MAX_LENGTH ? values : List.of(all);
+  }
+
+  static boolean anyMatches(List<String> values, String text) {
+    return values.stream()
+        .anyMatch(it -> Pattern.compile(it, Pattern.CASE_INSENSITIVE).matcher(text).find());
+  }
+}

@@ -1,0 +1,80 @@
+package latchkey.server.device.junos;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One way to match a pattern: plain text, and then the rest. */
+record Branch(String start, List<Term> rest) {
+  private static final int MAX_FORKS = 64;
+  private static final Term SPACE = new Term.Letter(" ", false);
+  private static final Term NOTHING = new Term.Sequence(List.of());
+
+  /** Together they match the commands that the term does. */
+  static List<Branch> allOf(Term term) {
+    var done = new ArrayList<Branch>();
+    var open = new ArrayList<>(List.of(new Branch("", List.of(term))));
+    while (!open.isEmpty()) {
+      Branch branch = open.removeFirst();
+      List<Branch> next = branch.step();
+      if (next.isEmpty() || (next.size() > 1 && done.size() + open.size() >= MAX_FORKS)) {
+        done.add(branch);
+      } else {
+        open.addAll(0, next);
+      }
+    }
+    return done;
+  }
+
+  /** Whether it matches its start and nothing else. */
+  boolean isPlain() {
+    return rest.isEmpty();
+  }
+
+  /** Whether it matches every command with its start. None is empty, or ends in a space. */
+  boolean isOpen() {
+    return rest.equals(List.of(Term.ANYTHING))
+        || ((start.isEmpty() || start.endsWith(" "))
+            && rest.equals(List.of(new Term.Repeat(Term.ANY, "+"))));
+  }
+
+  /** False only if no command matches both. */
+  boolean mayOverlap(Branch other) {
+    return start.equals(other.start)
+        || (!isPlain() && other.start.startsWith(start))
+        || (!other.isPlain() && start.startsWith(other.start));
+  }
+
+  boolean isExact() {
+    return new Term.Sequence(rest).isExact();
+  }
+
+  String posix(String except) {
+    return Term.quoted(start) + new Term.Sequence(rest).posix(except);
+  }
+
+  Branch after(int characters) {
+    return new Branch(start.substring(characters), rest);
+  }
+
+  /** Commands have single spaces, so a run of them is one. */
+  private List<Branch> step() {
+    return switch (rest.isEmpty() ? new Term.Unknown() : rest.getFirst()) {
+      case Term.Letter(String one, boolean not)
+          when !not && one.length() == 1 && !Term.SIGNS.contains(one) ->
+          List.of(new Branch(start + one, rest.subList(1, rest.size())));
+      case Term.Sequence(List<Term> terms) -> List.of(with(terms));
+      case Term.Choice(List<Term> terms) -> terms.stream().map(it -> with(List.of(it))).toList();
+      case Term.Repeat(Term term, String count) when count.equals("+") && term.equals(SPACE) ->
+          List.of(with(List.of(term)));
+      case Term.Repeat(Term term, String count)
+          when count.equals("?") || (count.equals("*") && term.equals(SPACE)) ->
+          List.of(with(List.of(NOTHING)), with(List.of(term)));
+      default -> List.of();
+    };
+  }
+
+  private Branch with(List<Term> first) {
+    return new Branch(start, Stream.concat(first.stream(), rest.stream().skip(1)).toList());
+  }
+}

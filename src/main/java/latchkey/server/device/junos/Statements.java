@@ -1,0 +1,74 @@
+package latchkey.server.device.junos;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the statements of configuration mode from commands. */
+final class Statements {
+  /** The commands that enter configuration mode. */
+  static final List<String> CONFIGURE =
+      List.of("configure", "configure private", "configure exclusive", "configure batch", "edit");
+
+  /** A rule against all of one of these is a rule against any change. */
+  private static final List<String> MAIN_VERBS = List.of("set ", "delete ");
+
+  private static final List<String> OTHER_VERBS =
+      List.of("edit ", "activate ", "deactivate ", "insert ", "rename ", "annotate ");
+
+  private static final List<String> OPERATIONAL = List.of("set cli ", "set date ");
+
+  private Statements() {}
+
+  static boolean isOperational(String command) {
+    return OPERATIONAL.stream().anyMatch(command::startsWith);
+  }
+
+  static boolean mayStartConfiguring(Branch permit) {
+    return CONFIGURE.stream().anyMatch(it -> permit.mayOverlap(new Branch(it, List.of())));
+  }
+
+  /** At least the paths of the statements that this matches; null if it matches none. */
+  static @Nullable Branch pathIn(Branch branch) {
+    String start = branch.start();
+    String verb = start.substring(0, start.indexOf(' ') + 1);
+    if (isOperational(start)) {
+      return null;
+    }
+    if (MAIN_VERBS.contains(verb) || (OTHER_VERBS.contains(verb) && !verb.equals(start))) {
+      return branch.after(verb.length());
+    }
+    if (branch.isPlain() || MAIN_VERBS.stream().noneMatch(it -> it.startsWith(start))) {
+      return null;
+    }
+    return start.isEmpty() && branch.rest().getFirst().equals(Term.ANYTHING)
+        ? anywhere(branch.rest())
+        : new Branch("", List.of(Term.ANYTHING));
+  }
+
+  /** For a pattern such as {@code .*password.*}: any path that holds its plain text. */
+  private static Branch anywhere(List<Term> terms) {
+    var choices = new ArrayList<Term>();
+    for (Branch each : Branch.allOf(new Term.Sequence(terms.subList(1, terms.size())))) {
+      String text = withoutVerb(each.start()).strip();
+      if (text.isEmpty()) {
+        return new Branch("", List.of(Term.ANYTHING));
+      }
+      choices.add(
+          new Term.Sequence(
+              text.chars()
+                  .<Term>mapToObj(c -> new Term.Letter(Character.toString(c), false))
+                  .toList()));
+    }
+    return new Branch("", List.of(Term.ANYTHING, new Term.Choice(choices)));
+  }
+
+  /** The text may begin within a verb. */
+  private static String withoutVerb(String text) {
+    int space = text.indexOf(' ');
+    String word = space < 0 ? text : text.substring(0, space + 1);
+    return MAIN_VERBS.stream().anyMatch(verb -> verb.contains(word))
+        ? text.substring(word.length())
+        : text;
+  }
+}

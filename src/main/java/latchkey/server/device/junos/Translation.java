@@ -1,0 +1,231 @@
+package latchkey.server.device.junos;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import latchkey.model.Rights;
+import latchkey.model.Role;
+
+/**
+ * Works out the patterns for some roles. On Junos an allow beats a deny, so only a permit that no
+ * earlier deny can touch is sent as an allow. Any other becomes a hole in a deny of everything
+ * else, and the earlier denies are sent beside it.
+ */
+final class Translation {
+  private record Numbered(int rule, Branch branch) {}
+
+  /** A quoted pattern may hold a bar, but then no space, which a file's name would need. */
+  private static final String FILTERS =
+      "( *\\| *(match|except|find|count|last|trim|no-more|display)"
+          + "(\"[^\"|;>]*(\\|[^\" ]*)?\"|[^|\";>])*)*$";
+
+  private static final String WRITERS =
+      "\\| *(sa?v?e?|ap?p?e?n?d?|tee?|req[a-z]*|com[a-z]* +[^r |][^ ]*)( |$)|;.| >";
+
+  /** These leave the CLI for the XML protocols, which no pattern for commands binds. */
+  private static final String OTHER_PROTOCOLS = "^(junoscript|netconf|xml-mode)( |$)";
+
+  private static final List<String> EVERYTHING = List.of(".*");
+
+  // With at most 14 values in all, an Access-Accept stays under 4,096 bytes.
+  private final Attributes allow = new Attributes("^", FILTERS, 6);
+  private final Attributes deny = new Attributes("(^|\\| *)", " *(\\||$)", 3);
+  private final Attributes denyOutsideHoles = new Attributes("^", "", 2);
+  private final Attributes allowConfiguration = new Attributes("^", "$", 1);
+  private final Attributes denyConfiguration = new Attributes("^", "", 1);
+
+  private final List<Numbered> allowed = new ArrayList<>();
+  private final List<Numbered> denies = new ArrayList<>();
+  private final List<Numbered> holes = new ArrayList<>();
+  private final SortedSet<Integer> unsent = new TreeSet<>();
+
+  private Translation() {}
+
+  /** The first role is sent as well as can be. Of the others, only their allows can be added. */
+  static JunosPatterns of(List<Role> roles) {
+    var translation = new Translation();
+    translation.read(roles.getFirst());
+    JunosPatterns first = translation.patterns();
+    for (Role role : roles.subList(1, roles.size())) {
+      var other = new Translation();
+      other.read(role);
+      other.allowed.stream()
+          .filter(it -> !Statements.mayStartConfiguring(it.branch()))
+          .forEach(it -> translation.allow.add(it.branch().posix(Term.SIGNS)));
+    }
+    return first.allowing(translation.allow.values());
+  }
+
+  private void read(Role role) {
+    for (int number = 1; number <= role.rules().size() && !permitsTheRest(); number++) {
+      Role.Rule rule = role.rules().get(number - 1);
+      boolean sound = Rights.flaws(new Role(role.name(), 0, List.of(rule))).isEmpty();
+      Term term = sound ? TermReader.read(rule.pattern()) : new Term.Unknown();
+      int ruleNumber = number;
+      List<Numbered> branches =
+          Branch.allOf(term).stream().map(it -> new Numbered(ruleNumber, it)).toList();
+      if (rule.permit()) {
+        permit(term, branches);
+      } else {
+        denies.addAll(branches);
+      }
+    }
+  }
+
+  private void permit(Term term, List<Numbered> branches) {
+    if (term.isExact()
+        && branches.stream().allMatch(this::canBeAllowed)
+        && allow.add(term.posix(Term.SIGNS))) {
+      allowed.addAll(branches);
+      return;
+    }
+    for (Numbered each : branches) {
+      Branch branch = each.branch();
+      if (branch.isExact() && canBeAllowed(each) && allow.add(branch.posix(Term.SIGNS))) {
+        allowed.add(each);
+      } else if (branch.isPlain() || branch.isOpen()) {
+        holes.add(each);
+      } else {
+        unsent.add(each.rule());
+      }
+    }
+  }
+
+  /** An allow of everything would override the class of the role's template user. */
+  private boolean canBeAllowed(Numbered permit) {
+    return !isEverything(permit)
+        && denies.stream().noneMatch(it -> it.branch().mayOverlap(permit.branch()));
+  }
+
+  private boolean permitsTheRest() {
+    return holes.stream().anyMatch(Translation::isEverything);
+  }
+
+  private static boolean isEverything(Numbered permit) {
+    return permit.branch().start().isEmpty() && permit.branch().isOpen();
+  }
+
+  private JunosPatterns patterns() {
+    var commands =
+        new JunosPatterns(allow.values(), deniedCommands(), List.of(), List.of(), List.of());
+    boolean configures = Statements.CONFIGURE.stream().anyMatch(commands::lets);
+    List<String> deniedPaths = configures ? deniedPaths() : List.of();
+    return new JunosPatterns(
+        commands.allowCommands(),
+        commands.denyCommands(),
+        allowConfiguration.values(),
+        deniedPaths,
+        List.copyOf(unsent));
+  }
+
+  private List<String> deniedCommands() {
+    if (holes.isEmpty()) {
+      return EVERYTHING;
+    }
+    boolean fits = permitsTheRest() || outsideHoles().stream().allMatch(denyOutsideHoles::add);
+    for (Numbered each : denies) {
+      if (holes.stream().anyMatch(hole -> each.rule() < hole.rule() && overlap(each, hole))) {
+        fits &= add(deny, each, each.branch());
+        holes.stream()
+            .filter(hole -> hole.rule() < each.rule() && overlap(each, hole))
+            .forEach(hole -> unsent.add(hole.rule()));
+      }
+    }
+    if (!fits) {
+      holes.forEach(hole -> unsent.add(hole.rule()));
+      return EVERYTHING;
+    }
+    var values = new ArrayList<>(deny.values());
+    values.addAll(denyOutsideHoles.values());
+    if (!values.isEmpty()) {
+      values.add(permitsTheRest() ? OTHER_PROTOCOLS : OTHER_PROTOCOLS + "|" + WRITERS);
+    }
+    return Attributes.packed(values);
+  }
+
+  /** A deny that cannot be sent as it is takes everything with its start. */
+  private boolean add(Attributes values, Numbered rule, Branch branch) {
+    boolean sent = values.add(branch.posix(""));
+    if (!sent || !branch.isExact()) {
+      unsent.add(rule.rule());
+    }
+    return sent || values.add(Term.quoted(branch.start()) + ".*");
+  }
+
+  /** For each start of a hole: a command that leaves all holes there, or ends short of one. */
+  private List<String> outsideHoles() {
+    var followers = new TreeMap<String, Set<String>>();
+    for (Numbered hole : holes) {
+      String start = hole.branch().start();
+      for (int end = 0; end <= start.length(); end++) {
+        followers
+            .computeIfAbsent(start.substring(0, end), _ -> new LinkedHashSet<>())
+            .add(start.substring(end, Math.min(end + 1, start.length())));
+      }
+    }
+    var choices = new ArrayList<String>();
+    followers.forEach(
+        (start, next) -> {
+          if (holes.stream()
+              .noneMatch(it -> it.branch().isOpen() && start.startsWith(it.branch().start()))) {
+            String other = new Term.Letter(String.join("", next), true).posix("");
+            choices.add(Term.quoted(start) + (next.contains("") ? other : "(" + other + "|$)"));
+          }
+        });
+    return choices;
+  }
+
+  /** Junos judges a statement by its path alone, whether it is set or deleted. */
+  private List<String> deniedPaths() {
+    if (!permitsEvery("set ") || !permitsEvery("delete ")) {
+      allowPaths();
+      return EVERYTHING;
+    }
+    int lastPermit =
+        Stream.concat(allowed.stream(), holes.stream()).mapToInt(Numbered::rule).max().orElse(0);
+    boolean fits = true;
+    for (Numbered each : denies) {
+      Branch path = each.rule() < lastPermit ? Statements.pathIn(each.branch()) : null;
+      if (path != null && (path.isOpen() || path.isPlain()) && path.start().isEmpty()) {
+        unsent.add(each.rule());
+        fits = false;
+      } else if (path != null && !add(denyConfiguration, each, path)) {
+        fits = false;
+      }
+    }
+    return fits ? denyConfiguration.values() : EVERYTHING;
+  }
+
+  private void allowPaths() {
+    for (Numbered each : Stream.concat(allowed.stream(), holes.stream()).toList()) {
+      String start = each.branch().start();
+      if ((start.startsWith("set ") || start.startsWith("delete "))
+          && !Statements.isOperational(start)) {
+        Branch path = each.branch().after(start.indexOf(' ') + 1);
+        boolean both = isAllowed("set ", path) && isAllowed("delete ", path);
+        if (!both || !allowConfiguration.add(path.posix(""))) {
+          unsent.add(each.rule());
+        }
+      }
+    }
+  }
+
+  private boolean isAllowed(String verb, Branch path) {
+    var statement = new Branch(verb + path.start(), path.rest());
+    return allowed.stream().anyMatch(it -> it.branch().equals(statement));
+  }
+
+  private boolean permitsEvery(String start) {
+    return Stream.concat(allowed.stream(), holes.stream())
+        .anyMatch(it -> it.branch().isOpen() && start.startsWith(it.branch().start()));
+  }
+
+  private static boolean overlap(Numbered one, Numbered other) {
+    return one.branch().mayOverlap(other.branch());
+  }
+}

@@ -1,0 +1,189 @@
+package latchkey.server.device.junos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.re2j.Pattern;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.model.Role;
+import org.junit.jupiter.api.Test;
+
+class JunosPatternsTest {
+  @Test
+  void aListOfPermitsDeniesTheRestAndWhatWritesAfterAPipe() {
+    JunosPatterns junos = patterns("+show .*", "+exit", "+clear bgp \\d+", "+(?:a|b)\\S*");
+
+    assertThat(junos.denyCommands()).containsExactly(".*");
+    assertThat(junos.denyConfiguration()).as("it would hide the configuration").isEmpty();
+    assertThat(List.of("exit", "clear bgp 7", "b1", "show log | match \"a|b\" | no-more"))
+        .allMatch(junos::lets);
+    assertThat(List.of("clear bgp x", "show log | save x", "show log|match a|tee x", "junoscript"))
+        .noneMatch(junos::lets);
+  }
+
+  @Test
+  void aPermitAfterADenyIsSentLessThatDeny() {
+    JunosPatterns junos = patterns("-show configuration( .*)?", "+(show|ping)( .*)?");
+
+    assertThat(List.of("show version", "show chassis alarms | count", "ping a"))
+        .allMatch(junos::lets);
+    assertThat(
+            List.of("show configuration | count", "show log | s x", "sh", "set cli x", "netconf"))
+        .noneMatch(junos::lets);
+    assertThat(junos.unsentRules()).isEmpty();
+  }
+
+  @Test
+  void aDenyBindsTheOtherProtocolsAndConfigurationStatements() {
+    JunosPatterns junos = patterns("-(set|delete) system login( .*)?", "-.*secret.*", "+.*");
+
+    assertThat(List.of("configure", "set interfaces lo0", "show log | save x"))
+        .allMatch(junos::lets);
+    assertThat(List.of("junoscript", "xml-mode netconf", "deactivate system login user a"))
+        .noneMatch(junos::lets);
+    assertThat(Attributes.anyMatches(junos.denyConfiguration(), "system login user a")).isTrue();
+    assertThat(Attributes.anyMatches(junos.denyConfiguration(), "system a secret b")).isTrue();
+    assertThat(patterns("+.*"))
+        .isEqualTo(new JunosPatterns(List.of(), List.of(), List.of(), List.of(), List.of()));
+  }
+
+  @Test
+  void aRoleThatMayConfigureSomePathsGetsOnlyThose() {
+    JunosPatterns junos = patterns("+configure", "+(set|delete) interfaces .*", "+set snmp .*");
+
+    assertThat(junos.denyConfiguration()).containsExactly(".*");
+    assertThat(junos.allowConfiguration()).containsExactly("^(interfaces .*)$");
+    assertThat(junos.unsentRules()).containsExactly(3);
+  }
+
+  @Test
+  void aRuleThatCannotBeSentIsNamed() {
+    assertThat(patterns("+exit", "+show\\b.*").unsentRules()).containsExactly(2);
+    assertThat(patterns("-show log", "+show [a-z]+").unsentRules()).containsExactly(2);
+
+    JunosPatterns wider = patterns("-clear " + "(a|b)*".repeat(50), "+.*");
+    assertThat(wider.unsentRules()).containsExactly(1);
+    assertThat(wider.lets("clear c")).isFalse();
+    assertThat(wider.lets("show log")).isTrue();
+  }
+
+  @Test
+  void aLongRoleTakesSeveralValuesThatFitOnePacket() {
+    JunosPatterns junos =
+        patterns(IntStream.range(0, 500).mapToObj(n -> "+show thing " + n).toArray(String[]::new));
+
+    assertThat(junos.allowCommands()).hasSize(6).allMatch(it -> it.length() <= 234);
+    assertThat(junos.lets("show thing 50")).isTrue();
+    assertThat(junos.unsentRules()).contains(500);
+  }
+
+  @Test
+  void aLowerRoleAddsItsPermits() {
+    JunosPatterns junos = JunosPatterns.of(List.of(role("+clear .*"), role("+show .*")));
+
+    assertThat(List.of("clear arp", "show arp")).allMatch(junos::lets);
+  }
+
+  @Test
+  void thePatternsNeverLetThroughWhatTheRulesDenyAndDenyMoreOnlyIfTheySaySo() {
+    var random = new Random(2636);
+    List<String> pool =
+        List.of(
+            ".*",
+            ".+",
+            "show .*",
+            "show( .*)?",
+            "show log",
+            "show l.*|ping",
+            "^ping$",
+            "\\w+",
+            "(?i)SHOW\\s+[k-m]\\S*",
+            ".*log.*",
+            "show\\b.*",
+            "[^s].*",
+            "\\Qping\\E",
+            "(^re)?start",
+            "(show|ping)( [^ ]{1,3})?",
+            "configure",
+            "(set|delete) .*",
+            "set a b( .*)?",
+            ".*t a.*");
+    List<String> commands =
+        List.of(
+            "show",
+            "show log",
+            "show logs",
+            "show version",
+            "ping",
+            "ping a",
+            "restart",
+            "s",
+            "configure",
+            "set a b",
+            "set a c",
+            "delete a b",
+            "set log");
+    for (int run = 0; run < 1500; run++) {
+      Role role =
+          role(
+              random
+                  .ints(random.nextInt(5), 0, pool.size())
+                  .mapToObj(i -> (random.nextBoolean() ? "+" : "-") + pool.get(i))
+                  .toArray(String[]::new));
+      JunosPatterns junos = JunosPatterns.of(List.of(role));
+      for (String command : commands) {
+        boolean permitted =
+            role.rules().stream()
+                .filter(it -> Pattern.matches("(?i)" + it.pattern(), command))
+                .findFirst()
+                .map(Role.Rule::permit)
+                .orElse(false);
+        boolean statement = command.matches("(set|delete) .*");
+        if (!permitted || (junos.unsentRules().isEmpty() && !statement)) {
+          assertThat(junos.lets(command)).as("%s under %s", command, role).isEqualTo(permitted);
+        }
+        if (!permitted && statement && junos.lets("configure")) {
+          String path = command.substring(command.indexOf(' ') + 1);
+          assertThat(
+                  Attributes.anyMatches(junos.denyConfiguration(), path)
+                      && !Attributes.anyMatches(junos.allowConfiguration(), path))
+              .as("the path of %s under %s", command, role)
+              .isTrue();
+        }
+      }
+    }
+  }
+
+  @Test
+  void nothingThatWritesOrChainsRidesOnAShow() {
+    var random = new Random(2636);
+    List<JunosPatterns> roles = List.of(patterns("+show .*"), patterns("-show a", "+show .*"));
+    List<String> filters =
+        List.of("", " | match a", "|match \"a|b\"", " \"a | match \"", " | count");
+    List<String> ends =
+        List.of("| save x", "|append x", "| tee x", "| s x", "; start shell", "> x");
+    for (int run = 0; run < 500; run++) {
+      String line =
+          "show log%s%s %s%s"
+              .formatted(
+                  filters.get(random.nextInt(filters.size())),
+                  filters.get(random.nextInt(filters.size())),
+                  ends.get(random.nextInt(ends.size())),
+                  random.nextBoolean() ? "" : " \"");
+      assertThat(roles).as(line).noneMatch(junos -> junos.lets(line));
+    }
+  }
+
+  private static JunosPatterns patterns(String... rules) {
+    return JunosPatterns.of(List.of(role(rules)));
+  }
+
+  private static Role role(String... rules) {
+    return new Role(
+        "role",
+        1,
+        Stream.of(rules).map(it -> new Role.Rule(it.startsWith("+"), it.substring(1))).toList());
+  }
+}
