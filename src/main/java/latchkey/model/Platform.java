@@ -13,7 +13,10 @@ public enum Platform {
 
   private final LineKind lineKind;
   private final boolean enforcesSessionTime;
+
+  @SuppressWarnings("ImmutableEnumChecker") // its lists and patterns never change
   private final Grammar grammar;
+
   private final String label = name().toLowerCase(Locale.ROOT);
 
   Platform(LineKind lineKind, boolean enforcesSessionTime, Grammar grammar) {
