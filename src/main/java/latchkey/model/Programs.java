@@ -104,7 +104,7 @@ final class Programs {
 
   private void readScript(String[] words, int from, boolean underSudo, int depth) {
     int option = from;
-    while (option < words.length && !(words[option].matches("-[a-z]*c|--command"))) {
+    while (option < words.length && !words[option].matches("-[a-z]*c|--command")) {
       option++;
     }
     String script = joined(words, option + 1, words.length).replaceAll("[\"'(){}]", " ");

@@ -116,7 +116,7 @@ class CommandsTest {
   @ParameterizedTest
   @EnumSource
   void nothingThatWritesOrChainsRidesOnAShow(Platform platform) {
-    var random = new Random(platform.ordinal());
+    var random = new Random(platform.label().hashCode());
     Rights rights = rights(platform, SHOW);
     for (int run = 0; run < 5000; run++) {
       var line = new StringBuilder(pick(random, List.of("show version", "do SHOW ip  route")));
@@ -143,7 +143,7 @@ class CommandsTest {
   @ParameterizedTest
   @EnumSource
   void noTextMakesItFail(Platform platform) {
-    var random = new Random(platform.ordinal());
+    var random = new Random(platform.label().hashCode());
     List<String> pieces =
         List.of(
             " ",

@@ -6,6 +6,9 @@ import java.util.stream.Stream;
 
 /** One way to match a pattern: plain text, and then the rest. */
 record Branch(String start, List<Term> rest) {
+  static final Term ANY = new Term.Letter("", true);
+  static final Term ANYTHING = new Term.Repeat(ANY, "*");
+
   private static final int MAX_FORKS = 64;
   private static final Term SPACE = new Term.Letter(" ", false);
   private static final Term NOTHING = new Term.Sequence(List.of());
@@ -33,9 +36,9 @@ record Branch(String start, List<Term> rest) {
 
   /** Whether it matches every command with its start. None is empty, or ends in a space. */
   boolean isOpen() {
-    return rest.equals(List.of(Term.ANYTHING))
+    return rest.equals(List.of(ANYTHING))
         || ((start.isEmpty() || start.endsWith(" "))
-            && rest.equals(List.of(new Term.Repeat(Term.ANY, "+"))));
+            && rest.equals(List.of(new Term.Repeat(ANY, "+"))));
   }
 
   /** False only if no command matches both. */

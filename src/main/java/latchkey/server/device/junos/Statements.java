@@ -41,9 +41,9 @@ final class Statements {
     if (branch.isPlain() || MAIN_VERBS.stream().noneMatch(it -> it.startsWith(start))) {
       return null;
     }
-    return start.isEmpty() && branch.rest().getFirst().equals(Term.ANYTHING)
+    return start.isEmpty() && branch.rest().getFirst().equals(Branch.ANYTHING)
         ? anywhere(branch.rest())
-        : new Branch("", List.of(Term.ANYTHING));
+        : new Branch("", List.of(Branch.ANYTHING));
   }
 
   /** For a pattern such as {@code .*password.*}: any path that holds its plain text. */
@@ -52,7 +52,7 @@ final class Statements {
     for (Branch each : Branch.allOf(new Term.Sequence(terms.subList(1, terms.size())))) {
       String text = withoutVerb(each.start()).strip();
       if (text.isEmpty()) {
-        return new Branch("", List.of(Term.ANYTHING));
+        return new Branch("", List.of(Branch.ANYTHING));
       }
       choices.add(
           new Term.Sequence(
@@ -60,7 +60,7 @@ final class Statements {
                   .<Term>mapToObj(c -> new Term.Letter(Character.toString(c), false))
                   .toList()));
     }
-    return new Branch("", List.of(Term.ANYTHING, new Term.Choice(choices)));
+    return new Branch("", List.of(Branch.ANYTHING, new Term.Choice(choices)));
   }
 
   /** The text may begin within a verb. */

@@ -22,9 +22,6 @@ sealed interface Term {
   /** What POSIX has no way to say. It is written as a wildcard, so only a deny may hold one. */
   record Unknown() implements Term {}
 
-  Term ANY = new Letter("", true);
-  Term ANYTHING = new Repeat(ANY, "*");
-
   default boolean isExact() {
     return switch (this) {
       case Letter _ -> true;

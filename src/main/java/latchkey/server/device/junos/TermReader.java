@@ -95,7 +95,7 @@ final class TermReader {
   /** RE2 itself says which characters a class holds. */
   private static Term letter(String source) {
     if (source.equals(".")) {
-      return Term.ANY;
+      return Branch.ANY;
     }
     if (source.chars().anyMatch(c -> c < ' ' || c > '~')) {
       return UNKNOWN;
