@@ -29,6 +29,7 @@ import latchkey.model.Principal;
 import latchkey.model.Subject;
 import latchkey.runtime.Series;
 import latchkey.runtime.StillLoop;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +136,7 @@ class SnapshotsTest {
         .doesNotContain("alice");
     storage.files.get("increment-0-1.snapshot")[7] = 9;
     assertThat(Union.of(storage, SEAL).unopened())
-        .containsValue("its format version is 9, and this release reads up to 2");
+        .containsValue("its format version is 9, and this release reads up to " + Level.NEWEST);
   }
 
   @Test
