@@ -6,29 +6,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The last release of feature level 1, built from this repository's history and kept in target. */
-public final class EarlierRelease {
-  private static final String COMMIT = "2775af4";
-  private static final Path CHECKOUT = Path.of("target", "release-" + COMMIT).toAbsolutePath();
+/**
+ * The releases before this one. Each is built from this repository's history, and kept in target.
+ */
+public enum EarlierRelease {
+  V0_1_0("2775af4", 1),
+  V0_2_0("a548f32", 2);
 
-  private EarlierRelease() {}
+  private final String commit;
+  private final int level;
 
-  /** Runs that release's launcher, which builds it the first time. */
-  static String run(Object... arguments) throws IOException, InterruptedException {
+  EarlierRelease(String commit, int level) {
+    this.commit = commit;
+    this.level = level;
+  }
+
+  /** The newest feature level that it supports. */
+  public int level() {
+    return level;
+  }
+
+  /** Its sources, with its build in {@code target}. */
+  public Path built() throws IOException, InterruptedException {
+    run("--version");
+    return checkout();
+  }
+
+  /** Runs its launcher, which builds it the first time. */
+  String run(Object... arguments) throws IOException, InterruptedException {
     // Tests in two JVMs may want it at once.
-    try (var channel = FileChannel.open(Path.of(CHECKOUT + ".lock"), CREATE, WRITE);
+    try (var channel = FileChannel.open(Path.of(checkout() + ".lock"), CREATE, WRITE);
         var _ = channel.lock()) {
-      if (!Files.exists(CHECKOUT)) {
+      if (!Files.exists(checkout())) {
         unpack();
       }
     }
-    var launcher = new ProcessBuilder(CHECKOUT.resolve("latchkey").toString());
+    var launcher = new ProcessBuilder(checkout().resolve("latchkey").toString());
     for (Object argument : arguments) {
       launcher.command().add(argument.toString());
     }
@@ -36,28 +53,25 @@ public final class EarlierRelease {
     return succeed(launcher);
   }
 
-  /** Loads that release's classes and libraries, and none of this one's. */
-  public static URLClassLoader classes() throws IOException, InterruptedException {
-    run("--version");
-    URL jar = CHECKOUT.resolve("target/latchkey.jar").toUri().toURL();
-    return new URLClassLoader(new URL[] {jar}, ClassLoader.getPlatformClassLoader());
+  private Path checkout() {
+    return Path.of("target", "release-" + commit).toAbsolutePath();
   }
 
   /** A copy of the sources has no history. There a test skips, or fails if CI is "true". */
-  private static void unpack() throws IOException, InterruptedException {
-    Path draft = Files.createTempDirectory(CHECKOUT.getParent(), "unpacking");
+  private void unpack() throws IOException, InterruptedException {
+    Path draft = Files.createTempDirectory(checkout().getParent(), "unpacking");
     Path archive = Path.of(draft + ".tar");
     Launcher.Result export =
         resultOf(
-            new ProcessBuilder("sh", "-c", "git archive -o \"$0\" " + COMMIT, archive.toString()));
+            new ProcessBuilder("sh", "-c", "git archive -o \"$0\" " + commit, archive.toString()));
     if (export.status() != 0) {
-      String missing = "this needs a clone that has commit " + COMMIT + ": " + export.output();
+      String missing = "this needs a clone that has commit " + commit + ": " + export.output();
       assertThat(System.getenv("CI")).withFailMessage(missing).isNotEqualTo("true");
       abort(missing);
     }
     succeed(new ProcessBuilder("tar", "-xf", archive.toString(), "-C", draft.toString()));
     Files.delete(archive);
-    Files.move(draft, CHECKOUT);
+    Files.move(draft, checkout());
   }
 
   private static String succeed(ProcessBuilder command) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package latchkey.cli;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -22,15 +24,18 @@ import latchkey.lab.LabFile;
 import latchkey.lab.Patience;
 import latchkey.lab.Reinstalled;
 import latchkey.lab.demo.TestFleet;
-import org.junit.jupiter.api.Test;
+import latchkey.wire.Feature;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The steps of docs/upgrading.md, under a checked load, on a cluster that real processes of the
+ * The steps of docs/upgrading.md, under a checked load, on a cluster that real processes of an
  * earlier release have founded and filled.
  */
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
@@ -53,14 +58,21 @@ class UpgradeIT {
 
   private final Random random = new Random(SEED);
 
+  /** What servers of either release wrote to their own logs before the commit. */
+  private final Set<String> audited = new HashSet<>();
+
   @TempDir Path dir;
+  private EarlierRelease earlier;
   private Lab lab;
   private Operator operator;
   private TestFleet fleet;
 
-  @Test
-  void aClusterIsUpgradedRolledBackUpgradedAgainAndCommitted() throws Exception {
-    EarlierRelease.run(
+  @ParameterizedTest
+  @EnumSource
+  void aClusterIsUpgradedRolledBackUpgradedAgainAndCommitted(EarlierRelease release)
+      throws Exception {
+    earlier = release;
+    earlier.run(
         "lab", "up", "--dir", dir, "--brief", "--devices", 300, "--engineers", 40, "--jobs", 22);
     lab = Lab.open(dir);
     try (var _ = lab;
@@ -86,6 +98,7 @@ class UpgradeIT {
           .contains("conflict", "\"ok\"", ":admin");
       checkThatTheEarlierReleaseIsTurnedAway();
       checkShells();
+      checkThatEveryAuditRecordIsFound();
     }
   }
 
@@ -94,21 +107,25 @@ class UpgradeIT {
 
     restart(mixedTurns(1), newer);
     assertThat(refusedUpgrade())
-        .contains("west-server-1 supports only level 1")
+        .contains("west-server-1 supports only level " + earlier.level())
         .doesNotContain("server-0", "store");
     restart(serverTurns(1), newer);
-    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 1. Level 3 is due");
-    assertThat(operator.run("upgrade", "--dry-run", "--lab", dir)).contains("stays at 1");
+    assertThat(operator.run("status", "--lab", dir))
+        .contains("Feature level %d. Level %d is due".formatted(earlier.level(), Level.NEWEST));
+    assertThat(operator.run("upgrade", "--dry-run", "--lab", dir))
+        .contains("stays at " + earlier.level());
     checkShells();
 
     restart(mixedTurns(2), lab::start);
     checkShells();
 
     restart(serverTurns(0, 1), newer);
-    assertThat(refusedUpgrade()).contains("east-directory supports only level 1");
+    assertThat(refusedUpgrade()).contains("east-directory supports only level " + earlier.level());
     restart(memberTurns(), newer);
-    assertThat(operator.run("upgrade", "--lab", dir)).contains("Feature level 3 is committed.");
-    assertThat(operator.run("status", "--lab", dir)).contains("Feature level 3.\n");
+    assertThat(operator.run("upgrade", "--lab", dir))
+        .contains("Feature level %d is committed.".formatted(Level.NEWEST));
+    assertThat(operator.run("status", "--lab", dir))
+        .contains("Feature level %d.\n".formatted(Level.NEWEST));
     checkShells();
   }
 
@@ -116,7 +133,7 @@ class UpgradeIT {
     for (String job : List.of(REVOKED, IN_GOOD_STANDING)) {
       assertThat(fleet.logIn(job, fleet.device(DEVICE), PORT)).isEqualTo("yes");
     }
-    EarlierRelease.run("revoke", REVOKED, "--lab", dir);
+    earlier.run("revoke", REVOKED, "--lab", dir);
     assertThat(fleet.logIn(REVOKED, fleet.device(DEVICE), PORT))
         .startsWith("no (A revoked login shares this line");
   }
@@ -141,7 +158,7 @@ class UpgradeIT {
       Patience.await(
           TestFleet.PATIENCE,
           () ->
-              logOf(id).contains("committed feature level 3")
+              logOf(id).contains("committed feature level " + Level.NEWEST)
                   || logOf(id).contains("this release reads up to"),
           () -> id + " has not said why it cannot serve:\n" + logOf(id));
     }
@@ -149,6 +166,36 @@ class UpgradeIT {
 
     lab.kill(all, false);
     operator.start(all, ids -> Reinstalled.start(dir, ids));
+  }
+
+  private void noteAuditRecords() throws IOException {
+    for (LabFile.Server server : lab.file().servers()) {
+      String written = Files.readString(lab.auditDir(server.id()).resolve("audit.jsonl"));
+      audited.addAll(recordsIn(written.substring(0, written.lastIndexOf('\n') + 1)));
+    }
+  }
+
+  /** Old files are copied in the background, so a search may have to wait for them. */
+  private void checkThatEveryAuditRecordIsFound() throws IOException, InterruptedException {
+    assertThat(audited).hasSizeGreaterThan(1000);
+    Instant deadline = Instant.now().plus(TestFleet.PATIENCE);
+    var missing = new HashSet<>(audited);
+    while (!missing.isEmpty() && Instant.now().isBefore(deadline)) {
+      missing.removeAll(recordsIn(operator.run("audit", "--json", "--lab", dir)));
+    }
+    assertThat(missing.stream().sorted().limit(20))
+        .as("%d of %d records are not found", missing.size(), audited.size())
+        .isEmpty();
+  }
+
+  /** Each is known by the fields that no masking changes. */
+  private static Set<String> recordsIn(String lines) {
+    List<String> fields = List.of("time", "server", "run", "seq", "event", "user", "device");
+    return lines
+        .lines()
+        .map(JSON::readTree)
+        .map(record -> fields.stream().map(record::path).toList().toString())
+        .collect(toSet());
   }
 
   private String refusedUpgrade() throws IOException, InterruptedException {
@@ -162,6 +209,7 @@ class UpgradeIT {
   private void restart(List<List<String>> turns, Operator.Starter starter) throws Exception {
     for (List<String> turn : turns) {
       System.out.println("Seed " + SEED + " restarts " + turn);
+      noteAuditRecords();
       operator.restart(turn, starter);
     }
   }
@@ -215,7 +263,7 @@ class UpgradeIT {
   /**
    * At level 1 a bar locks good users out, which the checker does not allow. So one load revokes
    * shells and has no lines that can be barred. The other has those lines, and only marks from
-   * before its start. Each has half of the principals.
+   * before its start; from level 2 it revokes shells too. Each has half of the principals.
    */
   private CheckedLoad load(boolean marked, Duration length)
       throws IOException, InterruptedException {
@@ -233,7 +281,8 @@ class UpgradeIT {
     workload.put("name", marked ? "marked" : "sharing").put("duration_s", length.toSeconds());
     workload.put("sessions_per_s", 10).put("code_sign_ins_per_s", 0.25);
     workload.withObjectProperty("fleet").put("standing_marks", 10);
-    workload.put("revocations_per_s", marked ? 0.5 : 0);
+    boolean revokes = marked || Feature.COUNTED_SHELLS.isOnAt(earlier.level());
+    workload.put("revocations_per_s", revokes ? 0.5 : 0);
 
     Path folder = Files.createDirectory(dir.resolve(name(workload)));
     JSON.writeValue(folder.resolve("lab.json"), fleetFile);

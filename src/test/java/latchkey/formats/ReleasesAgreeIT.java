@@ -1,19 +1,23 @@
 package latchkey.formats;
 
+import static latchkey.cli.EarlierRelease.V0_1_0;
+import static latchkey.cli.EarlierRelease.V0_2_0;
+import static latchkey.formats.Release.call;
+import static latchkey.formats.Release.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import latchkey.cli.EarlierRelease;
-import latchkey.simulation.log.Group;
 import latchkey.simulation.random.RandomRun;
-import latchkey.simulation.world.Member;
-import latchkey.simulation.world.World;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -24,63 +28,68 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReleasesAgreeIT {
   private static final int ENTRIES_BETWEEN_COMPARISONS = 20;
   private static final int ENTRIES_BETWEEN_SWAPS = 10 * ENTRIES_BETWEEN_COMPARISONS;
-
-  private static URLClassLoader earlier;
+  private static final Map<EarlierRelease, Release> LOADED = new EnumMap<>(EarlierRelease.class);
 
   @BeforeAll
-  static void load() throws IOException, InterruptedException {
-    earlier = EarlierRelease.classes();
-  }
-
-  @AfterAll
-  static void unload() throws IOException {
-    if (earlier != null) {
-      earlier.close();
+  static void load(@TempDir Path dir) throws IOException, InterruptedException {
+    for (EarlierRelease each : EarlierRelease.values()) {
+      LOADED.put(each, Release.load(each, Files.createDirectory(dir.resolve(each.name()))));
     }
   }
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 24));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void bothReleasesReachTheSameStateAtTheFirstLevel(long seed) throws Exception {
-    World world = new RandomRun(seed).runAtTheFirstLevel();
+  void allAgreeOnWhatThisReleaseLogsAtTheFirstLevel(long seed) throws Exception {
+    compare(new RandomRun(seed).runAtTheFirstLevel(), V0_1_0, V0_2_0);
+  }
 
-    for (List<Member> members : world.groups()) {
-      Member first = members.getFirst();
-      compare(first, world.directory().contains(first) ? "directory.Directory" : "store.Store");
+  /** Most of its runs begin at level 2, and some commit that level on the way. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void bothAgreeOnWhatTheLastReleaseLogs(long seed) throws Exception {
+    Object run = call(LOADED.get(V0_2_0).make("simulation.random.RandomRun", seed), "run");
+    compare(field(run, "world"), V0_2_0);
+  }
+
+  private static void compare(Object world, EarlierRelease... releases)
+      throws ReflectiveOperationException {
+    for (Log log : Log.allIn(world)) {
+      assertThat(log.entries()).isNotEmpty();
+      for (EarlierRelease release : releases) {
+        compare(log, release);
+      }
     }
   }
 
-  private void compare(Member member, String kind) throws ReflectiveOperationException {
-    var old = new Replay(earlier, kind);
-    var now = new Replay(getClass().getClassLoader(), kind);
-    List<Group.Committed> entries = member.group().entries();
-    assertThat(entries).isNotEmpty();
-    for (int count = 1; count <= entries.size(); count++) {
-      Group.Committed entry = entries.get(count - 1);
-      old.apply(entry);
-      now.apply(entry);
-      if (count % ENTRIES_BETWEEN_COMPARISONS == 0 || count == entries.size()) {
+  private static void compare(Log log, EarlierRelease release) throws ReflectiveOperationException {
+    var old = new Replay(LOADED.get(release), log.group());
+    var now = new Replay(Release.THIS, log.group());
+    for (int count = 1; count <= log.entries().size(); count++) {
+      Log.Entry entry = log.entries().get(count - 1);
+      String where = "entry %d of %s in %s".formatted(entry.index(), log.member(), release);
+      int level = old.level();
+      List<String> answers = old.apply(entry, level);
+      assertThat(now.apply(entry, level))
+          .as(
+              () ->
+                  "the answers to %s were %s, and are %s"
+                      .formatted(where, old.results(), now.results()))
+          .isEqualTo(answers);
+      if (count % ENTRIES_BETWEEN_COMPARISONS == 0 || count == log.entries().size()) {
         byte[] ofOld = old.snapshot();
         byte[] ofNow = now.snapshot();
-        assertThat(Arrays.equals(sorted(ofOld), sorted(ofNow)))
-            .as("the group of %s has the same state at %s", member, entry.position())
-            .isTrue();
+        assertThat(Arrays.mismatch(ofOld, ofNow))
+            .as("the first byte at which the states differ after " + where)
+            .isNegative();
         if (count % ENTRIES_BETWEEN_SWAPS == 0) {
           old.restore(ofNow);
           now.restore(ofOld);
         }
       }
     }
-  }
-
-  /** The order of a hash table is its own affair. */
-  private static byte[] sorted(byte[] snapshot) {
-    byte[] copy = snapshot.clone();
-    Arrays.sort(copy);
-    return copy;
   }
 }

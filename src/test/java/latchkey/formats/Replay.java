@@ -1,69 +1,101 @@
 package latchkey.formats;
 
+import static latchkey.formats.Release.call;
+import static latchkey.formats.Release.field;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
-import latchkey.simulation.log.Group;
+import latchkey.wire.Level;
 
-/** One release's state machine, fed from a log. Reflection lets it be any release's. */
+/** One release's state machine, fed from a log. */
 final class Replay {
-  private final ClassLoader release;
+  private final Release release;
+  private final Object machine;
   private final Object replica;
+  private final List<Object> results = new ArrayList<>();
 
-  /** {@code group} is "directory.Directory" or "store.Store". */
-  Replay(ClassLoader release, String group) throws ReflectiveOperationException {
+  Replay(Release release, String group) throws ReflectiveOperationException {
     this.release = release;
-    var codec = type(group + "Command").getField("CODEC");
-    codec.setAccessible(true);
     Predicate<Object> keepsEveryDevice = _ -> true;
-    boolean needsHome = constructor(group + "State").getParameterCount() > 0;
-    Object machine = needsHome ? make(group + "State", keepsEveryDevice) : make(group + "State");
-    Object stillLoop =
-        Proxy.newProxyInstance(release, new Class<?>[] {type("runtime.Loop")}, (_, _, _) -> 0L);
+    String state = group + "State";
+    boolean needsHome = release.type(state).getDeclaredConstructors()[0].getParameterCount() > 0;
+    machine = needsHome ? release.make(state, keepsEveryDevice) : release.make(state);
     replica =
-        make("consensus.Replica", stillLoop, null, machine, codec.get(null), null, new Random(1));
+        release.make(
+            "consensus.Replica",
+            proxy("runtime.Loop", (_, _, _) -> 0L),
+            null,
+            proxy("consensus.StateMachine", (_, method, arguments) -> watch(method, arguments)),
+            field(release.type(group + "Command"), "CODEC"),
+            null,
+            new Random(1));
   }
 
-  void apply(Group.Committed entry) throws ReflectiveOperationException {
-    Object position = make("consensus.Position", entry.position().term(), entry.position().index());
-    replica
-        .getClass()
-        .getMethod("apply", position.getClass(), byte[].class)
-        .invoke(replica, position, entry.data());
+  /** Returns what each of the entry's commands is answered, as a peer at this level is told it. */
+  List<String> apply(Log.Entry entry, int level) throws ReflectiveOperationException {
+    results.clear();
+    Object position = release.make("consensus.Position", entry.term(), entry.index());
+    call(replica, "apply", position, entry.data());
+    var answers = new ArrayList<String>();
+    for (Object result : results) {
+      Object body = result instanceof Throwable ? call(result, "refusal") : result;
+      answers.add(HexFormat.of().formatHex(encode(body, level)));
+    }
+    return answers;
+  }
+
+  /** The last entry's answers, for a person to read. */
+  String results() {
+    return results.toString();
+  }
+
+  int level() throws ReflectiveOperationException {
+    return hasLevels() ? (int) call(machine, "level") : Level.FIRST;
   }
 
   byte[] snapshot() throws ReflectiveOperationException {
     var out = new ByteArrayOutputStream();
-    Object frozen = replica.getClass().getMethod("freeze").invoke(replica);
-    type("consensus.ReplicatedLog$Frozen")
-        .getMethod("writeTo", OutputStream.class)
-        .invoke(frozen, out);
+    call(call(replica, "freeze"), "writeTo", out);
     return out.toByteArray();
   }
 
   void restore(byte[] snapshot) throws ReflectiveOperationException {
-    replica
-        .getClass()
-        .getMethod("restore", InputStream.class)
-        .invoke(replica, new ByteArrayInputStream(snapshot));
+    call(replica, "restore", new ByteArrayInputStream(snapshot));
   }
 
-  private Object make(String name, Object... arguments) throws ReflectiveOperationException {
-    return constructor(name).newInstance(arguments);
+  private Object watch(Method method, Object[] arguments) throws Throwable {
+    try {
+      Object result = method.invoke(machine, arguments);
+      if (method.getName().equals("apply")) {
+        results.add(result);
+      }
+      return result;
+    } catch (InvocationTargetException e) {
+      results.add(e.getCause());
+      throw e.getCause();
+    }
   }
 
-  private Constructor<?> constructor(String name) throws ClassNotFoundException {
-    Constructor<?> only = type(name).getDeclaredConstructors()[0];
-    only.setAccessible(true);
-    return only;
+  private byte[] encode(Object body, int level) throws ReflectiveOperationException {
+    Object codec = call(release.type("wire.Codec"), "of", body.getClass());
+    return (byte[])
+        (hasLevels() ? call(codec, "encode", body, level) : call(codec, "encode", body));
   }
 
-  private Class<?> type(String name) throws ClassNotFoundException {
-    return release.loadClass("latchkey." + name);
+  private boolean hasLevels() {
+    return release.loader().getResource("latchkey/wire/Level.class") != null;
+  }
+
+  private Object proxy(String type, InvocationHandler handler) throws ClassNotFoundException {
+    return Proxy.newProxyInstance(release.loader(), new Class<?>[] {release.type(type)}, handler);
   }
 }
