@@ -114,6 +114,9 @@ public final class Machine {
   /** Its process runs in short slices that add up to this share of the time. */
   public void setCpuShare(double share) {
     cpuShare = share;
+    if (!isStarved()) {
+      scheduler.after(0, process::runStarved);
+    }
   }
 
   public boolean isStarved() {

@@ -139,7 +139,7 @@ public final class SimulatedProcess implements Loop {
   }
 
   /** Steps that waited for the CPU keep their order. */
-  private void runStarved() {
+  void runStarved() {
     while (!starved.isEmpty()) {
       starved.remove().take();
     }
