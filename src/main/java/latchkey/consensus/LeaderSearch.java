@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * <p>The members are asked whether they lead. If none says so for a moment, those that answer are
  * asked to pass the question on, in case only this client has lost the leader (P12). A follower
  * becomes the route once two such questions, one after the other, have been answered without a word
- * from the leader itself. A leader that is merely slow, or was paused, answers directly first.
+ * from the leader itself, or once several have overtaken one direct question, as they do when the
+ * link lags. A leader that is merely slow, or was paused, answers directly first.
  */
 final class LeaderSearch {
   /** The client that searches. */
@@ -31,10 +32,28 @@ final class LeaderSearch {
     void found(Route route, boolean lastIsSound);
   }
 
+  private static final class Question {
+    final long askedAtMs;
+
+    /** How many later ones, each asked after the last came back, were answered by a relay. */
+    int overtakings;
+
+    long overtakenAtMs;
+
+    Question(long askedAtMs) {
+      this.askedAtMs = askedAtMs;
+      overtakenAtMs = askedAtMs;
+    }
+  }
+
   static final long PERIOD_MS = 40;
 
   private static final long RELAY_AFTER_MS = 100;
   private static final long DIRECT_AGAIN_MS = 500;
+
+  /** Each takes a turn of the leader's loop, and a busy leader reads a full link in fewer. */
+  private static final int OVERTAKINGS_FOR_A_RELAY = 4;
+
   private static final long NEVER = Long.MAX_VALUE;
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSearch.class);
 
@@ -51,9 +70,15 @@ final class LeaderSearch {
   private long searchedAtMs;
   private boolean relayReported;
 
+  /** How long the last answer took that the leader gave through a follower. */
+  private long relayedMs;
+
   // These two count from when the leader was last heard.
   private long firstSearchAtMs = NEVER;
   private long firstRelayedAtMs = NEVER;
+
+  /** The questions that have had no answer yet, by their routes. */
+  private final Map<Route, Question> open = new HashMap<>();
 
   LeaderSearch(Loop loop, List<String> members, Client client) {
     this.loop = loop;
@@ -103,12 +128,13 @@ final class LeaderSearch {
 
   private void ask(Route asked) {
     long askedAtMs = loop.monotonicMs();
-    if (askAgainAtMs.getOrDefault(asked, Long.MIN_VALUE) <= askedAtMs) {
-      askAgainAtMs.put(asked, NEVER);
+    if (!open.containsKey(asked) && askAgainAtMs.getOrDefault(asked, Long.MIN_VALUE) <= askedAtMs) {
+      open.put(asked, new Question(askedAtMs));
       client
           .describe(asked)
           .whenComplete(
               (status, failure) -> {
+                open.remove(asked);
                 askAgainAtMs.put(asked, loop.monotonicMs() + PERIOD_MS / 2);
                 if (failure == null) {
                   answered(asked, status, askedAtMs);
@@ -120,16 +146,47 @@ final class LeaderSearch {
   private void answered(Route asked, MemberStatus status, long askedAtMs) {
     long nowMs = loop.monotonicMs();
     if (!status.leader()) {
-      if (!asked.relayed() && firstSearchAtMs <= nowMs - RELAY_AFTER_MS) {
+      Question direct = directQuestion();
+      long waitingSinceMs = Math.min(firstSearchAtMs, direct == null ? NEVER : direct.askedAtMs);
+      if (!asked.relayed() && waitingSinceMs <= nowMs - RELAY_AFTER_MS) {
         ask(new Route(asked.member(), true));
       }
     } else if (route == null || status.term() >= term) {
-      if (!asked.relayed() || asked.equals(route) || firstRelayedAtMs <= askedAtMs) {
+      if (asked.relayed()) {
+        answeredByRelay(asked, status.term(), askedAtMs);
+      } else if (!lagsBehindRelay(status.term(), nowMs - askedAtMs)) {
         follow(asked, status.term());
-      } else if (firstSearchAtMs <= askedAtMs) {
-        firstRelayedAtMs = Math.min(firstRelayedAtMs, nowMs);
       }
     }
+  }
+
+  private void answeredByRelay(Route relay, long leadersTerm, long askedAtMs) {
+    long nowMs = loop.monotonicMs();
+    relayedMs = nowMs - askedAtMs;
+    Question direct = directQuestion();
+    if (direct != null && direct.overtakenAtMs <= askedAtMs) {
+      direct.overtakings++;
+      direct.overtakenAtMs = nowMs;
+    }
+    if (relay.equals(route)
+        || firstRelayedAtMs <= askedAtMs
+        || (direct != null && direct.overtakings >= OVERTAKINGS_FOR_A_RELAY)) {
+      follow(relay, leadersTerm);
+    } else if (firstSearchAtMs <= askedAtMs) {
+      firstRelayedAtMs = Math.min(firstRelayedAtMs, nowMs);
+    }
+  }
+
+  /** The open question to the leader, while the route goes straight to it. */
+  private @Nullable Question directQuestion() {
+    return route == null || route.relayed() ? null : open.get(route);
+  }
+
+  private boolean lagsBehindRelay(long leadersTerm, long directMs) {
+    return route != null
+        && route.relayed()
+        && leadersTerm == term
+        && directMs > relayedMs + RELAY_AFTER_MS;
   }
 
   private void follow(Route next, long nextTerm) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.machine.Machine;
@@ -23,6 +24,7 @@ import latchkey.simulation.world.World;
 /** P12. */
 class BadMemberTest {
   private static final long LONGEST_WAIT_MS = 2000;
+  private static final List<Long> LAGS_MS = List.of(450L, 700L, 1000L, 1500L);
 
   @InWorlds
   void aLeaderWhoseDiskHangsHandsOver(long seed) {
@@ -44,6 +46,61 @@ class BadMemberTest {
   void aLeaderWhoseLinksAreSlowHandsOver(long seed) {
     assertReplacedInTime(seed, machine -> machine.setLinkDelay(100));
     assertReplacedInTime(seed, machine -> machine.setLinkDelay(170));
+  }
+
+  @InWorlds
+  void aLeaderThatLagsAtRandomIsReplaced(long seed) {
+    for (long mostMs : LAGS_MS) {
+      assertReplacedInTime(seed, machine -> machine.setSlowness(mostMs));
+
+      var world = World.threeRegions(seed);
+      Member leader = world.leaderOf(world.witness(WEST));
+      assertBusyServerServes(world, () -> leader.machine().setLinkLag(_ -> true, mostMs));
+      assertThat(leader.leads()).isFalse();
+    }
+  }
+
+  @InWorlds
+  void serversWhoseLinksToTheLeaderLagGoThroughAFollower(long seed) {
+    for (long mostMs : LAGS_MS) {
+      assertKeptInPlace(
+          seed, (leader, _) -> leader.setLinkLag(it -> it.id().contains("-server-"), mostMs));
+    }
+  }
+
+  @InWorlds
+  void oneFollowerWhoseLinksLagUnseatsNobody(long seed) {
+    assertKeptInPlace(seed, (_, follower) -> follower.setSlowness(1000));
+    assertKeptInPlace(seed, (leader, follower) -> follower.setLinkLag(leader::equals, 1000));
+  }
+
+  @InWorlds
+  void eachLeaderHandsOverWhenTheirDisksHangInTurn(long seed) {
+    var world = World.threeRegions(seed);
+    List<Member> witness = world.witness(WEST);
+
+    assertBusyServerServes(world, () -> hangInTurn(world, witness, 5));
+  }
+
+  @InWorlds
+  void aMemberWhoseDiskHasJustComeBackStandsIfOnlyItsLogCanWin(long seed) {
+    var world = World.threeRegions(seed);
+    List<Member> witness = world.witness(WEST);
+    Member first = world.leaderOf(witness);
+
+    assertBusyServerServes(
+        world,
+        () -> {
+          first.machine().setSlowSyncs(Machine.HUNG);
+          world.runFor(ofSeconds(1));
+          first.machine().setSlowSyncs(0);
+          Member second = world.leaderOf(witness);
+          Member third = witness.stream().filter(it -> it != first && it != second).findAny().get();
+          third.machine().setEstranged(true);
+          world.runFor(ofSeconds(1));
+          third.machine().setEstranged(false);
+          second.kill();
+        });
   }
 
   @InWorlds
@@ -178,6 +235,29 @@ class BadMemberTest {
     member.machine().isolate(servers::contains, muteAndDeaf.getFirst(), muteAndDeaf.getLast());
   }
 
+  /** Each disk is mended at the very moment that the next leader's hangs. */
+  private static void hangInTurn(World world, List<Member> group, int times) {
+    group.forEach(member -> member.machine().setSlowSyncs(0));
+    if (times > 0) {
+      Member leader = group.stream().filter(Member::leads).findFirst().orElseThrow();
+      leader.machine().setSlowSyncs(Machine.HUNG);
+      world.scheduler().after(1200, () -> hangInTurn(world, group, times - 1));
+    }
+  }
+
+  /** The fault is given the leader and one follower. */
+  private static void assertKeptInPlace(long seed, BiConsumer<Machine, Machine> fault) {
+    var world = World.threeRegions(seed);
+    List<Member> witness = world.witness(WEST);
+    Member leader = world.leaderOf(witness);
+    Member follower = witness.stream().filter(it -> it != leader).findFirst().orElseThrow();
+    long term = leader.status().term();
+
+    assertBusyServerServes(world, () -> fault.accept(leader.machine(), follower.machine()));
+
+    assertThat(world.leaderOf(witness).status().term()).isEqualTo(term);
+  }
+
   private static void assertReplacedInTime(long seed, Consumer<Machine> fault) {
     var world = World.threeRegions(seed);
     Member leader = world.leaderOf(world.witness(WEST));
@@ -206,6 +286,34 @@ class BadMemberTest {
       world.scheduler().runFor(200);
     }
 
+    assertAllInTime(attempts);
+  }
+
+  /**
+   * For 6 s from the fault, the server is never idle, and so never finds a slow leader silent. Each
+   * command is on a line that it has not cached.
+   */
+  private static void assertBusyServerServes(World world, Runnable fault) {
+    Client west = world.region(WEST);
+    SignedIn job = west.signIn(MONITOR);
+    var shells = new ArrayList<Shell>();
+    for (int i = 0; i < 200; i++) {
+      shells.add(west.logIn(job, ROUTER));
+    }
+    world.runFor(ofSeconds(6));
+
+    fault.run();
+    var attempts = new ArrayList<Attempt<?>>();
+    for (Shell shell : shells) {
+      attempts.add(shell.runAt(west.server(), "show version"));
+      attempts.add(world.history().mint(west.server(), job, ROUTER).attempt());
+      world.scheduler().runFor(30);
+    }
+
+    assertAllInTime(attempts);
+  }
+
+  private static void assertAllInTime(List<Attempt<?>> attempts) {
     for (Attempt<?> attempt : attempts) {
       attempt.awaitYes();
       assertThat(attempt.endedMs() - attempt.beganMs())

@@ -8,12 +8,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import latchkey.consensus.MemberStatus;
+import latchkey.consensus.Position;
 import latchkey.consensus.health.Ailment.Kind;
+import latchkey.consensus.health.Condition.Doubt;
 import latchkey.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +28,9 @@ import org.slf4j.LoggerFactory;
  * <p>Raft replaces only a leader that is silent, and one with a hung disk or hardly any CPU still
  * sends heartbeats. A member cannot tell from itself alone whether another would do better: where
  * the three share a busy host or a slow disk, an election would only add to the wait. So a leader
- * that feels unwell asks its followers how they are. Nothing here bears on safety.
+ * that feels unwell asks its followers how they are. A leader whose messages lag cannot act in
+ * time, so the followers replace one that both of them {@link LeaderWatch doubt}. Nothing here
+ * bears on safety.
  *
  * <p>Its loop should have no other work, because the loop's lateness is taken for a lack of CPU.
  * Any thread may call the public methods.
@@ -47,6 +52,12 @@ public final class Health {
 
     /** Stops leading that term for good, and asks the successor to stand at once. */
     void resign(long term, String successor);
+
+    /** The end of its log. */
+    Position log();
+
+    /** Asks another follower of that term to stand at once. */
+    void urgeToStand(String peer, long term);
   }
 
   private record Report(String peer, Condition condition, long askedAtMs) {}
@@ -71,7 +82,7 @@ public final class Health {
 
   private static final long URGENT_QUESTION_MS = 40;
 
-  /** A member is well again once it has shown no ailment for this long. */
+  /** The log calls a member well again once it has shown no ailment for this long. */
   private static final long RECOVERY_MS = 5000;
 
   /**
@@ -90,6 +101,7 @@ public final class Health {
   private final long shortWindowMs;
   private final long longWindowMs;
   private final Vitals vitals;
+  private final LeaderWatch leader;
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<String, RoundTrip> roundTrips = new HashMap<>();
   private final Set<String> unanswered = new HashSet<>();
@@ -98,14 +110,14 @@ public final class Health {
   private long calmAtMs = NEVER;
   private long ailingAtMs = NEVER;
   private long resignedTerm;
+  private long deposedTerm;
   private boolean unwell;
   private long lastRoundTripMs;
   private volatile long usualRoundTripMs;
   private volatile long stuckMs;
   private volatile long resignedAtMs = NEVER;
-  private volatile long leaderHeardAtMs = NEVER;
 
-  /** From handing over until it is well again. */
+  /** From handing over until it has shown no ailment for one election time-out. */
   private volatile boolean recovering;
 
   /** Every limit is in proportion to the silence after which the group holds an election. */
@@ -121,6 +133,7 @@ public final class Health {
     shortWindowMs = electionMs * 3 / 2;
     longWindowMs = electionMs * 5;
     vitals = new Vitals(loop.monotonicMs(), Math.max(longWindowMs, MemberStatus.WINDOW_MS));
+    leader = new LeaderWatch(loop, electionMs, peer -> member.ask(peer, longWindowMs));
   }
 
   public void start() {
@@ -141,8 +154,8 @@ public final class Health {
     return vitals.longestSyncMs(loop.monotonicMs(), MemberStatus.WINDOW_MS);
   }
 
-  public void heardLeader() {
-    leaderHeardAtMs = loop.monotonicMs();
+  public void heardLeader(String id, long term) {
+    leader.heard(id, term);
   }
 
   /**
@@ -150,23 +163,29 @@ public final class Health {
    * nobody it stands after all, because its log may be the only one that can win.
    */
   public boolean mayStand() {
-    return !recovering || loop.monotonicMs() - leaderHeardAtMs > 4 * electionMs;
+    long ledAtMs = Math.max(leader.heardAtMs(), resignedAtMs);
+    return !recovering || loop.monotonicMs() - ledAtMs > 4 * electionMs;
   }
 
   public Condition condition() {
     long nowMs = loop.monotonicMs();
+    long doubted = leader.doubtedTerm();
     return new Condition(
         vitals.longestSyncMs(nowMs, shortWindowMs),
         vitals.stalledPercent(nowMs, shortWindowMs),
         stuckMs,
         usualRoundTripMs,
         member.isAble() && !recovering,
-        nowMs - resignedAtMs > REST_MS);
+        nowMs - resignedAtMs > REST_MS,
+        doubted == 0
+            ? Optional.empty()
+            : Optional.of(new Doubt(doubted, member.log(), leader.isHeard())));
   }
 
   private void look() {
     long nowMs = loop.monotonicMs();
     vitals.pulse(nowMs);
+    leader.look(nowMs);
     stuckMs = member.stuckMs();
     List<Ailment> ailments = ailments(nowMs);
     boolean calm =
@@ -182,7 +201,7 @@ public final class Health {
     }
     long gapMs =
         term <= resignedTerm
-            ? FOLLOWERS_QUESTION_MS
+            ? leader.doubtedTerm() == 0 ? FOLLOWERS_QUESTION_MS : URGENT_QUESTION_MS
             : calm ? ROUTINE_QUESTION_MS : URGENT_QUESTION_MS;
     if (nowMs - askedAtMs >= gapMs) {
       askPeers(nowMs);
@@ -225,8 +244,9 @@ public final class Health {
                   unanswered.remove(peer);
                   if (failure == null) {
                     timed(peer, loop.monotonicMs() - nowMs);
-                    reports.put(peer, new Report(peer, condition, nowMs));
-                    decide();
+                    var report = new Report(peer, condition, nowMs);
+                    reports.put(peer, report);
+                    decide(report);
                   } else {
                     reports.remove(peer);
                   }
@@ -247,11 +267,40 @@ public final class Health {
     return roundTrips.values().stream().mapToLong(measure).min().orElseThrow();
   }
 
-  private void decide() {
+  private void decide(Report latest) {
     long term = member.leadingTerm();
     long nowMs = loop.monotonicMs();
     if (term > resignedTerm) {
       handOverIfBetter(term, ailments(nowMs), nowMs);
+    } else if (nowMs - latest.askedAtMs() < electionMs / 2) {
+      deposeIfBothDoubt(latest.peer(), latest.condition());
+    }
+  }
+
+  /**
+   * Each follower calls on the other if that one's log can win, so only one of them stands. A
+   * leader that neither hears is left to the ordinary election, whose votes a second one would
+   * split.
+   */
+  private void deposeIfBothDoubt(String peer, Condition other) {
+    Doubt doubt = other.doubt().orElse(null);
+    if (doubt == null
+        || doubt.term() != leader.doubtedTerm()
+        || doubt.term() == deposedTerm
+        || !(doubt.heard() || leader.isHeard())
+        || !isSound(other)
+        || !isSound(condition())) {
+      return;
+    }
+    int ahead = doubt.log().compareTo(member.log());
+    if (ahead > 0 || (ahead == 0 && peer.compareTo(self) < 0)) {
+      deposedTerm = doubt.term();
+      member.urgeToStand(peer, doubt.term());
+      LOG.warn(
+          "{} asks {} to take the lead, because {} is late with its answers to both of them",
+          self,
+          peer,
+          leader.leader());
     }
   }
 
@@ -260,8 +309,8 @@ public final class Health {
    * from before the trouble began would not show whether they share it.
    */
   private void handOverIfBetter(long term, List<Ailment> ailments, long nowMs) {
-    // Elected again so soon, this member has seen that the others cannot do without it.
-    if (ailments.isEmpty() || nowMs - resignedAtMs < 10 * electionMs) {
+    // Elected again while still ill, this member has seen that the others cannot do without it.
+    if (ailments.isEmpty() || (recovering && nowMs - resignedAtMs < 10 * electionMs)) {
       return;
     }
     if (reports.size() < peers.size()
@@ -281,7 +330,6 @@ public final class Health {
                   report -> report.askedAtMs() > sinceMs && ailment.spares(report.condition()))) {
         resignedTerm = term;
         resignedAtMs = nowMs;
-        leaderHeardAtMs = nowMs;
         ailingAtMs = nowMs;
         recovering = true;
         member.resign(term, best.peer());
@@ -305,10 +353,12 @@ public final class Health {
         unwell = true;
         LOG.warn("{} is unwell: {}", self, ailments.getFirst());
       }
-    } else if ((unwell || recovering) && nowMs - ailingAtMs >= RECOVERY_MS) {
+    } else if (unwell && nowMs - ailingAtMs >= RECOVERY_MS) {
       unwell = false;
-      recovering = false;
       LOG.info("{} is well again", self);
+    }
+    if (nowMs - ailingAtMs >= electionMs) {
+      recovering = false;
     }
   }
 }

@@ -85,7 +85,7 @@ final class Inbox implements Service {
     return switch (message) {
       case AppendEntriesRequest append when contradictsApplied(append) -> refused("diverged");
       case AppendEntriesRequest append -> {
-        health.heardLeader();
+        health.heardLeader(peer, append.getTerm());
         yield reply(done -> node.handleAppendEntriesRequest(append, done));
       }
       case RequestVoteRequest vote -> completedFuture(vote(node, peer, vote));

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import latchkey.consensus.Position;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.disk.DataDirectory;
@@ -75,6 +76,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private final Resignation resignation;
   private final Health health;
   private final Precedence precedence;
+  private final Outbox outbox;
   private volatile @Nullable NodeImpl node;
 
   /** What a member shares with the rest of its process. */
@@ -112,6 +114,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     health =
         new Health(self, peers.ids(), options.timing().electionMs(), healthLoop, new Watched());
     precedence = new Precedence(self, options.timing().electionMs(), raftLoop);
+    outbox = new Outbox(raftLoop, link, floor, storage, health, resignation, precedence);
     inbox = new Inbox(floor, storage, snapshots, applier, health, precedence);
     host.listener().serveGroup(raftLoop, Set.copyOf(peers.ids()), inbox);
   }
@@ -231,7 +234,6 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private synchronized void join() {
     storage.write(
         () -> {
-          var outbox = new Outbox(raftLoop, link, floor, storage, health, resignation, precedence);
           // Its followers may still hear it, and would then wait out a second time-out.
           applier.onMajorityLost(term -> outbox.urgeToStand(self, peers.ids().getFirst(), term));
           var started = NodeSetup.startNode(self, options, applier, outbox, storage, snapshots);
@@ -303,6 +305,16 @@ public final class RaftLog implements ReplicatedLog, Closeable {
       applier.resigned(term);
       raftLoop.execute(
           () -> Objects.requireNonNull(node).transferLeadershipTo(NodeSetup.peer(successor)));
+    }
+
+    @Override
+    public Position log() {
+      return storage.data().position();
+    }
+
+    @Override
+    public void urgeToStand(String peer, long term) {
+      outbox.urgeToStand(self, peer, term);
     }
   }
 }

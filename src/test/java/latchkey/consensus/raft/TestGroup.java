@@ -127,8 +127,13 @@ final class TestGroup implements AutoCloseable {
   }
 
   void cut(String id, String peer) {
+    cutCallsFrom(id, peer);
+    cutCallsFrom(peer, id);
+  }
+
+  /** The peer's own calls, and their replies, still pass. */
+  void cutCallsFrom(String id, String peer) {
     relays.get(List.of(id, peer)).cut();
-    relays.get(List.of(peer, id)).cut();
   }
 
   /** Its peers still hear it. */

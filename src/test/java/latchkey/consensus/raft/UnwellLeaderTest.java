@@ -88,6 +88,17 @@ class UnwellLeaderTest {
     assertThat(group.leader()).isNotSameAs(deaf);
   }
 
+  @Test
+  void followersReplaceALeaderThatIsHeardButLeavesTheirQuestionsUnanswered() throws Exception {
+    TestMember late = group.leader();
+
+    TestGroup.others(late.id).forEach(follower -> group.cutCallsFrom(follower, late.id));
+    await("the late leader to be replaced", () -> !late.leading);
+
+    group.rejoin(late.id);
+    group.assertNothingLost();
+  }
+
   private final class Freezable implements PromiseRecord {
     private final String id;
     private final PromiseRecord record;

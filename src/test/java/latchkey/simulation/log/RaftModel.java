@@ -127,7 +127,7 @@ public final class RaftModel implements ReplicatedLog {
     learn(append.term());
     leader = sender.id;
     leaderHeardAtMs = process.monotonicMs();
-    health.heardLeader();
+    health.heardLeader(sender.id, append.term());
     postponeStanding();
     if (append.snapshot() != null && !disk.holds(append.previous())) {
       syncer.retracting(disk.snapshotIndex());
@@ -357,6 +357,16 @@ public final class RaftModel implements ReplicatedLog {
       if (transfers) {
         urgeToStand(successor, term);
       }
+    }
+
+    @Override
+    public Position log() {
+      return disk.position();
+    }
+
+    @Override
+    public void urgeToStand(String peer, long term) {
+      RaftModel.this.urgeToStand(peer, term);
     }
   }
 }

@@ -21,6 +21,8 @@ public final class Machine {
   private long clockErrorMs;
   private long slownessMs;
   private long linkDelayMs;
+  private long linkLagMs;
+  private Predicate<Machine> lagsTo = _ -> false;
   private boolean unplugged;
   private boolean estranged;
   private long slowSyncMs;
@@ -72,8 +74,15 @@ public final class Machine {
     linkDelayMs = delayMs;
   }
 
-  long linkDelayMs() {
-    return linkDelayMs + lagMs();
+  /** Each message between it and these machines takes up to this much longer. */
+  public void setLinkLag(Predicate<Machine> others, long mostMs) {
+    lagsTo = others;
+    linkLagMs = mostMs;
+  }
+
+  long linkDelayMs(Machine other) {
+    boolean lags = linkLagMs > 0 && lagsTo.test(other);
+    return linkDelayMs + lagMs() + (lags ? scheduler.random().nextLong(linkLagMs) : 0);
   }
 
   /** While unplugged, it reaches no other machine. Its clients still reach it. */
@@ -144,7 +153,7 @@ public final class Machine {
   }
 
   public boolean isWellConnected() {
-    return !unplugged && slownessMs == 0 && linkDelayMs == 0 && !isolated && cpuShare == 1;
+    return !unplugged && slownessMs + linkDelayMs + linkLagMs == 0 && !isolated && cpuShare == 1;
   }
 
   public boolean isHealthy() {

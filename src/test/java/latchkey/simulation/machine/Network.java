@@ -158,7 +158,7 @@ public final class Network {
   }
 
   private long delayMs(Machine from, Machine to, int bytes) {
-    long lagMs = from.linkDelayMs() + to.linkDelayMs();
+    long lagMs = from.linkDelayMs(to) + to.linkDelayMs(from);
     if (from.region == to.region) {
       return lagMs + scheduler.random().nextInt(2) + bytes / LAN_BYTES_PER_MS;
     }
