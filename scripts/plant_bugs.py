@@ -77,7 +77,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("server/Lease", "sentAtMs + renewal.leaseMs()", "loop.monotonicMs() + renewal.leaseMs()")
     ],
     "lease-of-three-seconds": [("store/Rounds", "long LEASE_MS = 1700", "long LEASE_MS = 3000")],
-    "one-answer-confirms-a-round": [("store/Rounds", "answers >= 2", "answers >= 1")],
+    "one-answer-confirms-a-round": [("store/Rounds", "size() >= 2", "size() >= 1")],
     "no-lease-in-a-cut": [("store/Rounds", "(misses >= MISSES_FOR_A_CUT)", "(false)")],
     "no-witness-poll": [("server/Lease", "? Standing.UNSURE", "? Standing.CURRENT")],
     "no-barrier-in-a-poll": [("store/Witness", ".thenCompose(_ -> replica.barrier())", "")],
@@ -187,8 +187,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "an-unwell-leader-stays": [
         (
             "consensus/health/Health",
-            "private void decide() {",
-            "private void decide() { if (true) return;",
+            "private void decide(Report latest) {",
+            "private void decide(Report latest) { if (true) return;",
         )
     ],
     "no-floor": [("consensus/floor/Floor", "log.compareTo(current) >= 0", "true")],

@@ -45,6 +45,12 @@ public final class DirectoryClient {
     return group.ask(member, request, Applied.class, Lane.LIVE, patienceMs + ANSWER_TIMEOUT_MS);
   }
 
+  /** What another member has applied, asked through this one. */
+  public CompletableFuture<PeerApplied> appliedByAPeerOf(String member) {
+    var request = new DirectoryRequest.AskAPeer();
+    return group.ask(member, request, PeerApplied.class, Lane.LIVE, ANSWER_TIMEOUT_MS);
+  }
+
   /** See {@link DirectoryRequest.NoteShard}. */
   public CompletableFuture<Long> noteShard(
       String member, Layout.Shard shard, long checkedMs, long entryMs) {

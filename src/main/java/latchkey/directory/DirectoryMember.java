@@ -30,6 +30,7 @@ import latchkey.wire.Level;
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
   private static final Replica.Pace PACE = new Replica.Pace(16, 2, 500);
   private static final long MAX_PATIENCE_MS = 3000;
+  private static final long PEER_TIMEOUT_MS = 500;
   private static final long MAX_PRUNE_PERIOD_MS = 600_000;
 
   /** Covers a lease, and clocks that disagree between regions. */
@@ -106,7 +107,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   public boolean allows(Identity caller, DirectoryRequest request) {
     return switch (request) {
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER;
-      case DirectoryRequest.Fetch _ -> caller.kind() == Identity.Kind.STORE;
+      case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _ ->
+          caller.kind() == Identity.Kind.STORE;
       case DirectoryRequest.NoteShard note ->
           layout.shards().contains(note.shard())
               && layout.members(note.shard()).contains(caller.id());
@@ -127,6 +129,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               .thenApply(_ -> new Applied(markIndex(), state.mirror().view().chain()));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
+      case DirectoryRequest.AskAPeer() -> firstPeerToApply(0, 0, Refusal.NO_MAJORITY);
       case DirectoryRequest.CheckMajority() ->
           replica.barrier().thenApply(_ -> new Majority(replica.nowMs(), markIndex()));
       case DirectoryRequest.ReadLocks(Subject subject) ->
@@ -171,22 +174,29 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   /** Once two members have applied a change, any two reveal it, even with no leader (P5, P6). */
   private CompletableFuture<Object> appliedByAPeer(Saved saved) {
     replica.barrier(); // The next entry is what tells the followers of this commit.
-    var result = new CompletableFuture<Object>();
-    var await = new DirectoryRequest.AwaitIndex(saved.index(), MAX_PATIENCE_MS);
+    return firstPeerToApply(saved.index(), MAX_PATIENCE_MS, Refusal.UNKNOWN_OUTCOME)
+        .thenApply(_ -> saved);
+  }
+
+  private CompletableFuture<PeerApplied> firstPeerToApply(
+      long index, long patienceMs, Refusal ifNeither) {
+    var result = new CompletableFuture<PeerApplied>();
+    var await = new DirectoryRequest.AwaitIndex(index, patienceMs);
     var answers =
         peers.stream()
-            .map(peer -> group.ask(peer, await, Applied.class, Lane.LIVE, MAX_PATIENCE_MS + 500))
             .map(
-                answer ->
-                    answer.thenAccept(
-                        applied -> {
-                          if (applied.index() >= saved.index()) {
-                            result.complete(saved);
-                          }
-                        }))
+                peer ->
+                    group
+                        .ask(peer, await, Applied.class, Lane.LIVE, patienceMs + PEER_TIMEOUT_MS)
+                        .thenAccept(
+                            applied -> {
+                              if (applied.index() >= index) {
+                                result.complete(new PeerApplied(peer, applied));
+                              }
+                            }))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(answers)
-        .whenComplete((_, _) -> result.completeExceptionally(new Refused(Refusal.UNKNOWN_OUTCOME)));
+        .whenComplete((_, _) -> result.completeExceptionally(new Refused(ifNeither)));
     return result;
   }
 }

@@ -48,4 +48,8 @@ sealed interface DirectoryRequest {
   record NoteShard(Layout.Shard shard, long checkedMs, long entryMs) implements DirectoryRequest {}
 
   record ShardNote(long entryMs) {}
+
+  /** Gives {@link PeerApplied}, from the first of the member's peers to answer it. */
+  @Since(3)
+  record AskAPeer() implements DirectoryRequest {}
 }

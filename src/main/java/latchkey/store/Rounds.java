@@ -27,6 +27,9 @@ import latchkey.wire.Feature;
  * answer reveals every mark that was saved before the round was sent. A lease that ends less than 2
  * s after that send therefore ends before the deadline of any mark that the round missed.
  *
+ * <p>Servers send their changes through any member that they can reach. So a witness that reaches
+ * only one has it ask another, and its region is cut only where it can save nothing either (P8).
+ *
  * <p>A committed mark is a fact, whoever tells it. So while rounds find no majority, they also take
  * marks from the other regions' witnesses, and from directory members below their floors. Those may
  * lack saved marks, so their answers confirm nothing.
@@ -76,6 +79,9 @@ final class Rounds {
   private long finished;
   private int misses;
   private boolean watching;
+
+  /** Whether a majority answered the last round by themselves. */
+  private boolean direct = true;
 
   /** In a cut: an index that some source has and the mirror lacks, and since when that is known. */
   private long owedIndex;
@@ -196,7 +202,11 @@ final class Rounds {
     final long sentAtGroupMs = replica.nowMs();
     final long sentInReign = replica.reign();
     final Set<String> heard = new HashSet<>();
-    int answers;
+
+    /** The directory members whose answers count, however they came. */
+    final Set<String> answered = new HashSet<>();
+
+    int directAnswers;
 
     /** The highest index that any source gave. */
     long revealed;
@@ -208,7 +218,12 @@ final class Rounds {
 
     void send() {
       for (String member : directory.members()) {
-        directory.applied(member, 0, 0).thenAccept(applied -> answered(member, applied));
+        directory.applied(member, 0, 0).thenAccept(applied -> answeredDirectly(member, applied));
+        if (!direct && Feature.ROUNDS_THROUGH_A_MEMBER.isOnAt(mirror.level())) {
+          directory
+              .appliedByAPeerOf(member)
+              .thenAccept(peer -> count(peer.member(), peer.applied()));
+        }
       }
       // At the first level, a source may run a release that gives its marks to no other region.
       if (misses > 0 && Feature.MARKS_FROM_ANY_SOURCE.isOnAt(mirror.level())) {
@@ -220,7 +235,7 @@ final class Rounds {
     }
 
     boolean hasMajority() {
-      return answers >= 2;
+      return answered.size() >= 2;
     }
 
     void told(String source, long index) {
@@ -231,7 +246,15 @@ final class Rounds {
       }
     }
 
-    void answered(String member, Applied applied) {
+    void answeredDirectly(String member, Applied applied) {
+      directAnswers++;
+      if (!publisher.contradicts(applied.index(), applied.chain())) {
+        told(member, applied.index());
+      }
+      count(member, applied);
+    }
+
+    void count(String member, Applied applied) {
       if (sentInReign != replica.reign()) {
         return;
       }
@@ -239,10 +262,10 @@ final class Rounds {
         contradicted = true;
         return;
       }
-      told(member, applied.index());
+      revealed = Math.max(revealed, applied.index());
       needed = Math.max(needed, applied.index());
       boolean decisive = !hasMajority();
-      answers++;
+      answered.add(member);
       if (decisive && hasMajority()) {
         misses = 0;
         long index = needed;
@@ -270,6 +293,7 @@ final class Rounds {
       if (sentInReign != replica.reign()) {
         return;
       }
+      direct = directAnswers >= 2;
       if (hasMajority() || revealed > mirror.index()) {
         sources.keySet().stream().filter(not(heard::contains)).forEach(download::abandon);
       }

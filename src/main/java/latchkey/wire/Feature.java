@@ -39,7 +39,10 @@ public enum Feature {
   MEMBER_TIMES(2),
 
   /** On Linux a request is judged against every line of its login name, whatever its address. */
-  LINUX_LINES(3);
+  LINUX_LINES(3),
+
+  /** A witness that reaches only one directory member hears a second one through it. */
+  ROUNDS_THROUGH_A_MEMBER(3);
 
   private final int level;
 

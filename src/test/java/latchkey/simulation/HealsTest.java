@@ -16,20 +16,52 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.model.Standing;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
 /** Heals that are partial, or that come after the ceiling (P6, P7). */
 class HealsTest {
   private static final Device IN_EAST = Population.device(EAST, Platform.IOS);
+
+  /** P4 and P8: a region that can save a change does not call itself cut. */
+  @InWorlds
+  void aRegionThatReachesTheDirectoryOnlyThroughAFollowerIsCurrent(long seed) {
+    var world = World.threeRegions(seed);
+    Member leader = world.leaderOf(world.directory());
+    Member follower = world.directory().stream().filter(it -> it != leader).findFirst().get();
+    var others = List.of(leader, follower);
+    Region region =
+        Stream.of(Region.values())
+            .filter(it -> !others.contains(world.directory().get(it.number())))
+            .findFirst()
+            .get();
+    var shell = world.region(region).logIn(BOB, Population.device(region, Platform.IOS));
+    world.directory().get(region.number()).kill();
+    world.network().cut(region.number(), world.directory().indexOf(leader));
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.region(region).server().status().standing()).isEqualTo(Standing.CURRENT);
+    assertThat(world.region(region).revoke(BOB)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(shell.run("show version")).isEqualTo(REVOKED);
+
+    leader.kill();
+    world.runFor(ofSeconds(5));
+    assertThat(world.region(region).server().status().standing()).isEqualTo(Standing.CUT);
+    assertThat(world.region(region).revoke(BACKUP)).isEqualTo(Outcome.NO_MAJORITY);
+  }
 
   @InWorlds
   void aRegionTakesMarksFromAnotherWitnessButIsNotConfirmedByIt(long seed) {
@@ -128,6 +160,9 @@ class HealsTest {
     world.directory().get(EAST.number()).kill();
     world.runFor(ofSeconds(25));
 
+    // Through west's directory member, east would reach a majority, and be stale no more.
+    var westMember = world.directory().get(WEST.number()).machine();
+    westMember.isolate(other -> other.id().startsWith("east-"), true, true);
     world.network().mend(WEST.number(), EAST.number());
     world.network().mend(EAST.number(), WEST.number());
     world.runFor(ofSeconds(3));
@@ -135,6 +170,7 @@ class HealsTest {
     for (Platform platform : Population.PLATFORMS) {
       assertThat(west.tryMint(job, Population.device(EAST, platform))).isEqualTo(NO_STORE);
     }
+    westMember.rejoin();
     world.heal();
     world.runFor(ofSeconds(1));
     assertThat(west.tryMint(job, IN_EAST)).isEqualTo(MINTED);

@@ -37,11 +37,10 @@ final class Conditions {
   private final List<Node> nodes;
   private final List<Member> witness;
 
-  /** When each directory member could last have been asked, have answered, and have been heard. */
-  private final long[] askableMs = new long[Layout.REGIONS];
+  /** When each path between regions was last open, and when each directory member last ran. */
+  private final long[][] openMs = new long[Layout.REGIONS][Layout.REGIONS];
 
   private final long[] runningMs = new long[Layout.REGIONS];
-  private final long[] audibleMs = new long[Layout.REGIONS];
   private final List<Long> shiftsMs = new ArrayList<>();
   private int reached = (1 << Layout.REGIONS) - 1;
 
@@ -63,9 +62,10 @@ final class Conditions {
       boolean out = network.isOpen(here, there);
       boolean back = network.isOpen(there, here);
       boolean slow = network.isSlow(here, there) || network.isSlow(there, here);
-      askableMs[there] = out ? nowMs : askableMs[there];
+      for (int to = 0; to < Layout.REGIONS; to++) {
+        openMs[there][to] = network.isOpen(there, to) ? nowMs : openMs[there][to];
+      }
       runningMs[there] = member.process().isRunning() ? nowMs : runningMs[there];
-      audibleMs[there] = back ? nowMs : audibleMs[there];
       anySlow |= slow || !member.machine().isWellConnected();
       reachedNow |= out && back && !slow && member.isReady() ? 1 << there : 0;
     }
@@ -112,14 +112,24 @@ final class Conditions {
     return true;
   }
 
+  /** It takes one member's answer, and a second one's, which may come through the first. */
   private long lastPossibleConfirmationMs() {
-    long one = lastPossibleAnswerMs(0);
-    long two = lastPossibleAnswerMs(1);
-    return Math.clamp(lastPossibleAnswerMs(2), Math.min(one, two), Math.max(one, two));
+    int here = region.number();
+    long lastMs = 0;
+    for (int first = 0; first < Layout.REGIONS; first++) {
+      for (int second = 0; second < Layout.REGIONS; second++) {
+        if (second != first) {
+          long secondMs =
+              Math.max(lastPossibleAnswerMs(here, second), lastPossibleAnswerMs(first, second));
+          lastMs = Math.max(lastMs, Math.min(lastPossibleAnswerMs(here, first), secondMs));
+        }
+      }
+    }
+    return lastMs;
   }
 
   /** The three need not have held together: a question or its answer can wait in a buffer. */
-  private long lastPossibleAnswerMs(int member) {
-    return Math.min(runningMs[member], Math.min(askableMs[member], audibleMs[member]));
+  private long lastPossibleAnswerMs(int asker, int member) {
+    return Math.min(runningMs[member], Math.min(openMs[asker][member], openMs[member][asker]));
   }
 }
