@@ -23,6 +23,7 @@ public final class Poller implements Executor, AutoCloseable {
 
   private static final int EPOLLIN = 1;
   private static final int EPOLLOUT = 4;
+  private static final int EPOLLET = 1 << 31;
   private static final int EPOLL_CLOEXEC = 0x80000;
   private static final int EPOLL_CTL_ADD = 1;
   private static final int EPOLL_CTL_DEL = 2;
@@ -44,7 +45,7 @@ public final class Poller implements Executor, AutoCloseable {
   /** These two are by descriptor. One with no interest is not in the epoll set. */
   private @Nullable Watcher[] watchers = {};
 
-  private byte[] interests = {};
+  private int[] interests = {};
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
@@ -60,6 +61,15 @@ public final class Poller implements Executor, AutoCloseable {
 
   /** Takes over closing the descriptor. Costs a system call only if the interest changes. */
   public void watch(int fd, Watcher watcher, boolean reads, boolean writes) {
+    watch(fd, watcher, (reads ? EPOLLIN : 0) | (writes ? EPOLLOUT : 0));
+  }
+
+  /** As {@link #watch}, but the watcher hears of each change once, and must read all there is. */
+  public void watchEdges(int fd, Watcher watcher, boolean writes) {
+    watch(fd, watcher, EPOLLET | EPOLLIN | (writes ? EPOLLOUT : 0));
+  }
+
+  private void watch(int fd, Watcher watcher, int interest) {
     if (fd >= watchers.length) {
       watchers = Arrays.copyOf(watchers, 2 * fd + 1);
       interests = Arrays.copyOf(interests, watchers.length);
@@ -67,7 +77,6 @@ public final class Poller implements Executor, AutoCloseable {
     if (watchers[fd] == null) {
       watchers[fd] = watcher;
     }
-    int interest = (reads ? EPOLLIN : 0) | (writes ? EPOLLOUT : 0);
     if (interest != interests[fd]) {
       int change =
           interests[fd] == 0 ? EPOLL_CTL_ADD : interest == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
@@ -75,7 +84,7 @@ public final class Poller implements Executor, AutoCloseable {
       argument.set(JAVA_INT, DATA_OFFSET, fd);
       Linux.checked(
           "epoll_ctl", linux.call(Call.EPOLL_CTL, epoll, change, fd, argument.address(), 0));
-      interests[fd] = (byte) interest;
+      interests[fd] = interest;
     }
   }
 

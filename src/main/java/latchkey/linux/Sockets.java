@@ -124,6 +124,12 @@ public final class Sockets {
     return linux.call(Call.CONNECT, fd, address.address(), Addresses.BYTES);
   }
 
+  /** Resets a TCP connection, and leaves its socket ready to be bound and connected again. */
+  public int disconnect(int fd) {
+    addressBytes.putShort(0, (short) 0); // AF_UNSPEC
+    return linux.call(Call.CONNECT, fd, address.address(), Addresses.BYTES);
+  }
+
   /** The next connection's socket. {@link #peer} then says who it is. */
   public int accept(int fd) {
     return linux.call(Call.ACCEPT4, fd, address.address(), room(), Linux.NONBLOCK_CLOEXEC, 0);

@@ -43,7 +43,7 @@ final class TacacsConnection implements Socket.Listener {
     this.singleConnect = singleConnect;
     socket = network.connect(Sockets.Type.TCP, device, server, this);
     if (singleConnect) {
-      socket.sendWithoutDelay();
+      socket.interleave();
     }
     if (network.proxied) {
       preamble = ProxyHeader.encode(new InetSocketAddress(device.address, PROXIED_PORT));

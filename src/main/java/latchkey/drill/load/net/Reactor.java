@@ -31,6 +31,7 @@ public final class Reactor implements Executor {
 
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
+  final Descriptors descriptors = new Descriptors(poller, sockets);
   private final Clock clock;
   private final long measureFromUs;
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
@@ -103,12 +104,7 @@ public final class Reactor implements Executor {
     } catch (RuntimeException | Error e) {
       ended.completeExceptionally(e);
     } finally {
-      poller.forEach(
-          watcher -> {
-            if (watcher instanceof Socket socket) {
-              socket.close();
-            }
-          });
+      descriptors.closeAll();
       poller.close();
     }
   }

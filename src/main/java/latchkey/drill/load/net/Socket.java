@@ -1,9 +1,10 @@
 package latchkey.drill.load.net;
 
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import latchkey.drill.history.Answer;
+import latchkey.drill.load.net.Descriptors.Descriptor;
 import latchkey.linux.ByteQueue;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
@@ -12,7 +13,7 @@ import latchkey.linux.Sockets.Option;
 import org.jspecify.annotations.Nullable;
 
 /** An outgoing socket on one {@link Reactor}. Its listener is never called from within a call. */
-public final class Socket implements Poller.Watcher {
+public final class Socket {
   /** What happens to a socket. */
   public interface Listener {
     /** One datagram, or the next bytes of a stream. */
@@ -22,15 +23,14 @@ public final class Socket implements Poller.Watcher {
     void failed(Answer answer);
   }
 
-  /** A quarter of the process's descriptors stay free for HTTPS connections and files. */
-  private static final Semaphore DESCRIPTORS = new Semaphore(Linux.openFileLimit() / 4 * 3);
-
   private final Reactor reactor;
   private final Poller poller;
   private final Sockets sockets;
   private final Listener listener;
   private final ByteQueue unsent = new ByteQueue();
-  private int fd = -1;
+  private @Nullable Descriptor descriptor;
+  private boolean reusable;
+  private boolean answered;
   private boolean wanted = true;
 
   /**
@@ -49,73 +49,77 @@ public final class Socket implements Poller.Watcher {
     this.poller = reactor.poller;
     this.sockets = reactor.sockets;
     this.listener = listener;
-    if (!DESCRIPTORS.tryAcquire()) {
+    reusable = type == Sockets.Type.TCP && source instanceof Inet4Address;
+    descriptor = reusable ? reactor.descriptors.takeSpare() : null;
+    if (descriptor == null) {
+      Option option = source == null ? Option.RESET_ON_CLOSE : Option.PICK_PORT_ON_CONNECT;
+      descriptor = reactor.descriptors.open(type, target.getAddress(), option);
+    }
+    if (descriptor == null) {
       fail(Answer.NOT_SENT);
       return;
     }
-    int opened = sockets.open(type, target.getAddress());
-    if (opened == -Linux.EMFILE) {
-      DESCRIPTORS.release();
-      fail(Answer.NOT_SENT);
-      return;
+    descriptor.user = this;
+    if (source != null) {
+      sockets.bind(descriptor.fd, new InetSocketAddress(source, 0));
     }
-    fd = Linux.checked("socket", opened);
-    if (source == null) {
-      sockets.set(fd, Option.RESET_ON_CLOSE);
-    } else {
-      sockets.set(fd, Option.PICK_PORT_ON_CONNECT);
-      sockets.bind(fd, new InetSocketAddress(source, 0));
-    }
-    int result = sockets.connect(fd, target);
-    poller.watch(fd, this, true, false);
+    int result = sockets.connect(descriptor.fd, target);
     if (result < 0 && result != -Linux.EINPROGRESS) {
       fail(result == -Linux.EADDRNOTAVAIL ? Answer.NOT_SENT : Answer.UNREACHED);
     }
   }
 
   /** For a connection that sends while earlier bytes are still unanswered. */
-  public void sendWithoutDelay() {
-    if (fd >= 0) {
-      sockets.set(fd, Option.NO_DELAY);
+  public void interleave() {
+    reusable = false;
+    if (descriptor != null) {
+      sockets.set(descriptor.fd, Option.NO_DELAY);
     }
   }
 
   /** Tries at once, because on loopback the handshake is over by the time connect() returns. */
   public void send(byte[] bytes) {
-    if (fd >= 0) {
-      unsent.add(bytes);
-      flush();
-    }
+    answered = false;
+    unsent.add(bytes);
+    flush();
   }
 
-  /** The listener hears nothing more. */
+  /**
+   * The listener hears nothing more. A request that is still unanswered is not taken back, so a
+   * paused server finds it later.
+   */
   public void close() {
     wanted = false;
-    release();
+    release(reusable && answered);
   }
 
-  @Override
-  public void ready() {
+  void ready() {
     flush();
-    if (fd < 0) {
-      return;
-    }
-    int count = sockets.receive(fd);
-    if (count > 0) {
-      var bytes = new byte[count];
-      sockets.received().get(bytes);
-      listener.received(bytes);
-    } else if (count != -Linux.EAGAIN) {
-      failWithError(count);
+    while (descriptor != null) {
+      int count = sockets.receive(descriptor.fd);
+      if (count == -Linux.EAGAIN) {
+        return;
+      }
+      if (count > 0) {
+        var bytes = new byte[count];
+        sockets.received().get(bytes);
+        answered = true;
+        listener.received(bytes);
+      } else {
+        failWithError(count);
+      }
     }
   }
 
   private void flush() {
-    int result = sockets.send(fd, unsent, false);
+    if (descriptor == null || unsent.isEmpty()) {
+      return;
+    }
+    int result = sockets.send(descriptor.fd, unsent, false);
     if (result < 0) {
       failWithError(result);
     } else {
-      poller.watch(fd, this, true, !unsent.isEmpty());
+      poller.watchEdges(descriptor.fd, descriptor, !unsent.isEmpty());
     }
   }
 
@@ -124,7 +128,7 @@ public final class Socket implements Poller.Watcher {
   }
 
   private void fail(Answer answer) {
-    release();
+    release(false);
     reactor.after(
         0,
         () -> {
@@ -134,11 +138,15 @@ public final class Socket implements Poller.Watcher {
         });
   }
 
-  private void release() {
-    if (fd >= 0) {
-      poller.close(fd);
-      fd = -1;
-      DESCRIPTORS.release();
+  private void release(boolean keep) {
+    if (descriptor == null) {
+      return;
     }
+    if (keep) {
+      reactor.descriptors.keep(descriptor);
+    } else {
+      reactor.descriptors.close(descriptor);
+    }
+    descriptor = null;
   }
 }

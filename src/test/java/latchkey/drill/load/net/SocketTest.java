@@ -12,6 +12,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SocketChannel;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Clock;
@@ -69,6 +70,47 @@ class SocketTest implements Socket.Listener {
 
       assertThat(heard.poll(10, SECONDS)).isEqualTo(Answer.UNREACHED);
     }
+  }
+
+  @Test
+  void aDescriptorThatIsUsedAgainCarriesNothingOverFromItsLastDevice() throws Exception {
+    try (var listener = new ServerSocket(0, 1, SERVER)) {
+      for (byte host = 1; host <= 3; host++) {
+        var device = InetAddress.getByAddress(new byte[] {127, 1, 2, host});
+        Socket socket = connect(device, listener, new byte[] {host});
+        try (var accepted = listener.accept()) {
+          assertThat(accepted.getInetAddress()).isEqualTo(device);
+          assertThat(accepted.getInputStream().read()).isEqualTo(host);
+          accepted.getOutputStream().write(host);
+          assertThat(heard.poll(10, SECONDS)).isEqualTo(new byte[] {host});
+          CompletableFuture.runAsync(socket::close, reactor).join();
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRequestThatWasGivenUpStillReachesAServerThatReadsLate() throws Exception {
+    try (var listener = new ServerSocket(0, 1, SERVER)) {
+      Socket socket = connect(DEVICE, listener, new byte[] {7});
+      CompletableFuture.runAsync(socket::close, reactor).join();
+
+      try (var accepted = listener.accept()) {
+        assertThat(accepted.getInputStream().readAllBytes()).containsExactly(7);
+      }
+    }
+  }
+
+  private Socket connect(InetAddress device, ServerSocket listener, byte[] bytes) {
+    var target = (InetSocketAddress) listener.getLocalSocketAddress();
+    return CompletableFuture.supplyAsync(
+            () -> {
+              var socket = new Socket(reactor, Sockets.Type.TCP, device, target, this);
+              socket.send(bytes);
+              return socket;
+            },
+            reactor)
+        .join();
   }
 
   private void send(Sockets.Type transport, SocketAddress target, byte[] bytes) {
