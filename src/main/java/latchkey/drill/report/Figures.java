@@ -58,6 +58,7 @@ record Figures(
       double p999Ms,
       double maxMs,
       @JsonProperty("worst_10s_p99_ms") double worstWindowP99Ms,
+      FromSend fromSend,
       long denied,
       long timeouts,
       long unavailable,
@@ -69,15 +70,27 @@ record Figures(
       return new Served(
           rounded(all.offered / seconds),
           rounded(all.answered / seconds),
-          all.percentileMs(50),
-          all.percentileMs(99),
-          all.percentileMs(99.9),
-          all.percentileMs(100),
+          all.fromDue.percentileMs(50),
+          all.fromDue.percentileMs(99),
+          all.fromDue.percentileMs(99.9),
+          all.fromDue.percentileMs(100),
           timeline.worstWindowP99Ms(),
+          FromSend.of(all.fromSend),
           all.denied,
           all.timeouts,
           all.unavailable,
           unexplained);
+    }
+  }
+
+  /** How long single tries took, which leaves out the load's lateness and earlier tries. */
+  record FromSend(double p50Ms, double p99Ms, double p999Ms, double maxMs) {
+    static FromSend of(Waits waits) {
+      return new FromSend(
+          waits.percentileMs(50),
+          waits.percentileMs(99),
+          waits.percentileMs(99.9),
+          waits.percentileMs(100));
     }
   }
 
@@ -114,7 +127,8 @@ record Figures(
               redemptions.measured().takeWhile(second -> !touches(reconciling, second)));
       var during =
           redemptions.sum(redemptions.measured().filter(second -> touches(reconciling, second)));
-      return new Flood(region, before.percentileMs(99), during.percentileMs(99), during.offered);
+      return new Flood(
+          region, before.fromDue.percentileMs(99), during.fromDue.percentileMs(99), during.offered);
     }
 
     private static boolean touches(Spans spans, int second) {

@@ -139,7 +139,8 @@ final class Page {
   }
 
   private static double[] waits(Timeline timeline, double percent) {
-    return timeline.each(second -> second.hasWaits() ? second.percentileMs(percent) : Double.NaN);
+    return timeline.each(
+        second -> second.fromDue.isEmpty() ? Double.NaN : second.fromDue.percentileMs(percent));
   }
 
   private void addSymptoms() {

@@ -63,6 +63,8 @@ record Table(String title, List<List<String>> rows) {
             "p99.9",
             "max",
             "worst 10 s p99",
+            "p50 from send",
+            "p99 from send",
             "timeouts",
             "unavailable",
             "unexplained"));
@@ -81,6 +83,8 @@ record Table(String title, List<List<String>> rows) {
                         served.p999Ms(),
                         served.maxMs(),
                         served.worstWindowP99Ms(),
+                        served.fromSend().p50Ms(),
+                        served.fromSend().p99Ms(),
                         served.timeouts(),
                         served.unavailable(),
                         served.unexplained()));

@@ -50,6 +50,7 @@ final class Timeline {
         .mapToDouble(
             start ->
                 sum(IntStream.range(start, Math.min(seconds.length, start + WINDOW_S)))
+                    .fromDue
                     .percentileMs(99))
         .max()
         .orElse(0);
