@@ -32,8 +32,11 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
   /** What a part prints when it is prepared and waits to be told the start time. */
   static final String READY = "ready";
 
-  /** With forty exchanges each, this many keep a thread under half busy, mostly in the kernel. */
-  private static final double SESSIONS_PER_THREAD = 125;
+  /**
+   * With forty exchanges each, this many keep a thread about half busy, mostly in the kernel. More
+   * threads would sleep and wake more often for the same work.
+   */
+  private static final double SESSIONS_PER_THREAD = 350;
 
   /** Without a start time, it prints {@code ready} once prepared and reads one from its input. */
   public void run(OptionalLong startEpochUs, Path historyFile)

@@ -132,7 +132,9 @@ final class Script {
         && shell.dialect.sends(Kind.COMMAND_RECORD)
         && stage.chance(workload.accountingShare())
         && stage.isOpenAt(stage.nowUs())) {
-      shell.ask(Kind.COMMAND_RECORD, command, stage.nowUs(), _ -> {});
+      // As a timer, so that answers which are waiting are read and timed first.
+      long nowUs = stage.nowUs();
+      shell.at(nowUs, () -> shell.ask(Kind.COMMAND_RECORD, command, nowUs, _ -> {}));
     }
     command(dueUs);
   }
