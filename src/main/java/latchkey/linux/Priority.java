@@ -1,8 +1,11 @@
 package latchkey.linux;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
 
-/** For threads whose work can wait while devices cannot. */
+/** Says which work gets a CPU first when CPUs are short. */
 public final class Priority {
   private static final int PRIO_PROCESS = 0;
 
@@ -11,6 +14,9 @@ public final class Priority {
 
   /** About a tenth of an ordinary thread's share, and only while CPUs are short. */
   private static final int STEPS = 10;
+
+  /** About thirty times an ordinary share. */
+  private static final int HIGH = -15;
 
   private Priority() {}
 
@@ -22,6 +28,20 @@ public final class Priority {
               lower();
               work.run();
             });
+  }
+
+  /** Puts this thread before others of its session, if the process has the right to. */
+  public static void raiseThread() {
+    new Linux().call(Call.SETPRIORITY, PRIO_PROCESS, 0, HIGH);
+  }
+
+  /** Linux may share CPUs out by session first. This too needs the right to raise a priority. */
+  public static void raiseSessionOf(long pid) {
+    try {
+      Files.writeString(Path.of("/proc/" + pid + "/autogroup"), Integer.toString(HIGH));
+    } catch (IOException _) {
+      // Sessions are not groups here, or this one keeps its ordinary share.
+    }
   }
 
   /** Where that is forbidden, the thread just runs as the others do. */

@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Lateness;
 import latchkey.linux.Poller;
+import latchkey.linux.Priority;
 import latchkey.linux.Sockets;
 import org.HdrHistogram.Histogram;
 
@@ -18,7 +19,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class Reactor implements Executor {
   /** So that a backlog of timers cannot keep answers unread, and make them look slow. */
-  private static final int TIMERS_PER_POLL = 32;
+  private static final int TIMERS_PER_POLL = 4;
 
   private static final long TICK_US = 1_000;
 
@@ -90,6 +91,7 @@ public final class Reactor implements Executor {
 
   private void run() {
     try {
+      Priority.raiseThread();
       while (!stopping) {
         runDueTimers();
         poller.poll(timers.isEmpty() ? SECOND : Math.max(0, timers.element().dueUs - nowUs()));
