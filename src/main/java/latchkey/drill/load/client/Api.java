@@ -48,7 +48,7 @@ public final class Api {
 
   /** For mints and the preparation, whose requests are many and quick. */
   public static Api forSessions(Stage stage, Transport transport) {
-    return new Api(stage, transport, 2);
+    return new Api(stage, transport, 4);
   }
 
   /** For sign-ins and marks, which are few, and in a cut rightly take seconds to be refused. */

@@ -9,7 +9,7 @@ import java.util.Queue;
  * number grows only as answers come, and halves when one is lost.
  */
 final class Connections {
-  static final int MOST = 48;
+  static final int MOST = 128;
 
   /** A request that is waiting its turn. */
   interface Waiter {

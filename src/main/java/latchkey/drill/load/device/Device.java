@@ -5,8 +5,10 @@ import static latchkey.drill.history.Clock.SECOND;
 
 import java.net.InetAddress;
 import java.util.BitSet;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import latchkey.drill.history.Answer;
+import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Workload;
@@ -30,13 +32,18 @@ final class Device {
   /** The connection that a single-connect device keeps. */
   @Nullable TacacsConnection connection;
 
+  private final Part part;
   private final boolean spreads;
   private final BitSet busyTerminals = new BitSet();
   private int server;
-  private int lastTask;
+  private int tasks;
 
-  Device(Stage stage, int position) {
+  /** A busy device is played by several threads, of which this one has the given part. */
+  Device(Stage stage, int position, Part part) {
     Workload workload = stage.plan().workload();
+    // Every thread that plays it must draw the same habits.
+    var habits = new SplittableRandom(workload.seed() * 1_000_000_007 + position).split();
+    this.part = part;
     LabFile.Device facts = stage.plan().lab().devices().get(position);
     this.position = position;
     name = facts.name();
@@ -46,11 +53,11 @@ final class Device {
     address = InetAddress.ofLiteral(facts.address());
     key = facts.secret().getBytes(UTF_8);
     servers = stage.plan().servers(region);
-    timeoutUs = stage.random().nextInt(3, 6) * SECOND;
-    spreads = stage.chance(workload.spreadShare());
-    singleConnect = stage.chance(workload.singleConnectShare()) && !spreads;
-    sendsStops = !stage.chance(workload.noStopShare());
-    server = stage.plan().firstServer(region, stage.random());
+    timeoutUs = habits.nextInt(3, 6) * SECOND;
+    spreads = habits.nextDouble() < workload.spreadShare();
+    singleConnect = habits.nextDouble() < workload.singleConnectShare() && !spreads;
+    sendsStops = habits.nextDouble() >= workload.noStopShare();
+    server = stage.plan().firstServer(region, habits);
   }
 
   /** With no verdict from any server, a device runs a command unless it has no fallback. */
@@ -75,16 +82,16 @@ final class Device {
 
   /** The lowest free number, so that ports are soon used again, as on a real device. */
   int takeTerminal() {
-    int terminal = busyTerminals.nextClearBit(1);
-    busyTerminals.set(terminal);
-    return terminal;
+    int free = busyTerminals.nextClearBit(0);
+    busyTerminals.set(free);
+    return part.number() + free * part.count();
   }
 
   void freeTerminal(int terminal) {
-    busyTerminals.clear(terminal);
+    busyTerminals.clear((terminal - 1) / part.count());
   }
 
   int nextTask() {
-    return ++lastTask;
+    return part.number() + tasks++ * part.count();
   }
 }

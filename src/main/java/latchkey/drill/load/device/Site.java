@@ -19,8 +19,7 @@ import latchkey.drill.workload.Weights;
 import latchkey.drill.workload.Workload;
 
 /**
- * One thread's share of the devices, with all their sessions. No two threads share a device, so
- * they share no line either. Any thread may call the public methods.
+ * One thread's share of the devices, with their sessions. Any thread may call the public methods.
  */
 public final class Site {
   /** For each region and pace, over all threads, as a share of the workload's sessions a second. */

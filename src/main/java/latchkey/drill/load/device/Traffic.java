@@ -1,5 +1,6 @@
 package latchkey.drill.load.device;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
@@ -21,12 +22,22 @@ import latchkey.lab.LabFile;
 /**
  * One thread's devices, and how the workload's sessions fall on them. Regions, protocols and
  * platforms get exactly their shares, and the Zipf law holds among the devices of each.
+ *
+ * <p>A device belongs to one thread, unless it is so busy that every thread plays a part of it.
  */
 final class Traffic {
   /** Where a session goes. Every platform takes RADIUS. */
   record Target(Device device, Protocol protocol) {}
 
+  /** The share of all sessions that reach one device by one protocol. */
+  private record Demand(int position, Protocol protocol, double share) {}
+
   private static final int MOST_DRAWS = 32;
+
+  /** A small part of what a thread carries, so that the threads' shares come out even. */
+  private static final double BUSY_SESSIONS_PER_S = 20;
+
+  private static final Part WHOLE = new Part(1, 1);
 
   private final Stage stage;
   private final Part owner;
@@ -34,7 +45,7 @@ final class Traffic {
   private final List<Target> targets = new ArrayList<>();
   private final List<Target> pulses = new ArrayList<>();
   private final Weights weights;
-  private double wholeFleet;
+  private final double wholeFleet;
 
   Traffic(Stage stage, Part owner) {
     this.stage = stage;
@@ -42,7 +53,8 @@ final class Traffic {
     Plan plan = stage.plan();
     List<LabFile.Device> fleet = plan.lab().devices();
     Workload.ProtocolShare protocols = plan.workload().protocolShare();
-    var shares = DoubleStream.builder();
+    var demands = new ArrayList<Demand>();
+    var quiet = new ArrayList<Integer>();
     for (int region = 0; region < Workload.REGIONS; region++) {
       double regionShare = plan.workload().regionShare().get(region);
       String name = plan.lab().regions().get(region).name();
@@ -58,14 +70,17 @@ final class Traffic {
             profile.protocol == Protocol.TACACS_PAP
                 ? protocols.tacacsPap()
                 : protocols.tacacsAscii();
-        add(group, profile.protocol, regionShare * protocolShare * profile.share, shares);
+        add(group, profile.protocol, regionShare * protocolShare * profile.share, demands);
         if (profile == Profile.IOS && !group.isEmpty() && owner.owns(group.getLast())) {
-          pulses.add(new Target(device(group.getLast()), profile.protocol));
+          quiet.add(group.getLast());
         }
       }
-      add(inRegion.reversed(), Protocol.RADIUS, regionShare * protocols.radius(), shares);
+      add(inRegion.reversed(), Protocol.RADIUS, regionShare * protocols.radius(), demands);
     }
-    weights = new Weights(shares.build().toArray());
+    wholeFleet = demands.stream().mapToDouble(Demand::share).sum();
+    weights = takeOwn(demands);
+    quiet.forEach(
+        it -> pulses.add(new Target(requireNonNull(devices.get(it)), Profile.IOS.protocol)));
   }
 
   /** The share of all sessions that falls to this thread. */
@@ -90,19 +105,32 @@ final class Traffic {
     return pulses;
   }
 
-  private void add(
-      List<Integer> group, Protocol protocol, double share, DoubleStream.Builder shares) {
+  private void add(List<Integer> group, Protocol protocol, double share, List<Demand> demands) {
     double[] zipf = Weights.zipf(group.size(), stage.plan().workload().deviceSkew());
     for (int rank = 0; rank < zipf.length; rank++) {
-      wholeFleet += share * zipf[rank];
-      if (owner.owns(group.get(rank))) {
-        targets.add(new Target(device(group.get(rank)), protocol));
-        shares.add(share * zipf[rank]);
-      }
+      demands.add(new Demand(group.get(rank), protocol, share * zipf[rank]));
     }
   }
 
-  private Device device(int position) {
-    return devices.computeIfAbsent(position, _ -> new Device(stage, position));
+  /** Fills in the devices and targets, and returns the targets' weights. */
+  private Weights takeOwn(List<Demand> demands) {
+    var sessionsPerS = new double[stage.plan().lab().devices().size()];
+    double perShare = stage.plan().workload().peakSessionsPerS() / wholeFleet;
+    demands.forEach(demand -> sessionsPerS[demand.position] += demand.share * perShare);
+    var shares = DoubleStream.builder();
+    for (Demand demand : demands) {
+      int position = demand.position;
+      // One kept connection cannot be divided, and costs far less than one for each exchange.
+      boolean divided =
+          sessionsPerS[position] > BUSY_SESSIONS_PER_S
+              && !new Device(stage, position, WHOLE).singleConnect;
+      if (divided || owner.owns(position)) {
+        Part part = divided ? owner : WHOLE;
+        Device device = devices.computeIfAbsent(position, _ -> new Device(stage, position, part));
+        targets.add(new Target(device, demand.protocol));
+        shares.add(demand.share / part.count());
+      }
+    }
+    return new Weights(shares.build().toArray());
   }
 }
