@@ -30,6 +30,7 @@ final class Line {
       return switch (platform) {
         case "junos" -> of(Kind.UNBARRED, session, "", "");
         case "ios" -> of(Kind.UNIQUE_PORT, session, session.remoteAddress(), session.port());
+        case "linux" -> of(Kind.SHARED, session, "", "");
         default -> of(Kind.SHARED, session, session.remoteAddress(), "");
       };
     }
