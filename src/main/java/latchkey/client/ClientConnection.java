@@ -95,7 +95,11 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
     } else {
       channel().close();
     }
-    answered.complete(new Response(http.status().code(), ByteBufUtil.getBytes(http.content())));
+    answered.complete(
+        new Response(
+            http.status().code(),
+            ByteBufUtil.getBytes(http.content()),
+            Math.max(0, http.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0))));
   }
 
   @Override

@@ -19,6 +19,10 @@ public interface Transport {
     }
   }
 
-  /** Any response, whatever its status. */
-  record Response(int status, byte[] body) {}
+  /** Any response, whatever its status. {@code retryAfterS} is 0 unless it asks for a wait. */
+  record Response(int status, byte[] body, int retryAfterS) {
+    public Response(int status, byte[] body) {
+      this(status, body, 0);
+    }
+  }
 }

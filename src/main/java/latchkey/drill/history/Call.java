@@ -19,6 +19,12 @@ public record Call(
     long index)
     implements Timed {
 
+  /** Whether the server refused it as more work than it should take on. */
+  public boolean isTurnedAway() {
+    return answer == Answer.UNAVAILABLE
+        && (reason.equals("overloaded") || reason.equals("throttled"));
+  }
+
   /** This call on a clock that reads so much more. */
   public Call shifted(long byUs) {
     return new Call(server, dueUs + byUs, heldUs, tookUs, answer, status, reason, id, index);

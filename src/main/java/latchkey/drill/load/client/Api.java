@@ -98,6 +98,7 @@ public final class Api {
     private final Consumer<Result<T>> then;
     private final List<Call> calls = new ArrayList<>(1);
     private boolean inDoubt;
+    private boolean waited;
 
     Asking(
         Request request, Class<T> shape, long dueUs, long insistUntilUs, Consumer<Result<T>> then) {
@@ -157,7 +158,14 @@ public final class Api {
 
       Servers region = stage.plan().servers(stage.plan().regionOfServer(server));
       long againUs = stage.nowUs() + (calls.size() < region.tries() ? 0 : ASK_AGAIN_US);
-      boolean worthAnother = calls.size() < region.tries() || (inDoubt && againUs < insistUntilUs);
+      boolean worthAnother = calls.size() < region.tries();
+      if (heard.waitUs() > 0) {
+        // A client that waited many times would hide refusals, and prolong the overload.
+        againUs = stage.nowUs() + heard.waitUs() + stage.upTo(heard.waitUs() / 4);
+        worthAnother = !waited;
+        waited = true;
+      }
+      worthAnother |= inDoubt && againUs < insistUntilUs;
       if (!heard.answer().isVerdict() && worthAnother && stage.isOpenAt(againUs)) {
         stage.reactor().at(againUs, () -> ask(region.after(server)));
       } else {

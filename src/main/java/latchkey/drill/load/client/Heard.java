@@ -12,11 +12,21 @@ import latchkey.client.NoAnswerException;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
 import latchkey.drill.history.Answer;
+import latchkey.drill.history.Clock;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** What one HTTPS request came to, in the history's terms. */
-record Heard<T>(Answer answer, int status, String reason, @Nullable T reply) {
+/**
+ * What one HTTPS request came to, in the history's terms.
+ *
+ * @param waitUs how long its {@code Retry-After} asks the client to wait
+ */
+record Heard<T>(Answer answer, int status, String reason, @Nullable T reply, long waitUs) {
+  /** An outcome that asks for no wait. */
+  Heard(Answer answer, int status, String reason, @Nullable T reply) {
+    this(answer, status, reason, reply, 0);
+  }
+
   static <T> Heard<T> from(Response response, Class<T> shape) {
     int status = response.status();
     try {
@@ -30,7 +40,7 @@ record Heard<T>(Answer answer, int status, String reason, @Nullable T reply) {
             case 504 -> Answer.UNKNOWN;
             default -> status / 100 == 4 ? Answer.NO : Answer.MALFORMED;
           };
-      return new Heard<>(answer, status, code, null);
+      return new Heard<>(answer, status, code, null, response.retryAfterS() * Clock.SECOND);
     } catch (JacksonException e) {
       return new Heard<>(Answer.MALFORMED, status, "not the API's JSON", null);
     }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import latchkey.api.TokenReply;
+import latchkey.drill.history.Call;
 import latchkey.drill.history.Run;
 import latchkey.drill.history.Session;
 import latchkey.drill.history.Session.Protocol;
@@ -72,7 +73,8 @@ final class Minter {
         server,
         dueUs,
         result -> {
-          if (result.calls().getFirst().status() == 0) {
+          Call first = result.calls().getFirst();
+          if (first.status() == 0 || first.isTurnedAway()) {
             servers[region][principal] = plan.servers(region).after(server);
           }
           if (result.last().status() == UNAUTHORIZED) {
