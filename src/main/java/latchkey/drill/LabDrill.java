@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import latchkey.client.Client;
 import latchkey.drill.faults.Faults;
+import latchkey.drill.faults.Overloads;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Entry;
 import latchkey.drill.history.History;
@@ -93,8 +94,10 @@ public record LabDrill(
     long durationUs = Clock.micros(workload.durationS());
     List<CompletableFuture<Usage>> usages =
         meters(lab).map(meter -> Background.start(() -> meter.measure(clock, durationUs))).toList();
+    var overloads = Background.start(() -> new Overloads(lab).measure(clock, durationUs));
     var all = new ArrayList<CompletableFuture<?>>(load.exits());
     all.add(faults);
+    all.add(overloads);
     all.addAll(usages);
     var ended = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new));
     all.forEach(
@@ -111,7 +114,8 @@ public record LabDrill(
       throw Client.unwrap(e);
     }
     return Stream.<Entry>concat(
-            faults.join().stream(), usages.stream().map(CompletableFuture::join))
+            Stream.concat(faults.join().stream(), overloads.join().stream()),
+            usages.stream().map(CompletableFuture::join))
         .toList();
   }
 

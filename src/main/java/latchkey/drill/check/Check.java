@@ -17,6 +17,7 @@ public enum Check {
   P11,
   P12,
   P13,
+  P14,
   WRONG_PERMIT,
   WRONG_DENIAL;
 

@@ -70,6 +70,7 @@ public final class Checker {
         new Judge(
             cluster,
             Floods.reconciling(cluster, marks),
+            new OverloadCheck(cluster),
             new Evidence(cluster, credentials, lines),
             findings);
     var sessionCheck = new SessionCheck(cluster, credentials, judge);

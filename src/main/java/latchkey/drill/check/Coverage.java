@@ -33,6 +33,9 @@ final class Coverage {
     if (fault.action() == Fault.Action.DESTROY) {
       tested.add(Check.P13);
     }
+    if (fault.action() == Fault.Action.PIN) {
+      tested.add(Check.P14);
+    }
     if (Damage.isCut(fault)) {
       var start = new Span(fault.appliedUs(), fault.appliedUs() + SHORTEST_US);
       if (cluster.region(fault.region()).surelyCut.contain(start)) {

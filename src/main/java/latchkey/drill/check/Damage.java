@@ -40,7 +40,8 @@ record Damage(Run run, List<FaultSpan> faults) {
   static boolean endsProcess(FaultSpan fault) {
     return switch (fault.action()) {
       case KILL, WIPE, ROLLBACK, DESTROY, RESTART_STORM, POWER_LOSS -> true;
-      case PAUSE, SLOW_DISK, ISOLATE, STARVE, CUT_REGION, CUT_LINK, MARK_FLOOD -> false;
+      case PAUSE, SLOW_DISK, ISOLATE, STARVE, CUT_REGION, CUT_LINK, MARK_FLOOD, PIN, OVERLOAD ->
+          false;
     };
   }
 

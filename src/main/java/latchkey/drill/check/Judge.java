@@ -8,7 +8,12 @@ import latchkey.drill.history.Session;
  * Weighs each answer against its duty and the faults, and counts it under every promise that it put
  * to the test. One wrong answer can therefore break several checks.
  */
-record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findings findings) {
+record Judge(
+    Cluster cluster,
+    List<Spans> reconciling,
+    OverloadCheck overloads,
+    Evidence evidence,
+    Findings findings) {
   private static final Duty PAST_CEILING =
       new Duty.Deny(Cause.CEILING, Check.P7, "the region is past the ceiling");
 
@@ -25,6 +30,10 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
     }
     if (request.need().isLogin()) {
       testHoldUp(request);
+    }
+    if (duty instanceof Duty.Permit && overloads.isCase(request)) {
+      boolean held = request.answer() == Answer.YES && request.timed().tookUs() <= Times.TO_ANSWER;
+      test(Check.P14, request, held, "a good command had no permit within 2 s under overload");
     }
     if (!Answers.decided(request.timed()) && request.answer() != Answer.MALFORMED) {
       boolean excused = weighSilence(request);
@@ -55,7 +64,7 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
   void test(Check check, Request request, boolean held, String what) {
     findings.test(check, held, () -> evidence.of(request, what));
     // A yes that came late is not wrong in itself.
-    if (!held && request.answer() == Answer.YES && check != Check.P12) {
+    if (!held && request.answer() == Answer.YES && check != Check.P12 && check != Check.P14) {
       findings.noteWrongYes();
     }
   }
@@ -145,6 +154,7 @@ record Judge(Cluster cluster, List<Spans> reconciling, Evidence evidence, Findin
   private boolean excusesSilence(Request request) {
     return request.timed().dueUs() < 0
         || cluster.explainsSilence(request)
+        || overloads.excusesRefusal(request)
         || mayUseNewerSignIn(request);
   }
 

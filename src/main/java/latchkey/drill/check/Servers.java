@@ -31,12 +31,14 @@ final class Servers {
       };
     }
 
+    long backUs() {
+      return isRestart()
+          ? Math.min(firstAnswerUs, fault.undoneUs() + Times.SERVER_START)
+          : fault.undoneUs();
+    }
+
     Span excused() {
-      long backUs =
-          isRestart()
-              ? Math.min(firstAnswerUs, fault.undoneUs() + Times.SERVER_START)
-              : fault.undoneUs();
-      return new Span(fault.beginUs(), backUs + Times.BACKLOG);
+      return new Span(fault.beginUs(), backUs() + Times.BACKLOG);
     }
   }
 
@@ -85,6 +87,25 @@ final class Servers {
   boolean mayBeAway(int server, Span when) {
     for (var absence : absences.get(server)) {
       if (absence.excused().overlaps(when)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it was launched and not held up, so that a port which took a request was open. */
+  boolean surelyRuns(int server, Span when) {
+    return absences.get(server).stream()
+        .map(
+            it -> it.isRestart() ? new Span(it.fault.beginUs(), it.fault.undoneUs()) : it.excused())
+        .noneMatch(when::overlaps);
+  }
+
+  /** Whether it had been launched again and was still cold. */
+  boolean mayBeCold(int server, Span when) {
+    for (var absence : absences.get(server)) {
+      if (absence.isRestart()
+          && new Span(absence.fault.undoUs(), absence.backUs() + Times.TO_WARM).overlaps(when)) {
         return true;
       }
     }

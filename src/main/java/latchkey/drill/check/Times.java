@@ -20,6 +20,15 @@ final class Times {
   /** P12: how long one bad member may hold up a login. */
   static final long HOLD_UP = 2 * SECOND;
 
+  /** P14: how long an open shell may wait for an answer under overload. */
+  static final long TO_ANSWER = 2 * SECOND;
+
+  /** P14: how long after an overload new work may still be refused. */
+  static final long TO_RECOVER = 2 * SECOND;
+
+  /** P14: how long after its first answer a restarted server counts as overloaded. */
+  static final long TO_WARM = 10 * SECOND;
+
   /** How long after a stop record another server may permit from its cache. */
   static final long LINE_CACHE = 5 * SECOND;
 

@@ -127,9 +127,23 @@ public final class Faults {
       case KILL, PAUSE, WIPE, ROLLBACK, DESTROY, SLOW_DISK, ISOLATE, STARVE ->
           hit(fault, targets.takeOne(fault, random), random);
       case RESTART_STORM -> hit(fault, targets.takeAll(targets.candidates(fault)), random);
+      case PIN -> pin(fault);
       case MARK_FLOOD -> {}
-      case POWER_LOSS -> throw new IllegalArgumentException("a lab cannot cut the power");
+      case POWER_LOSS, OVERLOAD ->
+          throw new IllegalArgumentException("a lab cannot cause " + fault.action());
     }
+  }
+
+  /** Regions that are pinned alike get different CPUs, as far as those go. */
+  private void pin(Fault fault) throws InterruptedException {
+    CpuSet all = CpuSet.of(ProcessHandle.current().pid()).orElseThrow();
+    CpuSet few = all.some(fault.region() * fault.count(), fault.count());
+    List<String> ids = targets.candidates(fault);
+    span(
+        fault,
+        List.of(),
+        () -> ids.forEach(id -> lab.pid(id).ifPresent(few::confine)),
+        () -> ids.forEach(id -> lab.pid(id).ifPresent(all::confine)));
   }
 
   private void hit(Fault fault, List<String> ids, RandomGenerator random)

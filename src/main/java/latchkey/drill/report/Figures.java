@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import latchkey.drill.check.Cause;
 import latchkey.drill.check.Check;
+import latchkey.drill.check.Operation;
 import latchkey.drill.check.Outcome;
 import latchkey.drill.check.Span;
 import latchkey.drill.check.Spans;
@@ -18,6 +20,7 @@ import latchkey.drill.check.Symptom;
 import latchkey.drill.check.TimeToDeny;
 import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Usage;
+import latchkey.drill.workload.Fault;
 
 /** The report's JSON. {@code docs/checker.md} defines each field. */
 record Figures(
@@ -33,6 +36,7 @@ record Figures(
     Map<String, Long> violations,
     Map<String, Long> checked,
     long barred,
+    Sessions sessions,
     Logins logins,
     Map<String, Long> explainedDenials,
     Map<String, Served> operations,
@@ -45,6 +49,8 @@ record Figures(
     Map<String, Double> peakPssMb,
     double loadLatenessP99Ms,
     double loadLatenessMaxMs,
+    List<Overload> overloads,
+    BySecond bySecond,
     List<Symptom> symptoms) {
 
   private static final int VERSION = 1;
@@ -91,6 +97,57 @@ record Figures(
           waits.percentileMs(99),
           waits.percentileMs(99.9),
           waits.percentileMs(100));
+    }
+  }
+
+  /** The sessions that were due after the warm-up. */
+  record Sessions(long offered, long turnedAway, long completed, double completedShare) {
+    static Sessions of(Completion sessions, Timeline mints) {
+      long offered = Completion.sum(sessions.offered, mints.measured());
+      long completed = Completion.sum(sessions.completed, mints.measured());
+      return new Sessions(
+          offered,
+          Completion.sum(sessions.turnedAway, mints.measured()),
+          completed,
+          Math.floorDiv(completed * 10_000, Math.max(1, offered)) / 1e4);
+    }
+  }
+
+  /** A time at which a region's CPUs were full. */
+  record Overload(String region, double fromS, double toS) {
+    static List<Overload> of(Measurements measured) {
+      return measured.faults.stream()
+          .filter(fault -> fault.action() == Fault.Action.OVERLOAD)
+          .map(
+              fault ->
+                  new Overload(
+                      measured.run.regions().get(fault.region()),
+                      rounded(fault.beginUs() / 1e6),
+                      rounded(Math.min(fault.undoneUs(), measured.run.durationUs()) / 1e6)))
+          .toList();
+    }
+  }
+
+  /** One figure for each second of the run, by when the session or the request was due. */
+  record BySecond(
+      List<Integer> sessionsOffered,
+      List<Integer> sessionsCompleted,
+      List<Integer> mintsHeldUp,
+      List<Double> mintP99Ms,
+      List<Double> authorizeMaxMs) {
+    static BySecond of(Measurements measured) {
+      return new BySecond(
+          IntStream.of(measured.sessions.offered).boxed().toList(),
+          IntStream.of(measured.sessions.completed).boxed().toList(),
+          IntStream.of(measured.sessions.heldUp).boxed().toList(),
+          waits(measured.timeline(Operation.MINT), 99),
+          waits(measured.timeline(Operation.AUTHORIZE), 100));
+    }
+
+    private static List<Double> waits(Timeline timeline, double percent) {
+      return DoubleStream.of(timeline.each(second -> second.fromDue.percentileMs(percent)))
+          .boxed()
+          .toList();
     }
   }
 
@@ -167,6 +224,7 @@ record Figures(
         byName(Check.values(), Check::key, findings::violations),
         byName(Check.values(), Check::key, findings::checked),
         findings.denials(Cause.BAR),
+        Sessions.of(measured.sessions, measured.timeline(Operation.MINT)),
         new Logins(measured.logins, measured.numberedLogins, findings.revokedAndExpired()),
         byName(Cause.values(), cause -> cause.name().toLowerCase(Locale.ROOT), findings::denials),
         operations,
@@ -179,6 +237,8 @@ record Figures(
         byRole(measured.usage, Usage::peakPssMb),
         measured.lateness.stream().mapToInt(Lateness::p99Us).max().orElse(0) / 1e3,
         measured.lateness.stream().mapToInt(Lateness::maxUs).max().orElse(0) / 1e3,
+        Overload.of(measured),
+        BySecond.of(measured),
         findings.symptoms());
   }
 

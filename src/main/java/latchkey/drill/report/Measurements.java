@@ -1,5 +1,7 @@
 package latchkey.drill.report;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -36,6 +38,8 @@ final class Measurements {
   /** By the device's region. */
   final List<Timeline> redemptions;
 
+  final Completion sessions;
+
   long logins;
   long numberedLogins;
 
@@ -47,11 +51,16 @@ final class Measurements {
     for (var operation : EnumSet.complementOf(EnumSet.of(Operation.PROBE))) {
       operations.put(operation, new Timeline(run));
     }
+    sessions = new Completion(run);
     redemptions = run.regions().stream().map(_ -> new Timeline(run)).toList();
     redemptionGaps = run.regions().stream().map(_ -> new Gaps()).toList();
     authorizationGaps = run.regions().stream().map(_ -> new Gaps()).toList();
     history.forEach(this::add);
     faults.sort(Comparator.comparingLong(FaultSpan::beginUs));
+  }
+
+  Timeline timeline(Operation operation) {
+    return requireNonNull(operations.get(operation));
   }
 
   /** The longest that any one region answered no redemption, or no authorization. */
@@ -101,6 +110,7 @@ final class Measurements {
   }
 
   private void addSession(Session session) {
+    sessions.add(session);
     addCalls(Operation.ofMint(run, session), session.mints());
     int home = run.devices().get(session.device()).region();
     for (var exchange : session.exchanges()) {

@@ -110,6 +110,14 @@ final class Page {
   private void addCharts() {
     var chart = new Chart(out, measured.run, measured.faults);
     out.add("<h2>Rates and waits</h2>\n<div class=\"charts\">\n");
+    Completion sessions = measured.sessions;
+    chart.draw(
+        "sessions a second",
+        false,
+        List.of(
+            new Chart.Series("offered", GREY, Completion.series(sessions.offered)),
+            new Chart.Series("completed", BLUE, Completion.series(sessions.completed)),
+            new Chart.Series("mint held up", RED, Completion.series(sessions.heldUp))));
     measured.operations.forEach(
         (operation, timeline) -> {
           var offered = timeline.each(second -> second.offered);

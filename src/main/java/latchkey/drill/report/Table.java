@@ -15,6 +15,7 @@ record Table(String title, List<List<String>> rows) {
             List.of(
                 promises(figures),
                 denials(figures),
+                sessions(figures),
                 logins(figures),
                 operations(figures),
                 times(figures)));
@@ -40,6 +41,20 @@ record Table(String title, List<List<String>> rows) {
         List.of(
             row("", figures.explainedDenials().keySet().toArray()),
             row("denials", figures.explainedDenials().values().toArray())));
+  }
+
+  private static Table sessions(Figures figures) {
+    var sessions = figures.sessions();
+    return new Table(
+        "Sessions after the warm-up",
+        List.of(
+            row("", "offered", "told to wait", "completed", "% completed"),
+            row(
+                "count",
+                sessions.offered(),
+                sessions.turnedAway(),
+                sessions.completed(),
+                100 * sessions.completedShare())));
   }
 
   private static Table logins(Figures figures) {

@@ -1,12 +1,14 @@
 package latchkey.drill.workload;
 
 import java.util.Optional;
+import latchkey.wire.Since;
 
 /**
  * One fault of a workload. Keys that its action does not take hold their defaults.
  *
  * @param peer the other end of a cut link, or -1
  * @param lengthS how long until it is undone, which may be infinite
+ * @param count the marks of a flood, or the CPUs of pinned servers
  * @param syncMs what each sync of a slow disk takes, or -1 if they hang
  */
 public record Fault(
@@ -41,7 +43,13 @@ public record Fault(
     SLOW_DISK,
     ISOLATE,
     STARVE,
-    DESTROY
+    DESTROY,
+    /** A region's servers may use only a few CPUs. That excuses nothing by itself. */
+    @Since(3)
+    PIN,
+    /** A region had no CPU to spare. A lab's drill measures this, and a fault log may name it. */
+    @Since(3)
+    OVERLOAD
   }
 
   /** Whom an isolated process loses. */

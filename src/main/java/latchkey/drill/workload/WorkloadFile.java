@@ -108,6 +108,7 @@ public final class WorkloadFile {
     json.get("at_s").require(at < duration, "must be below duration_s");
     Action action = json.get("do").oneOf(Action.class);
     json.get("do").require(action != Action.POWER_LOSS, "is a fault that a lab cannot cause");
+    json.get("do").require(action != Action.OVERLOAD, "is measured, not caused; use \"pin\"");
     boolean link = action == Action.CUT_LINK;
     boolean storm = action == Action.RESTART_STORM;
     boolean disk = action == Action.WIPE || action == Action.ROLLBACK || action == Action.DESTROY;
@@ -115,7 +116,7 @@ public final class WorkloadFile {
     boolean handicap = isolate || action == Action.SLOW_DISK || action == Action.STARVE;
     boolean process = disk || handicap || action == Action.KILL || action == Action.PAUSE;
     boolean cut = link || action == Action.CUT_REGION;
-    boolean lastsUntilUndone = cut || handicap || action == Action.PAUSE;
+    boolean lastsUntilUndone = cut || handicap || action == Action.PAUSE || action == Action.PIN;
 
     Role role = process ? json.get("role").oneOf(Role.class) : Role.SERVER;
     Which which =
@@ -146,10 +147,19 @@ public final class WorkloadFile {
         (process || storm) && json.find("reboot").map(Json::flag).orElse(disk),
         delete,
         replay,
-        action == Action.MARK_FLOOD ? scaled(json.get("count"), 1) : 0,
+        switch (action) {
+          case MARK_FLOOD -> scaled(json.get("count"), 1);
+          case PIN -> cpus(json.get("cpus"));
+          default -> 0;
+        },
         action == Action.SLOW_DISK ? syncMs(json.get("sync_ms")) : 0,
         isolate ? Optional.of(json.get("from").oneOf(Fault.Side.class)) : Optional.empty(),
         action == Action.STARVE ? cpuShare(json.get("cpu_share")) : 0);
+  }
+
+  private static int cpus(Json json) {
+    json.require(json.count(MAX_COUNT) > 0, "must be above 0");
+    return json.count(MAX_COUNT);
   }
 
   private static long syncMs(Json json) {

@@ -173,7 +173,7 @@ public final class Script {
             WEST,
             address,
             "tty1",
-            List.of(mint),
+            new ArrayList<>(List.of(mint)),
             new ArrayList<>(),
             user,
             ignoredName));
@@ -221,6 +221,24 @@ public final class Script {
 
   public void cut(int region, double from, double to) {
     fault(Fault.Action.CUT_REGION, region, -1, List.of(), from, to);
+  }
+
+  void overload(int region, double from, double to) {
+    fault(Fault.Action.OVERLOAD, region, -1, List.of(), from, to);
+  }
+
+  /** A session whose mint a western server refuses for this reason. */
+  public void refusedMint(double at, String reason) {
+    var session = mint(jobSignIn(at - 0.04), IOS, at, Answer.UNAVAILABLE).session;
+    session.mints().set(0, refusal(at, reason));
+  }
+
+  void refusedChange(double at, String reason) {
+    entries.add(new Change(Change.Origin.STEADY, List.of(), List.of(refusal(at, reason))));
+  }
+
+  private static Call refusal(double at, String reason) {
+    return new Call(WEST_0, us(at), 0, (int) us(TOOK_S), Answer.UNAVAILABLE, 503, reason, "", 0);
   }
 
   void cutLink(int region, int peer, double from, double to) {

@@ -82,6 +82,24 @@ class ReportTest {
     assertThat(authorize.get("p50_ms").asDouble()).isEqualTo(3001);
     assertThat(authorize.get("max_ms").asDouble()).isEqualTo(3001);
     assertThat(authorize.get("timeouts").asInt()).isEqualTo(1);
+    assertThat(authorize.at("/from_send/p50_ms").asDouble()).isBetween(1.0, 1.01);
+    assertThat(authorize.at("/from_send/max_ms").asDouble()).isEqualTo(3000);
+  }
+
+  @Test
+  void aSessionIsCompleteOnlyIfItLoggedInAndEachCommandWasJudged() {
+    drill.logIn(IOS, 5.5);
+    drill.logIn(IOS, 20.5).command(21, YES).denied(22, WEST_0, "rule");
+    drill.logIn(IOS, 30.5).denied(31, WEST_0, "overloaded");
+    drill.logIn(IOS, 40.5).command(41, TIMEOUT);
+    drill.refusedMint(50.5, "overloaded");
+
+    var json = json();
+    assertThat(json.at("/sessions/completed_share").asDouble()).isEqualTo(0.25);
+    assertThat(json.at("/sessions/turned_away").asInt()).isOne();
+    assertThat(json.at("/by_second/sessions_completed/20").asInt()).isOne();
+    assertThat(json.at("/by_second/mints_held_up/50").asInt()).isOne();
+    assertThat(json.get("failures").toString()).contains("mint: 1 of 5 requests");
   }
 
   @Test

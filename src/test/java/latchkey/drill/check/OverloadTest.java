@@ -1,0 +1,77 @@
+package latchkey.drill.check;
+
+import static latchkey.drill.check.Check.P14;
+import static latchkey.drill.check.Check.WRONG_DENIAL;
+import static latchkey.drill.check.Script.EAST;
+import static latchkey.drill.check.Script.IOS;
+import static latchkey.drill.check.Script.SHOW;
+import static latchkey.drill.check.Script.WEST;
+import static latchkey.drill.check.Script.WEST_0;
+import static latchkey.drill.check.Script.us;
+import static latchkey.drill.history.Answer.TIMEOUT;
+import static latchkey.drill.history.Answer.UNREACHED;
+import static latchkey.drill.history.Answer.YES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.drill.history.Exchange;
+import latchkey.drill.workload.Fault;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest {
+  private final Script drill = new Script();
+
+  @Test
+  void aMintMayBeRefusedOnlyWhileItsOwnRegionIsOverloaded() {
+    drill.overload(WEST, 20, 30);
+    drill.overload(EAST, 40, 50);
+    drill.refusedMint(25, "overloaded");
+    drill.refusedMint(31.9, "throttled");
+    assertThat(drill.findings().unexplained(Operation.MINT)).isZero();
+
+    drill.refusedMint(15, "overloaded");
+    drill.refusedMint(25, "no_store");
+    drill.refusedMint(32.1, "overloaded");
+    drill.refusedMint(45, "overloaded");
+    assertThat(drill.findings().unexplained(Operation.MINT)).isEqualTo(4);
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void overloadExcusesNoRefusedRevocation() {
+    drill.overload(WEST, 20, 30);
+    drill.refusedChange(25, "overloaded");
+
+    assertThat(drill.findings().unexplained(Operation.REVOKE)).isOne();
+  }
+
+  @Test
+  void aGoodCommandThatIsDeniedUnansweredOrLateBreaksP14() {
+    drill.overload(WEST, 20, 30);
+    var shell = drill.logIn(IOS, 1).add(permit(21, 2)).add(permit(50, 2.5));
+    assertThat(drill.violations()).isEmpty();
+    assertThat(drill.findings().checked(P14)).isOne();
+
+    shell.add(permit(22, 2.01)).command(25, TIMEOUT).denied(26, WEST_0, "overloaded");
+    assertThat(drill.violations()).containsExactly(P14, P14, P14, WRONG_DENIAL);
+    assertThat(drill.findings().sawWrongYes()).isFalse();
+  }
+
+  @Test
+  void aRestartedServerMayRefuseMintsForTenSecondsButLeavesNoCommandUnanswered() {
+    drill.hit(Fault.Action.KILL, "west-server-0", 20, 21);
+    var shell = drill.logIn(IOS, 1).command(22, UNREACHED).command(25, YES);
+    drill.refusedMint(34, "overloaded");
+    assertThat(drill.violations()).isEmpty();
+    assertThat(drill.findings().unexplained(Operation.MINT)).isZero();
+
+    shell.command(24, TIMEOUT);
+    drill.refusedMint(36, "overloaded");
+    assertThat(drill.violations()).containsExactly(P14);
+    assertThat(drill.findings().unexplained(Operation.MINT)).isOne();
+  }
+
+  private static Exchange permit(double at, double tookS) {
+    return new Exchange(
+        Exchange.Kind.COMMAND, SHOW, 0, WEST_0, us(at), 0, (int) us(tookS), YES, "");
+  }
+}
