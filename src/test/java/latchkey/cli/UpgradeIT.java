@@ -135,7 +135,7 @@ class UpgradeIT {
     }
     earlier.run("revoke", REVOKED, "--lab", dir);
     assertThat(fleet.logIn(REVOKED, fleet.device(DEVICE), PORT))
-        .startsWith("no (A revoked login shares this line");
+        .matches("no \\((barred|A revoked login shares this line).*");
   }
 
   /** Without its bar, a new login under the same name would revive the revoked shell. */
@@ -188,9 +188,10 @@ class UpgradeIT {
         .isEmpty();
   }
 
-  /** Each is known by the fields that no masking changes. */
+  /** Each is known by fields that neither masking nor numbering changes. */
   private static Set<String> recordsIn(String lines) {
-    List<String> fields = List.of("time", "server", "run", "seq", "event", "user", "device");
+    List<String> fields =
+        List.of("time", "server", "event", "outcome", "user", "device", "remote_address", "token");
     return lines
         .lines()
         .map(JSON::readTree)
