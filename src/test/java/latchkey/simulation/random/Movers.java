@@ -37,8 +37,10 @@ final class Movers {
     boxes = terminals.stream().map(at -> at.box).toList();
   }
 
-  void start() {
-    if (chance.oneIn(3)) {
+  void start(RandomRun.Mode mode) {
+    if (mode == RandomRun.Mode.MOVING) {
+      stage.repeat(chance.between(2000, 10_000), this::moveOne);
+    } else if (chance.oneIn(3)) {
       stage.repeat(chance.between(3000, 30_000), this::moveOne);
     }
   }

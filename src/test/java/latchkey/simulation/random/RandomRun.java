@@ -37,6 +37,14 @@ import latchkey.wire.Level;
 
 /** One seed: its settings, its traffic and faults, the recovery, and every check. */
 public final class RandomRun {
+  /** Which runs the seeds stand for. */
+  public enum Mode {
+    /** Every kind, of which a third move devices. */
+    MIXED,
+    /** The same kinds, but each moves devices, and more often. */
+    MOVING
+  }
+
   private static final long FAULTS_MS = 60_000;
   private static final long RECOVERY_MS = 20_000;
   private static final long QUIET_MS = 10_000;
@@ -53,9 +61,15 @@ public final class RandomRun {
   private final Tally tally = new Tally();
   private final List<String> story = new ArrayList<>();
   private final Scheduler chance;
+  private final Mode mode;
   private World world;
 
   public RandomRun(long seed) {
+    this(seed, Mode.MIXED);
+  }
+
+  public RandomRun(long seed, Mode mode) {
+    this.mode = mode;
     chance = new Scheduler(seed);
   }
 
@@ -110,7 +124,7 @@ public final class RandomRun {
     new Users(stage, boxes).start();
     operators.start();
     new Closers(stage, boxes).start();
-    new Movers(stage, boxes, operators).start();
+    new Movers(stage, boxes, operators).start(mode);
     if (stalls) {
       new Stalls(stage).start();
     }

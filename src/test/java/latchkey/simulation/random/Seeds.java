@@ -1,5 +1,6 @@
 package latchkey.simulation.random;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
@@ -11,17 +12,27 @@ import latchkey.simulation.Tally;
 
 /** Runs a range of seeds in parallel. For a single seed, it also tells the story of the run. */
 public final class Seeds {
-  private static final String USAGE = "Usage: scripts/simulate.sh FIRST_SEED [COUNT [THREADS]]";
+  private static final String USAGE =
+      "Usage: scripts/simulate.sh [--moving] FIRST_SEED [COUNT [THREADS]]";
 
   /** After this many failures, the rest of the range would tell nothing new. */
   private static final int ENOUGH_FAILURES = 20;
 
   private final Tally tally = new Tally();
   private final Map<Long, Throwable> failures = new TreeMap<>();
+  private final RandomRun.Mode mode;
   private long runs;
 
+  private Seeds(RandomRun.Mode mode) {
+    this.mode = mode;
+  }
+
   public static Seeds run(long first, long count, int threads) {
-    var seeds = new Seeds();
+    return run(RandomRun.Mode.MIXED, first, count, threads);
+  }
+
+  public static Seeds run(RandomRun.Mode mode, long first, long count, int threads) {
+    var seeds = new Seeds(mode);
     var next = new AtomicLong(first);
     try (var pool = Executors.newFixedThreadPool(threads)) {
       for (int thread = 0; thread < threads; thread++) {
@@ -35,14 +46,17 @@ public final class Seeds {
     return seeds;
   }
 
-  public static void main(String[] args) {
+  public static void main(String[] words) {
+    boolean moving = words.length > 0 && words[0].equals("--moving");
+    RandomRun.Mode mode = moving ? RandomRun.Mode.MOVING : RandomRun.Mode.MIXED;
+    String[] args = Arrays.copyOfRange(words, moving ? 1 : 0, words.length);
     if (args.length < 1 || args.length > 3 || !Stream.of(args).allMatch(Seeds::isNumber)) {
       System.err.println(USAGE);
       System.exit(2);
     }
     long first = Long.parseLong(args[0]);
     if (args.length == 1) {
-      var run = new RandomRun(first);
+      var run = new RandomRun(first, mode);
       try {
         run.run();
       } finally {
@@ -53,7 +67,7 @@ public final class Seeds {
     }
     int threads =
         args.length > 2 ? Integer.parseInt(args[2]) : Runtime.getRuntime().availableProcessors();
-    Seeds seeds = run(first, Long.parseLong(args[1]), Math.max(1, threads));
+    Seeds seeds = run(mode, first, Long.parseLong(args[1]), Math.max(1, threads));
     seeds.print();
     System.exit(seeds.failures.isEmpty() ? 0 : 1);
   }
@@ -69,7 +83,7 @@ public final class Seeds {
 
   private void runOne(long seed) {
     try {
-      count(new RandomRun(seed).run().tally());
+      count(new RandomRun(seed, mode).run().tally());
     } catch (AssertionError | RuntimeException failure) {
       count(seed, failure);
     }
