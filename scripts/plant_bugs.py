@@ -135,11 +135,11 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "elapsed-time-is-ignored": [
         ("store/shells/ShellCount", "stop.elapsedMs() == Report.UNTIMED", "true")
     ],
-    "start-records-are-ignored": [("store/shells/Shells", "if (isNews(line, start)", "if (false")],
+    "start-records-are-ignored": [("store/shells/Shells", "START -> countStart(device, record);", "START -> {}")],
     "copies-of-a-record-count-again": [
         (
             "store/shells/Shells",
-            "return ours && isFirstCopy(line.device(), line.box(), report);",
+            "return ours && isFirstCopy(record);",
             "return ours;",
         )
     ],
@@ -170,13 +170,14 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-late-close-ends-newer-shells": [("store/shells/Shells", "if (!unchanged)", "if (false)")],
     "a-moved-box-inherits-nothing": [
         (
-            "store/CountedLines",
-            "shells.inheritance().receive(heir, each.from(), each.page(), newestMint, nowMs);",
+            "store/shells/Inheritance",
+            "pages.forEach(page -> receive(heir, page, newestMint, nowMs));",
             "",
         )
     ],
     "no-fresh-numbers-before-a-hand-over": [
-        ("store/shells/Numbering", "device.settled >= generation ? 0 : generation * BLOCK", "0")
+        ("store/shells/Numbering", "device.settled >= generation ? 0 : generation * BLOCK", "0"),
+        ("store/shells/Numbering", "device.settled >= lineage.generation()", "true"),
     ],
     "a-mint-always-gives-the-plain-name": [
         ("store/Tokens", "lines.get().freeNumber(mint.signIn().principal(), mint.device())", "0")

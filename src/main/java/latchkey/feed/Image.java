@@ -45,6 +45,9 @@ public final class Image {
 
     @Since(2)
     record Vacated(List<Lineage.Origin> origins) implements Content {}
+
+    @Since(3)
+    record Former(List<Lineage> lineages) implements Content {}
   }
 
   private static final Codec<Content> CODEC = Codec.labelled(Content.class);
@@ -73,6 +76,7 @@ public final class Image {
     addAll(view.marks().standings().buckets(), Content.Standings::new);
     addAll(estate.lineages().byName().buckets(), Content.Inheritors::new);
     addAll(estate.lineages().vacated().buckets(), Content.Vacated::new);
+    addAll(estate.lineages().former().buckets(), Content.Former::new);
     cut(
         view.marks().credentials().buckets(),
         bucket -> bucket.length,
@@ -108,6 +112,7 @@ public final class Image {
     var staged = new TreeMap<Long, List<List<Edit>>>();
     var lineages = new ArrayList<Lineage>();
     var vacated = new ArrayList<Lineage.Origin>();
+    var former = new ArrayList<Lineage>();
     var head = new Content.Horizon(0, Chain.UNKNOWN);
     for (Page.Part part : parts) {
       switch (CODEC.decode(part.bytes())) {
@@ -117,6 +122,7 @@ public final class Image {
         case Content.Credentials content -> credentials.addAll(content.buckets());
         case Content.Inheritors content -> lineages.addAll(content.lineages());
         case Content.Vacated content -> vacated.addAll(content.origins());
+        case Content.Former content -> former.addAll(content.lineages());
         case Content.Chunk(long bulk, List<Edit> edits) ->
             staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
       }
@@ -126,7 +132,7 @@ public final class Image {
     return new View(
         first.index(),
         Codec.levelOf(first.bytes()),
-        editor.done().with(Lineages.of(lineages, vacated)),
+        editor.done().with(Lineages.of(lineages, vacated, former)),
         marks,
         staged,
         head.chain());

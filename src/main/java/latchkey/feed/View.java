@@ -61,7 +61,7 @@ public record View(
       case Delta.HorizonMoved(long horizon) ->
           new Step(
               new View(index + 1, level, estate, marks.withHorizon(horizon), staged), List.of());
-      case Delta.Raised(int to) -> atLeast(to).step(estate, List.of(), staged);
+      case Delta.Raised(int to) -> atLeast(to).step(raisedTo(to), List.of(), staged);
     };
   }
 
@@ -84,10 +84,16 @@ public record View(
     return staged.getOrDefault(bulk, List.of());
   }
 
+  private Estate raisedTo(int to) {
+    return Feature.HAND_OVER_BY_BOX.isOnAt(to) && !Feature.HAND_OVER_BY_BOX.isOnAt(level)
+        ? estate.with(Lineages.raised(estate, index + 1, to))
+        : estate;
+  }
+
   private Step edited(EstateEditor editor, Map<Long, List<List<Edit>>> stillStaged) {
     Estate next = editor.done();
     if (Feature.COUNTED_SHELLS.isOnAt(level)) {
-      next = next.with(Lineages.after(estate, next, editor.editedDevices(), index + 1));
+      next = next.with(Lineages.after(estate, next, editor.editedDevices(), index + 1, level));
     }
     if (!Feature.FINAL_REMOVALS.isOnAt(level)) {
       return step(next, revocations(editor.ended().stream()), stillStaged);

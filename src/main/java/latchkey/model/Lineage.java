@@ -10,7 +10,8 @@ import java.util.List;
  * @param generation above that of every record that it inherits from, and 0 if there is none
  * @param incarnation the generation at which its own lines began afresh
  * @param succeeded it was removed, and another record has inherited from it
- * @param origins what this generation inherits; empty in a nested lineage that was cut short
+ * @param origins what this generation inherits. Inside an origin they may be left out, and {@link
+ *     Lineages#whole} finds them
  */
 public record Lineage(
     Place place, int generation, int incarnation, boolean succeeded, List<Origin> origins) {
@@ -23,22 +24,44 @@ public record Lineage(
    */
   public record Origin(Lineage from, Prefix boxes, long leftAt) {}
 
-  /**
-   * Moves in a row that no hand-over separated, beyond which an admin must vouch for the device.
-   */
-  private static final int MAX_DEPTH = 4;
-
   /** Of a record that inherits nothing. */
   public static Lineage first(Place place) {
     return new Lineage(place, 0, 0, false, List.of());
   }
 
-  /** As something to inherit from. */
-  Origin leaving(Prefix boxes, long index) {
-    return new Origin(cutTo(MAX_DEPTH), boxes, index);
+  /** Tells this generation of this record from every other. */
+  public String id() {
+    return place.name() + " " + generation;
   }
 
-  private Lineage cutTo(int depth) {
+  /** Whether the other is a generation of this record whose lines are kept in the same place. */
+  public boolean hasTheLinesOf(Lineage other) {
+    return place.name().equals(other.place.name()) && incarnation == other.incarnation;
+  }
+
+  /**
+   * Whether the other is this record with at most another address. Its lines are then in the same
+   * shard and its tokens name this device, so its shells can keep their rights.
+   */
+  public boolean continues(Lineage other) {
+    Place old = other.place;
+    return place.name().equals(old.name())
+        && place.region().equals(old.region())
+        && place.platform() == old.platform()
+        && (old.prefix().isHost() || !place.prefix().isHost());
+  }
+
+  /** Whether a reader at this index of the directory may have taken it for other boxes. */
+  public boolean hasMovedSince(long index) {
+    return origins.stream().anyMatch(origin -> origin.leftAt() > index);
+  }
+
+  /** As something to inherit from, with its origins nested this deep. */
+  Origin leaving(Prefix boxes, long index, int depth) {
+    return new Origin(cutTo(depth), boxes, index);
+  }
+
+  Lineage cutTo(int depth) {
     List<Origin> kept =
         depth == 0
             ? List.of()

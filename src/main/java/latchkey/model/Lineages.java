@@ -10,16 +10,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param byName of each record that inherits, and of each that was removed
  * @param vacated for each address that a record gave up, the last to do so
+ * @param former the generations that later ones have replaced, by name and generation
  */
-public record Lineages(Table<String, Lineage> byName, Table<Prefix, Lineage.Origin> vacated) {
-  public static final Lineages NONE = new Lineages(Table.empty(), Table.empty());
+public record Lineages(
+    Table<String, Lineage> byName,
+    Table<Prefix, Lineage.Origin> vacated,
+    Table<String, Lineage> former) {
+  public static final Lineages NONE = new Lineages(Table.empty(), Table.empty(), Table.empty());
 
-  public static Lineages of(Collection<Lineage> lineages, Collection<Lineage.Origin> vacated) {
+  public static Lineages of(
+      Collection<Lineage> lineages,
+      Collection<Lineage.Origin> vacated,
+      Collection<Lineage> former) {
     var byName = NONE.byName.edit();
     lineages.forEach(lineage -> byName.put(lineage.place().name(), lineage));
     var byAddress = NONE.vacated.edit();
     vacated.forEach(origin -> byAddress.put(origin.from().place().prefix(), origin));
-    return new Lineages(byName.done(), byAddress.done());
+    var byGeneration = NONE.former.edit();
+    former.forEach(lineage -> byGeneration.put(lineage.id(), lineage));
+    return new Lineages(byName.done(), byAddress.done(), byGeneration.done());
   }
 
   /** Null for a record that inherits nothing, as most do. */
@@ -27,8 +36,30 @@ public record Lineages(Table<String, Lineage> byName, Table<Prefix, Lineage.Orig
     return byName.get(device);
   }
 
+  /** What an origin refers to, with its own origins if they are known. */
+  public Lineage whole(Lineage named) {
+    Lineage now = of(named.place().name());
+    Lineage known =
+        now != null && now.generation() == named.generation() ? now : former.get(named.id());
+    return known != null && named.origins().isEmpty() ? known : named;
+  }
+
+  /** Without its origins, if {@link #whole} can find them. */
+  public Lineage brief(Lineage lineage) {
+    Lineage named = lineage.cutTo(0);
+    return whole(named).origins().equals(lineage.origins()) ? named : lineage;
+  }
+
   /** After a change at this index, which put or removed the devices of these names. */
-  public static Lineages after(Estate before, Estate after, List<String> edited, long index) {
-    return edited.isEmpty() ? before.lineages() : new Succession(before, after, index).of(edited);
+  public static Lineages after(
+      Estate before, Estate after, List<String> edited, long index, int level) {
+    return edited.isEmpty()
+        ? before.lineages()
+        : new Succession(before, after, index, level).of(edited);
+  }
+
+  /** After the change at this index has raised the feature level to this one. */
+  public static Lineages raised(Estate estate, long index, int level) {
+    return new Succession(estate, estate, index, level).ofRenumbered();
   }
 }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import latchkey.model.Lineage.Origin;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** Works out which records inherit from which in one change to the inventory. */
@@ -21,10 +22,15 @@ final class Succession {
           .thenComparing(Prefix::low, Long::compareUnsigned)
           .thenComparingInt(Prefix::length);
 
+  /** How deep origins are nested while {@link Lineages#former} is not kept. */
+  private static final int NESTED_DEPTH = 4;
+
   private final Estate before;
   private final Estate after;
   private final long index;
+  private final boolean byBox;
   private final Table<String, Lineage>.Editor byName;
+  private final Table<String, Lineage>.Editor replaced;
   private final Table<Prefix, Origin>.Editor vacated;
   private final List<Origin> justVacated = new ArrayList<>();
 
@@ -34,7 +40,9 @@ final class Succession {
   /** Made only if a network is put, which must find the addresses inside it. */
   private @Nullable NavigableMap<Prefix, Origin> vacatedInOrder;
 
-  Succession(Estate before, Estate after, long index) {
+  Succession(Estate before, Estate after, long index, int level) {
+    byBox = Feature.HAND_OVER_BY_BOX.isOnAt(level);
+    replaced = before.lineages().former().edit();
     this.before = before;
     this.after = after;
     this.index = index;
@@ -53,7 +61,25 @@ final class Succession {
     names.addAll(taken.keySet());
     names.forEach(this::succeed);
     taken.values().forEach(origins -> origins.forEach(this::noteSuccession));
-    return new Lineages(byName.done(), vacated.done());
+    return new Lineages(byName.done(), vacated.done(), replaced.done());
+  }
+
+  /** Parts the lines of each record that took them to a new address from the old address's. */
+  Lineages ofRenumbered() {
+    before
+        .lineages()
+        .vacated()
+        .values()
+        .map(Origin::from)
+        .filter(left -> sharesItsLines(left, placeIn(before, left.place().name())))
+        .map(left -> left.place().name())
+        .distinct()
+        .forEach(name -> begin(name, lineageBefore(requireNonNull(placeIn(before, name))), false));
+    return new Lineages(byName.done(), vacated.done(), replaced.done());
+  }
+
+  private boolean sharesItsLines(Lineage left, @Nullable Place now) {
+    return now != null && lineageBefore(now).hasTheLinesOf(left);
   }
 
   /** A record that gives up its address leaves its boxes to any network around them. */
@@ -61,7 +87,7 @@ final class Succession {
     Place old = placeIn(before, name);
     Place now = placeIn(after, name);
     if (old != null && (now == null || !now.prefix().equals(old.prefix()))) {
-      Origin origin = lineageBefore(old).leaving(old.prefix(), index);
+      Origin origin = leaving(lineageBefore(old), old.prefix());
       vacated.put(old.prefix(), origin);
       justVacated.add(origin);
       take(after.deviceAt(old.prefix()), origin);
@@ -78,10 +104,13 @@ final class Succession {
     Prefix address = now.prefix();
     Device holder = before.deviceAt(address);
     if (holder != null) {
-      take(now, lineageBefore(Place.of(holder)).leaving(address, index));
+      take(now, leaving(lineageBefore(Place.of(holder)), address));
+      if (byBox) {
+        return; // It has inherited from whoever had them before it.
+      }
     }
-    for (int length : after.prefixLengths) {
-      Origin left = length <= address.length() ? vacated.get(address.shortenedTo(length)) : null;
+    for (int length = address.length(); length >= 0; length--) {
+      Origin left = vacated.get(address.shortenedTo(length));
       if (left != null) {
         take(now, new Origin(left.from(), address, left.leftAt()));
       }
@@ -97,9 +126,15 @@ final class Succession {
   }
 
   private void take(@Nullable Device heir, Origin origin) {
-    if (heir != null && !heir.name().equals(origin.from().place().name())) {
+    if (heir != null && !isInheritedByName(heir.name(), origin.from())) {
       taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin);
     }
+  }
+
+  /** What a record left at an earlier address may since have been ended by another box's word. */
+  private boolean isInheritedByName(String heir, Lineage from) {
+    return heir.equals(from.place().name())
+        && (!byBox || lineageBefore(from.place()).hasTheLinesOf(from));
   }
 
   private void succeed(String name) {
@@ -110,9 +145,8 @@ final class Succession {
       byName.put(name, requireNonNull(former));
       return;
     }
-    var origins = new ArrayList<>(distinct(taken.getOrDefault(name, List.of())));
     boolean keepsLines = old != null && keepsLines(old, now);
-    if (origins.isEmpty() && (former == null || keepsLines)) {
+    if (!taken.containsKey(name) && (former == null || keepsLines)) {
       if (former != null && former.generation() > 0) {
         byName.put(
             name,
@@ -120,9 +154,18 @@ final class Succession {
       }
       return;
     }
+    begin(name, former, keepsLines);
+  }
+
+  private void begin(String name, @Nullable Lineage former, boolean keepsLines) {
+    var origins = new ArrayList<>(distinct(taken.getOrDefault(name, List.of())));
     if (former != null) {
-      origins.add(former.leaving(Prefix.EVERYWHERE, index));
+      origins.add(leaving(former, Prefix.EVERYWHERE));
+      if (byBox && former.generation() > 0) {
+        replaced.put(former.id(), former);
+      }
     }
+    Place now = requireNonNull(placeIn(after, name));
     int generation = 1 + origins.stream().mapToInt(it -> it.from().generation()).max().orElse(0);
     int incarnation = keepsLines ? requireNonNull(former).incarnation() : generation;
     byName.put(name, new Lineage(now, generation, incarnation, false, List.copyOf(origins)));
@@ -154,6 +197,10 @@ final class Succession {
     return vacatedInOrder;
   }
 
+  private Origin leaving(Lineage from, Prefix boxes) {
+    return from.leaving(boxes, index, byBox ? 0 : NESTED_DEPTH);
+  }
+
   private Lineage lineageBefore(Place place) {
     Lineage known = before.lineages().of(place.name());
     return known == null ? Lineage.first(place) : known;
@@ -168,11 +215,15 @@ final class Succession {
     return List.copyOf(found.values());
   }
 
-  /** One box's lines do not hold its address, but those of a network's boxes do. */
-  private static boolean keepsLines(Place old, Place now) {
+  /**
+   * The inventory cannot tell whether a box has moved with its record or has been replaced. So the
+   * old address keeps the lines as they are, where nothing that the new one says can end a shell.
+   */
+  private boolean keepsLines(Place old, Place now) {
+    boolean renumbers = !byBox && old.prefix().isHost() && now.prefix().isHost();
     return old.platform() == now.platform()
         && old.region().equals(now.region())
-        && (old.prefix().equals(now.prefix()) || (old.prefix().isHost() && now.prefix().isHost()));
+        && (old.prefix().equals(now.prefix()) || renumbers);
   }
 
   private static @Nullable Place placeIn(Estate estate, String name) {

@@ -32,6 +32,13 @@ public record Asker(
     return new Asker(device, address, user, port, remoteAddress, line);
   }
 
+  /** The same request, as it is named if this is its box's record. */
+  Asker under(Device record) {
+    return record.equals(device)
+        ? this
+        : of(line.loginName(), record, address, user, port, remoteAddress, line.isOverRadius());
+  }
+
   public String protocol() {
     return line.isOverRadius() ? "radius" : "tacacs";
   }

@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -28,32 +28,25 @@ import org.jspecify.annotations.Nullable;
  * <p>Every result completes normally within 2 s, and is complete already if the line is cached.
  */
 public final class Authorizer {
+  /** An answer, and the request as it was named for that. */
+  private record Decided(Asker asker, Authorization answer) {}
 
   private final Core core;
   private final LineCache cache;
+  private final Naming naming;
   private final Map<Layout.Shard, LineReads> reads = new HashMap<>();
   private final LongAdder permits = new LongAdder();
 
   Authorizer(Core core, LineCache cache) {
     this.core = core;
     this.cache = cache;
+    naming = new Naming(core);
     core.shards.forEach((shard, client) -> reads.put(shard, new LineReads(core, client, cache)));
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
-    if (asker.device().platform().looksUpBeforeLogin()) {
-      var leased = core.loop.call(() -> core.lease.require(Core.HOLD_MS));
-      return later(asker, null, leased, _ -> lookUp(asker.line()));
-    }
-    Line line = asker.line();
-    // With no lease this server cannot yet say what the level or the user's rights are.
-    boolean counted =
-        line.kind() == LineKind.SHARED
-            && (!core.lease.standing().serves()
-                || (Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
-                    && core.view().estate().rights(line.user(), line.device()) != null));
-    return counted
-        ? later(asker, null, core.loop.call(() -> count(asker)), it -> byLine(it, line, null))
+    return asker.device().platform().looksUpBeforeLogin() || isCounted(asker.line())
+        ? later(asker, null)
         : authorize(asker, null);
   }
 
@@ -70,18 +63,53 @@ public final class Authorizer {
     Line line = asker.line();
     long nowMs = core.loop.monotonicMs();
     LineCache.Entry live = core.lease.standing().serves() ? cache.get(line, nowMs) : null;
-    if (live == null) {
-      return later(
-          asker,
-          command,
-          readsOf(asker.device()).read(line),
-          summary -> byLine(summary, line, command));
+    Estate estate = core.view().estate();
+    if (live == null || !asker.device().equals(estate.deviceAt(asker.address()))) {
+      return later(asker, command);
     }
     if (live.claimRefresh(nowMs)) {
       readsOf(asker.device()).refresh(line);
     }
-    return completedFuture(
-        audited(asker, command, byRules(live.rights(core.view().estate(), line), command)));
+    return completedFuture(audited(asker, command, byRules(live.rights(estate, line), command)));
+  }
+
+  private CompletableFuture<Authorization> later(Asker asker, @Nullable String command) {
+    return naming
+        .ask(
+            asker,
+            Core.HOLD_MS,
+            named -> ask(named, command).thenApply(answer -> new Decided(named, answer)))
+        .exceptionally(
+            failure -> new Decided(asker, new Authorization.Deny(Refused.reasonOf(failure))))
+        .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
+  }
+
+  private CompletableFuture<Authorization> ask(Asker asker, @Nullable String command) {
+    Line line = asker.line();
+    if (command == null && asker.device().platform().looksUpBeforeLogin()) {
+      return naming
+          .whileUnchanged(asker, () -> core.loop.call(() -> core.lease.require(Core.HOLD_MS)))
+          .thenApply(_ -> lookUp(line));
+    }
+    if (command == null && isCounted(line)) {
+      return core.loop.call(() -> count(asker)).thenApply(it -> byLine(it, line, null));
+    }
+    return naming
+        .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
+        .thenApply(
+            summary ->
+                summary.refusal().isEmpty()
+                        && core.view().estate().deviceAt(asker.address()) == null
+                    ? new Authorization.Deny(Refusal.UNKNOWN_SUBJECT)
+                    : byLine(summary, line, command));
+  }
+
+  /** With no lease this server cannot yet say what the level or the user's rights are. */
+  private boolean isCounted(Line line) {
+    return line.kind() == LineKind.SHARED
+        && (!core.lease.standing().serves()
+            || (Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
+                && core.view().estate().rights(line.user(), line.device()) != null));
   }
 
   /** One login can carry several shells, so a shared line counts each before it may open. */
@@ -128,17 +156,6 @@ public final class Authorizer {
       return new Authorization.Deny(Refusal.DEVICE_LOCKED);
     }
     return byRules(rights, null);
-  }
-
-  private <T> CompletableFuture<Authorization> later(
-      Asker asker,
-      @Nullable String command,
-      CompletableFuture<T> awaited,
-      Function<T, Authorization> decide) {
-    return awaited
-        .thenApply(decide)
-        .exceptionally(failure -> new Authorization.Deny(Refused.reasonOf(failure)))
-        .thenApply(answer -> audited(asker, command, answer));
   }
 
   private static Authorization byRules(@Nullable Rights rights, @Nullable String command) {

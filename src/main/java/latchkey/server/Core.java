@@ -119,6 +119,17 @@ final class Core {
         lease.standing() == Standing.CURRENT ? OWN_WRITE_WAIT_MS : 0);
   }
 
+  /** The work goes on, whether or not its result is still awaited. */
+  <T> CompletableFuture<T> failingAfter(long delayMs, Refusal why, CompletableFuture<T> work) {
+    if (work.isDone()) {
+      return work;
+    }
+    CompletableFuture<T> result = work.copy();
+    Loop.Timer timer =
+        loop.schedule(Math.max(0, delayMs), () -> result.completeExceptionally(new Refused(why)));
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
   /** The sign-in that this cluster issued as this credential, live or not. */
   SignIn signInOf(String credential) {
     return SignIn.verify(credential, keyring).orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));

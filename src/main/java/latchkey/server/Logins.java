@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
 import latchkey.model.Line;
@@ -13,7 +14,6 @@ import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Token;
-import latchkey.runtime.Loop;
 import latchkey.store.Redemption;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
@@ -33,10 +33,12 @@ public final class Logins {
 
   private final Core core;
   private final LineCache cache;
+  private final Naming naming;
 
   Logins(Core core, LineCache cache) {
     this.core = core;
     this.cache = cache;
+    naming = new Naming(core);
   }
 
   /**
@@ -63,7 +65,11 @@ public final class Logins {
               sameness(textOf(asker.address()), asker, protocolId),
               new Bytes(attributes),
               core.settings.rememberedShells());
-      result = core.loop.call(() -> redeem(shard, hash, request, asker.line(), sender));
+      result =
+          naming.ask(
+              asker,
+              Core.DEVICE_PATIENCE_MS,
+              named -> core.loop.call(() -> redeem(shard, hash, request, named.line(), sender)));
     }
     return result
         .whenComplete(
@@ -80,32 +86,38 @@ public final class Logins {
     String task = taskOf(asker, record);
     return task.isEmpty() && !Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
         ? completedFuture(Done.DONE)
-        : tell(asker, new StoreCommand.Start(asker.line(), task, stamp("start", asker, record)));
+        : tell(
+            asker,
+            named ->
+                new StoreCommand.Start(
+                    named.line(), taskOf(named, record), stamp("start", named, record)));
   }
 
   /** The same for a stop record. */
   public CompletableFuture<Done> shellStopped(Asker asker, ShellRecord record) {
+    return tell(asker, named -> endOf(named, record))
+        .whenComplete((_, _) -> cache.forget(asker.line()));
+  }
+
+  private static StoreCommand.End endOf(Asker asker, ShellRecord record) {
     var stop =
         new StoreCommand.Stop(
             asker.line(),
             taskOf(asker, record),
             sameness(asker.device().name(), asker, bytesOf(record)),
             record.elapsedMs().orElse(0));
-    return tell(
-            asker,
-            new StoreCommand.End(
-                stop, record.elapsedMs().isPresent(), stamp("stop", asker, record)))
-        .whenComplete((_, _) -> cache.forget(asker.line()));
+    return new StoreCommand.End(stop, record.elapsedMs().isPresent(), stamp("stop", asker, record));
   }
 
   /** The same for a record that the device has restarted, which says nothing without a time. */
   public CompletableFuture<Done> deviceRestarted(Asker asker, ShellRecord record) {
-    Line line = asker.line();
     return record.times().madeS() == 0 || !Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
         ? completedFuture(Done.DONE)
         : tell(
             asker,
-            new StoreCommand.Restart(line.device(), line.box(), stamp("restart", asker, record)));
+            named ->
+                new StoreCommand.Restart(
+                    named.line().device(), named.line().box(), stamp("restart", named, record)));
   }
 
   private CompletableFuture<Redemption> redeem(
@@ -133,14 +145,19 @@ public final class Logins {
   /**
    * The shard must know the device as this server does, since it may have just been moved there.
    */
-  private CompletableFuture<Done> tell(Asker asker, StoreCommand.FromServer command) {
+  private CompletableFuture<Done> tell(
+      Asker asker, Function<Asker, StoreCommand.FromServer> command) {
+    return core.failingAfter(
+        Core.DEVICE_PATIENCE_MS,
+        Refusal.NO_STORE,
+        naming.ask(asker, RECORD_TIMEOUT_MS, named -> send(named, command.apply(named))));
+  }
+
+  private CompletableFuture<Done> send(Asker asker, StoreCommand.FromServer command) {
     return core.loop.call(
         () ->
-            failingAfter(
-                Core.DEVICE_PATIENCE_MS,
-                Refusal.NO_STORE,
-                core.homeOf(asker.device())
-                    .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS)));
+            core.homeOf(asker.device())
+                .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS));
   }
 
   private static String taskOf(Asker asker, ShellRecord record) {
@@ -170,22 +187,10 @@ public final class Logins {
       core.audit.note("redeem", fields);
     } else {
       var kept = Stake.LOGIN.record(core, "redeem", fields).thenApply(_ -> redemption);
-      return failingAfter(
+      return core.failingAfter(
           startMs + LAST_MOMENT_MS - core.loop.monotonicMs(), Refusal.NO_AUDIT, kept);
     }
     return completedFuture(redemption);
-  }
-
-  private <T> CompletableFuture<T> failingAfter(
-      long delayMs, Refusal why, CompletableFuture<T> work) {
-    if (work.isDone()) {
-      return work;
-    }
-    CompletableFuture<T> result = work.copy();
-    Loop.Timer timer =
-        core.loop.schedule(
-            Math.max(0, delayMs), () -> result.completeExceptionally(new Refused(why)));
-    return result.whenComplete((_, _) -> timer.cancel());
   }
 
   private String[] fields(Asker asker, String outcome, @Nullable Redemption redemption) {

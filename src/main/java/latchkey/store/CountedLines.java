@@ -11,17 +11,20 @@ import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.Lineages;
 import latchkey.model.LoginName;
 import latchkey.model.Minted;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.store.shells.Inheritance;
 import latchkey.store.shells.LineLogins;
 import latchkey.store.shells.LineState;
 import latchkey.store.shells.Report;
 import latchkey.store.shells.ShellListing;
 import latchkey.store.shells.Shells;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /** Puts a shard's commands to its {@link Shells}, unless the device has left this shard. */
@@ -82,18 +85,18 @@ final class CountedLines implements Lines {
       }
       case StoreCommand.Exec(Line line, Prefix address, long permit) -> {
         requireNumberRead(line, mirror.level());
-        requireAt(line.device(), address);
+        requireAt(line, address);
         return summaryOf(shells.exec(line, permit, nowMs), nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
         requireNumberRead(line, mirror.level());
-        requireAt(line.device(), stamp.address());
+        requireAt(line, stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : Digest.of(line + task).high();
         shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
       }
       case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
         requireNumberRead(stop.line(), mirror.level());
-        requireAt(stop.line().device(), stamp.address());
+        requireAt(stop.line(), stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : stop.record().high();
         long elapsedMs = timed ? stop.elapsedMs() : Report.UNTIMED;
         shells.stop(stop.line(), new Report(id, stop.task(), stamp.times(), elapsedMs, nowMs));
@@ -112,20 +115,36 @@ final class CountedLines implements Lines {
   }
 
   Done inherit(StoreCommand.Inherit inherit, long newestMint, long nowMs) {
+    Lineages lineages = mirror.view().estate().lineages();
+    Lineage heir = inherit.heir().map(lineages::whole).orElseGet(() -> presentHeir(inherit));
+    Inheritance inheritance = shells.inheritance();
+    if (!inheritance.isSettled(heir)) {
+      if (inherit.heir().isPresent()) {
+        inheritance.copyOwn(heir, newestMint);
+      }
+      inheritance.receive(heir, inherit.pages(), newestMint, nowMs);
+      if (inherit.last()) {
+        inheritance.settle(heir);
+      }
+    }
+    return Done.DONE;
+  }
+
+  private Lineage presentHeir(StoreCommand.Inherit inherit) {
     requireHome(inherit.device());
     Lineage heir = mirror.view().estate().lineages().of(inherit.device());
     if (heir == null || heir.generation() != inherit.generation()) {
       throw new Refused(Refusal.CONFLICT);
     }
-    if (!shells.inheritance().isSettled(inherit.device())) {
-      for (StoreCommand.Inherited each : inherit.pages()) {
-        shells.inheritance().receive(heir, each.from(), each.page(), newestMint, nowMs);
-      }
-      if (inherit.last()) {
-        shells.inheritance().settle(heir);
-      }
+    return heir;
+  }
+
+  /** Comes before any command about the device. */
+  void catchUp(String name, long newestMint) {
+    Lineage heir = mirror.view().estate().lineages().of(name);
+    if (heir != null && isHome.test(heir.place())) {
+      shells.inheritance().catchUp(heir, newestMint);
     }
-    return Done.DONE;
   }
 
   @Override
@@ -167,6 +186,16 @@ final class CountedLines implements Lines {
     return Place.of(device);
   }
 
+  /** A server with an older inventory may name the line as this shard no longer does. */
+  private void requireAt(Line line, Prefix address) {
+    requireAt(line.device(), address);
+    if (Feature.HAND_OVER_BY_BOX.isOnAt(mirror.level())
+        && address.isHost()
+        && !line.fits(requireHome(line.device()))) {
+      throw outdated();
+    }
+  }
+
   /** A server that has yet to learn of this feature level gives no address. */
   private void requireAt(String name, Prefix address) {
     requireHome(name);
@@ -204,7 +233,7 @@ final class CountedLines implements Lines {
         row.seen());
   }
 
-  private static Refused outdated() {
+  static Refused outdated() {
     return new Refused(Refusal.NO_STORE, "The device's record has just changed. Try again.");
   }
 }

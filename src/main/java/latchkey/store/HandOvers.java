@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,20 +16,20 @@ import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
-import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Inheritance;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How a shard's leader fetches what its devices inherit from their former records. Nothing is kept
- * outside the log, so a new leader simply starts again. Everything here runs on the loop.
+ * When a shard's leader fetches what its devices inherit from their former records, and how long
+ * requests wait for that. Everything here runs on the loop.
  */
-final class HandOvers {
+final class HandOvers implements Settlements.Paths {
   private static final Logger LOG = LoggerFactory.getLogger(HandOvers.class);
 
   /** Requests wait this long for a hand-over, and then go on under numbers that cannot clash. */
@@ -40,9 +38,10 @@ final class HandOvers {
   private static final long RETRY_MS = 1000;
   private static final long WARNING_PERIOD_MS = 60_000;
   private static final int MAX_IN_THE_BACKGROUND = 16;
-  private static final int RECORDS_PER_ENTRY = 500;
 
   private record Heir(String name, int generation) {}
+
+  final Settlements settlements;
 
   private final Surroundings around;
   private final Loop loop;
@@ -67,6 +66,7 @@ final class HandOvers {
     this.replica = replica;
     this.state = state;
     finished = new Gate(loop);
+    settlements = new Settlements(state, this, loop);
   }
 
   void start() {
@@ -91,6 +91,19 @@ final class HandOvers {
     }
     long leftMs = begunAtMs.getOrDefault(heirOf(device), nowMs) + PATIENCE_MS - nowMs;
     return finished.await(() -> !isDue(device), leftMs);
+  }
+
+  @Override
+  public CompletableFuture<Bequest> fetch(Lineage.Origin origin, long after) {
+    return shards
+        .computeIfAbsent(
+            around.layout().homeOf(origin.from().place()), it -> new StoreClient(around, it))
+        .bequest(origin, after);
+  }
+
+  @Override
+  public CompletableFuture<Object> commit(StoreCommand.Inherit inherit) {
+    return replica.submit(inherit);
   }
 
   private void retry() {
@@ -127,12 +140,14 @@ final class HandOvers {
     }
     Heir heir = heirOf(device);
     begunAtMs.putIfAbsent(heir, loop.monotonicMs());
-    new HandOver(requireNonNull(estate().lineages().of(device)))
-        .run()
+    settlements
+        .settle(requireNonNull(estate().lineages().of(device)))
         .whenCompleteAsync(
             (_, failure) -> {
               running.remove(device);
-              if (isDue(device)) {
+              if (isDue(device) && !heir.equals(heirOf(device))) {
+                begin(device);
+              } else if (isDue(device)) {
                 anyFailed = true;
                 warn(device, failure);
               } else {
@@ -161,7 +176,7 @@ final class HandOvers {
     return inheritance != null
         && estate().devices().get(device) != null
         && around.layout().homeOf(requireNonNull(lineage).place()).equals(shard)
-        && !inheritance.isSettled(device);
+        && !inheritance.isSettled(requireNonNull(lineage));
   }
 
   private Heir heirOf(String device) {
@@ -170,67 +185,5 @@ final class HandOvers {
 
   private Estate estate() {
     return state.mirror.view().estate();
-  }
-
-  /** One attempt for one device. Most fit in a single log entry, and are then all or nothing. */
-  private final class HandOver {
-    final Lineage heir;
-    final Deque<Lineage.Origin> origins;
-    final List<StoreCommand.Inherited> pages = new ArrayList<>();
-    int records;
-
-    HandOver(Lineage heir) {
-      this.heir = heir;
-      origins = new ArrayDeque<>(heir.origins());
-    }
-
-    CompletableFuture<Object> run() {
-      return origins.isEmpty() ? commit(true) : fetch(origins.remove(), 0);
-    }
-
-    CompletableFuture<Object> fetch(Lineage.Origin origin, long after) {
-      Lineage from = origin.from();
-      if (from.place().name().equals(heir.place().name())
-          && from.incarnation() == heir.incarnation()) {
-        // These are its own lines, which it has kept.
-        return goOn(from, requireNonNull(state.inheritance()).settled(from.place().name()));
-      }
-      return shards
-          .computeIfAbsent(around.layout().homeOf(from.place()), it -> new StoreClient(around, it))
-          .bequest(origin, after)
-          .thenCompose(
-              page -> {
-                pages.add(new StoreCommand.Inherited(from.place(), page));
-                records += page.lines().size() + page.coarse().size() + page.records().length / 8;
-                return page.next() != 0
-                    ? commit(false).thenCompose(_ -> fetch(origin, page.next()))
-                    : goOn(from, page.settled());
-              });
-    }
-
-    /** A record that never received its own inheritance could not pass it on. */
-    CompletableFuture<Object> goOn(Lineage from, int settled) {
-      if (settled < from.generation()) {
-        if (from.origins().isEmpty()) {
-          return CompletableFuture.failedFuture(
-              new Refused(
-                  Refusal.CONFLICT,
-                  "It was moved too often while they could not be handed over. Check the device, and close its lines."));
-        }
-        origins.addAll(from.origins());
-      }
-      return records > RECORDS_PER_ENTRY && !origins.isEmpty()
-          ? commit(false).thenCompose(_ -> run())
-          : run();
-    }
-
-    CompletableFuture<Object> commit(boolean last) {
-      var inherit =
-          new StoreCommand.Inherit(
-              heir.place().name(), heir.generation(), List.copyOf(pages), last);
-      pages.clear();
-      records = 0;
-      return replica.submit(inherit);
-    }
   }
 }

@@ -1,7 +1,9 @@
 package latchkey.store;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
@@ -27,6 +29,9 @@ final class RestoreWatch {
   /** By directory member, the time that it last gave and that this log accounts for. */
   private final Map<String, Long> checkedMs = new HashMap<>();
 
+  /** The directory members that have found nothing missing since this one began to lead. */
+  private final Set<String> agreed = new HashSet<>();
+
   private long reign = -1;
 
   RestoreWatch(
@@ -42,8 +47,14 @@ final class RestoreWatch {
   void progressed() {
     if (replica.isLeader() && reign != replica.reign()) {
       reign = replica.reign();
+      agreed.clear();
       ask();
     }
+  }
+
+  /** Whether a majority of the directory has had its say on this leader's log. */
+  boolean hasChecked() {
+    return reign == replica.reign() && 2 * agreed.size() > directory.members().size();
   }
 
   private void ask() {
@@ -68,6 +79,7 @@ final class RestoreWatch {
                       member));
     } else if (entryMs <= state.outages.lastEntryMs()) {
       checkedMs.put(member, entryMs);
+      agreed.add(member);
     }
   }
 }

@@ -7,11 +7,11 @@ import latchkey.feed.Page;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
 import latchkey.model.Line;
-import latchkey.model.Place;
+import latchkey.model.Lineage;
 import latchkey.model.Prefix;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
-import latchkey.store.shells.Bequest;
+import latchkey.store.shells.Inherited;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.wire.Bytes;
@@ -139,17 +139,20 @@ public sealed interface StoreCommand {
   /** A round that was sent at this time found a majority, and all that it revealed is here. */
   record Confirm(long sentAtMs) implements StoreCommand {}
 
-  /** One page of what a former record of a device remembered. */
-  record Inherited(Place from, Bequest page) {}
-
   /**
-   * Adds to what a device's record has inherited. Gives {@link Done}, or is refused as a conflict
-   * if the record is no longer of this generation.
+   * Adds to what a device's record has inherited. Gives {@link Done}.
    *
+   * @param heir the generation that inherits, which may be a former one. Without it, the command is
+   *     refused as a conflict if the record is no longer of this generation
    * @param last nothing more is to come
    */
   @Since(2)
-  record Inherit(String device, int generation, List<Inherited> pages, boolean last)
+  record Inherit(
+      String device,
+      int generation,
+      List<Inherited> pages,
+      boolean last,
+      @Since(3) Optional<Lineage> heir)
       implements StoreCommand {}
 
   /** A directory member saw this shard commit an entry at this time, and the log has none. */

@@ -25,6 +25,7 @@ import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
+import latchkey.store.shells.Bequest;
 import org.jspecify.annotations.Nullable;
 
 /** One of a shard's three members. Everything here runs on the loop. */
@@ -121,7 +122,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Decide(long markIndex, StoreCommand.FromServer command) ->
           decide(markIndex, command);
       case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
-          atIndex(markIndex, () -> completedFuture(liveAmong(lines)));
+          atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
       case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
@@ -129,12 +130,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.ListLogins list ->
           atIndex(list.markIndex(), () -> replica.barrier().thenApply(_ -> state.page(list)));
       case StoreRequest.Bequeath(Lineage.Origin origin, long after) ->
-          atIndex(
-              origin.leftAt(),
-              () ->
-                  replica
-                      .barrier()
-                      .thenApply(_ -> requireNonNull(state.inheritance()).bequest(origin, after)));
+          atIndex(origin.leftAt(), () -> bequest(origin, after));
       case StoreRequest.CountGuess guess -> completedFuture(guess).thenApply(witness()::countGuess);
     };
   }
@@ -156,8 +152,28 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           ceiling
               .requireWithin()
               .thenCompose(_ -> atIndex(markIndex, () -> submitOnceInherited(mint)));
+      case StoreCommand.Inspect(Line line) ->
+          atIndex(markIndex, () -> submitOnceInherited(command))
+              .thenCompose(
+                  summary ->
+                      state.isMisnamed(line, markIndex)
+                          ? failedFuture(CountedLines.outdated())
+                          : completedFuture(summary));
       default -> atIndex(markIndex, () -> submitOnceInherited(command));
     };
+  }
+
+  /** A shard that was restored must find that out first, or it would hand over too little. */
+  private CompletableFuture<Bequest> bequest(Lineage.Origin origin, long after) {
+    return handOvers
+        .settlements
+        .prepareToBequeath(origin.from())
+        .thenCompose(_ -> replica.barrier())
+        .thenCompose(
+            _ ->
+                requireNonNull(restoreWatch).hasChecked()
+                    ? completedFuture(requireNonNull(state.inheritance()).bequest(origin, after))
+                    : failedFuture(new Refused(Refusal.NO_STORE)));
   }
 
   private CompletableFuture<Object> submitOnceInherited(StoreCommand.FromServer command) {
@@ -182,14 +198,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
    * A yes needs no log entry. Each login that a mark could hit was opened before this member
    * applied that mark, so even a deposed leader that has the sender's marks knows of it.
    */
-  private LiveLines liveAmong(List<Line> lines) {
+  private LiveLines liveAmong(List<Line> lines, long markIndex) {
     long nowMs = replica.nowMs();
     return new LiveLines(
         lines.stream()
             .map(
                 line ->
                     Optional.of(state.lines().summary(line, nowMs))
-                        .filter(summary -> summary.refusal().isEmpty()))
+                        .filter(summary -> summary.refusal().isEmpty())
+                        .filter(_ -> !state.isMisnamed(line, markIndex)))
             .toList());
   }
 

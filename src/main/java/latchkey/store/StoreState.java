@@ -7,6 +7,8 @@ import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
+import latchkey.model.Line;
+import latchkey.model.Lineage;
 import latchkey.model.Place;
 import latchkey.store.shells.Inheritance;
 import latchkey.wire.Feature;
@@ -42,6 +44,18 @@ final class StoreState implements StateMachine<StoreCommand> {
     return lines instanceof CountedLines counted ? counted.shells.inheritance() : null;
   }
 
+  /**
+   * Whether a server at this index may mean another box by the line than this shard does. Only the
+   * line of a network says which box it is on.
+   */
+  boolean isMisnamed(Line line, long markIndex) {
+    Lineage lineage = mirror.view().estate().lineages().of(line.device());
+    return markIndex < mirror.index()
+        && lineage != null
+        && (line.box().isEmpty() || lineage.place().prefix().isHost())
+        && lineage.hasMovedSince(markIndex);
+  }
+
   /** As of the last entry, whose time no later one is before. */
   LoginPage page(StoreRequest.ListLogins request) {
     return lines.page(request, nowMs);
@@ -64,6 +78,9 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   @Override
   public Object apply(StoreCommand command) {
+    if (command instanceof StoreCommand.FromServer asked && lines instanceof CountedLines counted) {
+      counted.catchUp(asked.device(), tokens.newestMint());
+    }
     return switch (command) {
       case StoreCommand.Mint mint -> tokens.mint(mint, nowMs);
       case StoreCommand.Redeem redeem -> tokens.redeem(redeem, nowMs);

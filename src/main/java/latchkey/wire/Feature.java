@@ -42,7 +42,16 @@ public enum Feature {
   LINUX_LINES(3),
 
   /** A witness that reaches only one directory member hears a second one through it. */
-  ROUNDS_THROUGH_A_MEMBER(3);
+  ROUNDS_THROUGH_A_MEMBER(3),
+
+  /**
+   * A record's lines begin afresh at each address, each hand-over is one step, and a network waits
+   * only for the boxes that it gains.
+   */
+  HAND_OVER_BY_BOX(3),
+
+  /** A shard that learns of a loss of state applies the marks since then to the lines it kept. */
+  MARKS_SINCE_A_LOSS(3);
 
   private final int level;
 

@@ -31,6 +31,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
 import latchkey.store.shells.Bequest;
+import latchkey.store.shells.Inherited;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 
@@ -201,16 +202,19 @@ final class Shard {
   /** Fetches what the device inherits from its direct origins, as the leader would. */
   void handOverTo(Device device) {
     Lineage heir = requireNonNull(state.mirror.view().estate().lineages().of(device.name()));
-    var pages = new ArrayList<StoreCommand.Inherited>();
+    var pages = new ArrayList<Inherited>();
     for (Lineage.Origin origin : heir.origins()) {
-      long after = 0;
-      do {
+      for (long after = 0; !heir.continues(origin.from()); ) {
         Bequest page = requireNonNull(state.inheritance()).bequest(origin, after);
-        pages.add(new StoreCommand.Inherited(origin.from().place(), page));
+        pages.add(new Inherited(origin.from().place(), page, Optional.of(origin.boxes())));
         after = page.next();
-      } while (after != 0);
+        if (after == 0) {
+          break;
+        }
+      }
     }
-    state.apply(new StoreCommand.Inherit(device.name(), heir.generation(), pages, true));
+    state.apply(
+        new StoreCommand.Inherit(device.name(), heir.generation(), pages, true, Optional.of(heir)));
   }
 
   LoginPage page(LoginQuery query, long after, int limit) {

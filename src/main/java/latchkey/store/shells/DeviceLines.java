@@ -3,15 +3,23 @@ package latchkey.store.shells;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Lineage;
+import latchkey.wire.Since;
+import org.jspecify.annotations.Nullable;
 
 /** All that a shard remembers under one incarnation of one device's record. */
 final class DeviceLines {
-  record Key(String name, int incarnation) {}
+  record Key(String name, int incarnation) {
+    static Key of(Lineage lineage) {
+      return new Key(lineage.place().name(), lineage.incarnation());
+    }
+  }
 
   /** What a snapshot holds besides the lines and the coarse records. */
   record Facts(
@@ -22,7 +30,8 @@ final class DeviceLines {
       long vouchedLoss,
       long inheritedAtMint,
       long coarseGrewAtMs,
-      StartTimes starts) {}
+      StartTimes starts,
+      @Since(3) List<HeldRecord> held) {}
 
   /** A principal's first free number from {@code from} on, by the marks up to the index. */
   record FreeNumber(long from, long number, long index) {}
@@ -63,6 +72,12 @@ final class DeviceLines {
 
   StartTimes starts = StartTimes.NONE;
 
+  /** In order of arrival. It is replaced and never changed, since a snapshot may share it. */
+  List<HeldRecord> held = List.of();
+
+  /** Only a cache, while a network awaits an inheritance. No snapshot holds it. */
+  @Nullable AwaitedBoxes awaited;
+
   DeviceLines(Key key, long number) {
     this.key = key;
     this.number = number;
@@ -76,11 +91,20 @@ final class DeviceLines {
     inheritedAtMint = facts.inheritedAtMint();
     coarseGrewAtMs = facts.coarseGrewAtMs();
     starts = facts.starts();
+    held = facts.held();
   }
 
   Facts facts() {
     return new Facts(
-        key, number, settled, lowestForAll, vouchedLoss, inheritedAtMint, coarseGrewAtMs, starts);
+        key,
+        number,
+        settled,
+        lowestForAll,
+        vouchedLoss,
+        inheritedAtMint,
+        coarseGrewAtMs,
+        starts,
+        held);
   }
 
   /** The principal's lines with numbers from the one up to but not the other, in that order. */

@@ -1,36 +1,89 @@
 package latchkey.store.shells;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
+import latchkey.wire.Feature;
 
 /**
  * Both ends of a hand-over. The old record's shard keeps its copy, since two records may inherit
- * from one. What the new one receives is barred until it is accounted for.
+ * from one. What comes from another record is barred until it is accounted for.
  */
 public final class Inheritance {
   private static final int WEIGHT_PER_PAGE = 2000;
 
   private final LineTable table;
   private final Numbering numbering;
-
   private final RecentRecords records;
+  private final Consumer<DeviceLines> onSettled;
 
-  Inheritance(LineTable table, Numbering numbering, RecentRecords records) {
-    this.records = records;
+  Inheritance(
+      LineTable table,
+      Numbering numbering,
+      RecentRecords records,
+      Consumer<DeviceLines> onSettled) {
     this.table = table;
     this.numbering = numbering;
+    this.records = records;
+    this.onSettled = onSettled;
   }
 
-  /** Whether the device's record has all that it inherits. */
-  public boolean isSettled(String device) {
-    return table.lineageOf(device) == null || settled(device) >= table.generationOf(device);
+  /** Whether this generation, of a record whose home is or was here, has all that it inherits. */
+  public boolean isSettled(Lineage heir) {
+    return settled(heir) >= heir.generation();
+  }
+
+  /** The newest generation with the same lines whose inheritance has arrived. */
+  public int settled(Lineage heir) {
+    return table.device(DeviceLines.Key.of(heir)).settled;
+  }
+
+  /** The heir, unless an earlier generation that it continues has to be settled before it. */
+  public Lineage firstDue(Lineage heir) {
+    Lineage due = null;
+    for (Lineage next = heir; next != null; ) {
+      due = table.lineages().whole(next);
+      next =
+          due.origins().stream()
+              .map(Lineage.Origin::from)
+              .filter(due::continues)
+              .filter(from -> !isSettled(from))
+              .findFirst()
+              .orElse(null);
+    }
+    return requireNonNull(due);
+  }
+
+  /**
+   * Settles a single device that has only been renumbered. That needs no other shard, so its good
+   * shells need not wait for the leader to get round to it.
+   */
+  public void catchUp(Lineage heir, long newestMint) {
+    if (!heir.place().prefix().isHost() || !table.has(Feature.HAND_OVER_BY_BOX)) {
+      return;
+    }
+    while (!isSettled(heir)) {
+      Lineage due = firstDue(heir);
+      if (due.origins().isEmpty()
+          || !due.origins().stream().allMatch(origin -> due.continues(origin.from()))) {
+        return;
+      }
+      copyOwn(due, newestMint);
+      settle(due);
+    }
   }
 
   /**
@@ -39,15 +92,10 @@ public final class Inheritance {
    */
   public Bequest bequest(Lineage.Origin origin, long after) {
     Lineage from = origin.from();
-    DeviceLines device = table.device(new DeviceLines.Key(from.place().name(), from.incarnation()));
-    List<TrackedLine> left =
-        device.lines.values().stream()
-            .filter(tracked -> tracked.number() > after && isLeftBehind(tracked, origin))
-            .sorted(Comparator.comparingLong(TrackedLine::number))
-            .toList();
+    DeviceLines device = linesOf(origin);
     var lines = new ArrayList<Bequest.Held>();
     int weight = 0;
-    for (TrackedLine tracked : left) {
+    for (TrackedLine tracked : leftBehind(origin, after)) {
       lines.add(new Bequest.Held(tracked.line(), tracked.state()));
       weight += tracked.state().weight();
       if (weight >= WEIGHT_PER_PAGE) {
@@ -56,62 +104,133 @@ public final class Inheritance {
     }
     // These go last, so that they hold any line that was coarsened between two pages.
     long[] recent = device.number == 0 ? new long[0] : records.of(from.place().name());
-    boolean shared = from.place().platform().lineKind() == LineKind.SHARED;
-    long lowest = Math.max(device.lowestForAll, shared ? numbering.aboveLostShells(device) : 0);
+    long lowest = Math.max(device.lowestForAll, numbering.aboveLostShells(device));
     return new Bequest(lines, device.coarse.freeze().get(), recent, lowest, device.settled, 0);
   }
 
-  /** What a record that has kept its own lines through a change still has to ask its origins. */
-  public int settled(String device) {
-    return table.device(device).settled;
+  /** Adds pages to the heir's lines. Doing it twice changes nothing more. */
+  public void receive(Lineage heir, List<Inherited> pages, long newestMint, long nowMs) {
+    pages.forEach(page -> receive(heir, page, newestMint, nowMs));
   }
 
-  /** Adds one page to the heir's lines. Doing it twice changes nothing more. */
-  public void receive(Lineage heir, Place from, Bequest page, long newestMint, long nowMs) {
-    DeviceLines device = table.own(heir.place().name());
+  /**
+   * Adds what the heir's record had at its former addresses, with its rights. It comes before any
+   * other record's pages, whose coarse records may have to bar it.
+   */
+  public void copyOwn(Lineage heir, long newestMint) {
+    List<Lineage.Origin> own =
+        heir.origins().reversed().stream()
+            .filter(it -> heir.continues(it.from()) && !heir.hasTheLinesOf(it.from()))
+            .toList();
+    if (own.isEmpty()) {
+      return;
+    }
+    DeviceLines device = table.own(DeviceLines.Key.of(heir));
+    device.inheritedAtMint = newestMint;
+    device.starts = linesOf(own.getFirst()).starts;
+    device.vouchedLoss = own.stream().mapToLong(it -> linesOf(it).vouchedLoss).min().orElseThrow();
+    List<Set<Line>> copied = own.stream().map(it -> copyLines(heir, it, device)).toList();
+    for (int at = 0; at < own.size(); at++) {
+      DeviceLines old = linesOf(own.get(at));
+      // A line that was copied already allows for the coarse records that were beside it.
+      Predicate<Line> exposed = Predicate.not(copied.get(at)::contains);
+      for (CoarseEntry entry : old.coarse.freeze().get()) {
+        CoarseRecord record = table.coarseOf(old, entry.principal());
+        add(device, entry.principal(), record, old.coarseGrewAtMs);
+        bar(device, entry.principal(), record, exposed);
+      }
+      addForAll(device, old.lowestForAll, old.coarseGrewAtMs, exposed);
+    }
+  }
+
+  public void settle(Lineage heir) {
+    DeviceLines device = table.own(DeviceLines.Key.of(heir));
+    device.settled = heir.generation();
+    device.awaited = null;
+    onSettled.accept(device);
+  }
+
+  /** An admin has seen that the device has none of the shells that other records would bring. */
+  void forgo(String name) {
+    Lineage heir = table.lineageOf(name);
+    if (heir != null) {
+      if (table.has(Feature.HAND_OVER_BY_BOX) && !isSettled(heir)) {
+        copyOwn(heir, table.device(name).inheritedAtMint);
+      }
+      settle(heir);
+    }
+  }
+
+  private Set<Line> copyLines(Lineage heir, Lineage.Origin origin, DeviceLines device) {
+    var copied = new HashSet<Line>();
+    for (TrackedLine tracked : leftBehind(origin, 0)) {
+      LineState state = table.stateOf(tracked);
+      Line line = tracked.line().movedTo(heir.place(), origin.from().place()).orElse(null);
+      if (line != null) {
+        table.put(device, line, table.stateOf(device, line).joining(state), 0);
+        copied.add(line);
+      } else if (state.hasShells()) {
+        CoarseRecord record = coarse(tracked.line(), heir.place());
+        add(device, tracked.line().user(), record, state.grewAtMs());
+      }
+    }
+    return copied;
+  }
+
+  private void receive(Lineage heir, Inherited inherited, long newestMint, long nowMs) {
+    Bequest page = inherited.page();
+    DeviceLines device = table.own(DeviceLines.Key.of(heir));
+    Prefix boxes = inherited.boxes().orElse(Prefix.EVERYWHERE);
+    Predicate<Line> exposed = line -> isOn(boxes, line);
     device.inheritedAtMint = newestMint;
     for (Bequest.Held held : page.lines()) {
-      Line line = held.line().movedTo(heir.place(), from).orElse(null);
+      Line line = held.line().movedTo(heir.place(), inherited.from()).orElse(null);
       if (line != null) {
         LineState merged = table.stateOf(device, line).inheriting(held.state(), newestMint, nowMs);
         table.put(device, line, merged, 0);
       } else if (held.state().hasShells()) {
-        receive(device, held.line().user(), coarse(held.line(), heir.place()), nowMs);
+        CoarseRecord record = coarse(held.line(), heir.place());
+        add(device, held.line().user(), record, nowMs);
+        bar(device, held.line().user(), record, exposed);
       }
     }
     Arrays.stream(page.records()).forEach(id -> records.add(heir.place().name(), id));
     boolean shared = heir.place().platform().lineKind() == LineKind.SHARED;
     for (CoarseEntry entry : page.coarse()) {
       CoarseRecord record = shared ? entry.record().onSharedLines() : entry.record();
-      receive(device, entry.principal(), record.revoked(), nowMs);
-      // A login that the heir kept may be from another box, and so have replaced no shell here.
-      bar(
-          device,
-          List.copyOf(device.linesOf(entry.principal(), 0, Long.MAX_VALUE)),
-          entry.record().onSharedLines().revoked().lowestUsable());
+      add(device, entry.principal(), record.revoked(), nowMs);
+      bar(device, entry.principal(), record, exposed);
     }
-    if (page.lowestForAll() > device.lowestForAll) {
-      device.lowestForAll = page.lowestForAll();
-      device.coarseGrewAtMs = nowMs;
-      bar(device, device.lines.values().stream().toList(), page.lowestForAll());
+    if (inherited.boxes().isPresent() || page.lowestForAll() > device.lowestForAll) {
+      addForAll(device, page.lowestForAll(), nowMs, exposed);
     }
   }
 
-  public void settle(Lineage heir) {
-    table.own(heir.place().name()).settled = heir.generation();
-  }
-
-  private void receive(DeviceLines device, String principal, CoarseRecord record, long nowMs) {
+  private void add(DeviceLines device, String principal, CoarseRecord record, long grewAtMs) {
     CoarseRecord own = table.coarseOf(device, principal);
     table.put(device, principal, own.with(record, table.mirror.index()));
-    device.coarseGrewAtMs = nowMs;
-    bar(device, List.copyOf(device.linesOf(principal, 0, Long.MAX_VALUE)), record.lowestUsable());
+    device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, grewAtMs);
+  }
+
+  private void addForAll(DeviceLines device, long lowest, long grewAtMs, Predicate<Line> exposed) {
+    if (lowest > 0) {
+      device.lowestForAll = Math.max(device.lowestForAll, lowest);
+      device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, grewAtMs);
+      bar(device, device.lines.values(), exposed.and(line -> line.number() < lowest));
+    }
+  }
+
+  /** A login on a port of its own may be from another box, and so have replaced no shell here. */
+  private void bar(
+      DeviceLines device, String principal, CoarseRecord record, Predicate<Line> exposed) {
+    long below = record.onSharedLines().revoked().lowestUsable();
+    bar(device, device.linesOf(principal, 0, below), exposed);
   }
 
   /** An inherited shell whose line is not known may be on any of these. */
-  private void bar(DeviceLines device, List<TrackedLine> lines, long below) {
-    for (TrackedLine tracked : lines) {
-      if (tracked.line().number() < below && tracked.line().kind() != LineKind.UNASKED) {
+  private void bar(DeviceLines device, Collection<TrackedLine> lines, Predicate<Line> exposed) {
+    for (TrackedLine tracked : List.copyOf(lines)) {
+      if (tracked.line().kind() != LineKind.UNASKED && exposed.test(tracked.line())) {
         table.put(device, tracked.line(), table.stateOf(tracked).besideRevokedShells());
       }
     }
@@ -125,9 +244,19 @@ public final class Inheritance {
     return new CoarseRecord(above, above, isUnasked, isUnasked, 0, 0);
   }
 
-  private static boolean isLeftBehind(TrackedLine tracked, Lineage.Origin origin) {
-    String box = tracked.line().box();
-    return tracked.sinceIndex() < origin.leftAt()
-        && (box.isEmpty() || origin.boxes().contains(Prefix.parse(box)));
+  private DeviceLines linesOf(Lineage.Origin origin) {
+    return table.device(DeviceLines.Key.of(origin.from()));
+  }
+
+  private List<TrackedLine> leftBehind(Lineage.Origin origin, long after) {
+    return linesOf(origin).lines.values().stream()
+        .filter(it -> it.number() > after && it.sinceIndex() < origin.leftAt())
+        .filter(it -> isOn(origin.boxes(), it.line()))
+        .sorted(Comparator.comparingLong(TrackedLine::number))
+        .toList();
+  }
+
+  private static boolean isOn(Prefix boxes, Line line) {
+    return line.box().isEmpty() || boxes.contains(Prefix.parse(line.box()));
   }
 }

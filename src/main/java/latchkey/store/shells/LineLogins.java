@@ -160,6 +160,16 @@ public record LineLogins(
         Lists.keeping(named, ended.negate()), signIns, anyToken, unnamedRevoked, unnamedUntilMs);
   }
 
+  /** With the other's logins too, as they are. */
+  LineLogins joining(LineLogins other) {
+    LineLogins all = other.unnamedRevoked ? withUnnamedRevoked() : this;
+    all = other.anyToken || !signIns.containsAll(other.signIns) ? all.withAnyToken() : all;
+    for (Named login : other.named) {
+      all = named.contains(login) ? all : all.with(login);
+    }
+    return all;
+  }
+
   /** With the other's logins too, all as revoked. */
   LineLogins inheriting(LineLogins other) {
     LineLogins all = other.hasUnnamed() || other.named.isEmpty() ? withUnnamedRevoked() : this;

@@ -148,6 +148,18 @@ public record LineState(
         nowMs);
   }
 
+  /** With the shells that the same record had on this line at another address, and their rights. */
+  public LineState joining(LineState other) {
+    return isEmpty()
+        ? other
+        : new LineState(
+            logins.joining(other.logins),
+            count.inheriting(other.count),
+            Math.max(expiresAtMs, other.expiresAtMs),
+            Math.max(lastMint, other.lastMint),
+            Math.max(grewAtMs, other.grewAtMs));
+  }
+
   /** There may be shells here that are not counted, of any of the principal's credentials. */
   public LineState besideUnknownShells() {
     return hasShells() ? with(logins.withAnyToken()) : this;

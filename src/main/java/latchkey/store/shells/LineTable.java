@@ -16,7 +16,9 @@ import latchkey.feed.Mirror;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
+import latchkey.model.Lineages;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +62,16 @@ final class LineTable {
     return weight;
   }
 
+  boolean has(Feature feature) {
+    return feature.isOnAt(mirror.level());
+  }
+
+  Lineages lineages() {
+    return mirror.view().estate().lineages();
+  }
+
   @Nullable Lineage lineageOf(String device) {
-    return mirror.view().estate().lineages().of(device);
+    return lineages().of(device);
   }
 
   int generationOf(String device) {

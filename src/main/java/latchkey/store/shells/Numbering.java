@@ -7,6 +7,9 @@ import java.time.Instant;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Lineage;
+import latchkey.model.Prefix;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -65,7 +68,6 @@ final class Numbering {
   void vouchFor(DeviceLines device) {
     device.vouchedLoss = loss;
     device.lowestForAll = 0;
-    device.settled = table.generationOf(device.key.name());
   }
 
   /**
@@ -76,7 +78,31 @@ final class Numbering {
     return device.settled >= generation ? 0 : generation * BLOCK;
   }
 
-  /** Under a lower number, a revoked shell may be open on a line that the table does not hold. */
+  /** The generation whose inheritance may hold a shell on this line, or 0 if none is awaited. */
+  int awaitedOn(DeviceLines device, Line line) {
+    Lineage lineage = table.lineageOf(device.key.name());
+    if (lineage == null || device.settled >= lineage.generation()) {
+      return 0;
+    }
+    int generation = lineage.generation();
+    if (!table.has(Feature.HAND_OVER_BY_BOX)) {
+      return line.number() < generation * BLOCK ? generation : 0;
+    }
+    if (!line.box().isEmpty() && !lineage.place().prefix().isHost()) {
+      if (device.awaited == null || !device.awaited.isFor(lineage, device.settled)) {
+        device.awaited = new AwaitedBoxes(table.lineages(), lineage, device.settled);
+      }
+      generation = device.awaited.generationOf(Prefix.parse(line.box()));
+    }
+    // The former shard may have lost its state in the same minute as this one.
+    long block = line.number() / BLOCK;
+    return block < generation || block >= FIRST_LOSS_BLOCK ? generation : 0;
+  }
+
+  /**
+   * Under a lower number, a revoked shell may be open on a line that the table does not hold. This
+   * leaves out the shells that have yet to be handed over.
+   */
   long lowestUsable(DeviceLines device, String principal) {
     return Math.max(
         table.coarseOf(device, principal).lowestUsable(), lowestOnTheDevice(device, principal));
@@ -84,7 +110,7 @@ final class Numbering {
 
   /** The first usable number under which the principal has no barred line. */
   long firstFree(DeviceLines device, String principal) {
-    long from = lowestUsable(device, principal);
+    long from = Math.max(lowestUsable(device, principal), aboveAwaitedShells(device));
     if (!hasSharedLines(device)) {
       return from;
     }
@@ -137,7 +163,7 @@ final class Numbering {
 
   /** Only shared lines can be confused with a lost shell's, once unspent tokens are dead. */
   private long lowestOnTheDevice(DeviceLines device, String principal) {
-    long lowest = Math.max(device.lowestForAll, aboveAwaitedShells(device));
+    long lowest = device.lowestForAll;
     boolean lostShellIsRevoked =
         aboveLostShells(device) > lowest
             && hasSharedLines(device)

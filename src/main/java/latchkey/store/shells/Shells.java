@@ -13,6 +13,7 @@ import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Shells {
   /** Whether commands may run on a line: if there is no refusal, until that time. */
   public record Verdict(@Nullable Refusal refusal, long untilMs) {}
+
+  /** Far more than a hand-over takes to come, unless the former region is out of reach. */
+  private static final int MAX_HELD_RECORDS = 4096;
 
   private final LineTable table;
   private final Numbering numbering;
@@ -33,7 +37,7 @@ public final class Shells {
   }
 
   public Inheritance inheritance() {
-    return new Inheritance(table, numbering, records);
+    return new Inheritance(table, numbering, records, this::countHeld);
   }
 
   public ShellListing listing() {
@@ -51,7 +55,7 @@ public final class Shells {
     Line line = counting(device, table.namesakes.deciding(device, asked));
     LineState state = table.stateOf(device, line);
     boolean asks = line.kind() != LineKind.UNASKED;
-    if (asks && line.number() < numbering.aboveAwaitedShells(device)) {
+    if (asks && numbering.awaitedOn(device, line) != 0) {
       return new Verdict(Refusal.BARRED, 0);
     }
     if (state.permits(line.kind(), nowMs)) {
@@ -84,6 +88,9 @@ public final class Shells {
     if (!numbering.isInReach(device, line)) {
       return false;
     }
+    if (line.kind() != LineKind.UNASKED && numbering.awaitedOn(device, line) != 0) {
+      return false;
+    }
     if (line.kind() != LineKind.UNASKED
         && line.number() < numbering.lowestUsable(device, line.user())
         && !(line.number() == given && isStillFree(device, token, mint))) {
@@ -112,18 +119,67 @@ public final class Shells {
   public Verdict exec(Line line, long permit, long nowMs) {
     Verdict verdict = verdict(line, nowMs);
     if (verdict.refusal() == null) {
-      change(line, state -> state.exec(permit, nowMs));
+      change(table.device(line.device()), line, state -> state.exec(permit, nowMs));
     }
     return verdict;
   }
 
-  public void start(Line named, Report start) {
-    Line line = table.namesakes.counting(table.device(named.device()), named, start.task());
-    if (isNews(line, start) && isRecent(line, start)) {
+  public void start(Line line, Report start) {
+    take(HeldRecord.Kind.START, line, start);
+  }
+
+  public void stop(Line line, Report stop) {
+    take(HeldRecord.Kind.STOP, line, stop);
+  }
+
+  /** {@code box} is as a line has it. */
+  public void restarted(String name, String box, Report restart) {
+    take(HeldRecord.Kind.RESTART, new Line(name, "", "", "", LineKind.SHARED, 0, box), restart);
+  }
+
+  private void take(HeldRecord.Kind kind, Line line, Report report) {
+    DeviceLines device = table.device(line.device());
+    Device now = table.mirror.view().estate().devices().get(line.device());
+    String address = line.box().isEmpty() && now != null ? now.prefix().toString() : line.box();
+    int awaited = table.has(Feature.HAND_OVER_BY_BOX) ? numbering.awaitedOn(device, line) : 0;
+    var record = new HeldRecord(kind, line, address, report, awaited);
+    if (awaited == 0) {
+      count(device, record);
+    } else if ((kind == HeldRecord.Kind.RESTART || isAPrincipals(line))
+        && device.held.stream().noneMatch(record::isCopyOf)) {
+      if (device.held.size() >= MAX_HELD_RECORDS) {
+        throw new Refused(Refusal.OVERLOADED);
+      }
+      table.own(device.key).held = Lists.plus(device.held, record);
+    }
+  }
+
+  /** Those whose shells have now been handed over. */
+  private void countHeld(DeviceLines device) {
+    List<HeldRecord> all = device.held;
+    device.held = Lists.keeping(all, record -> record.generation() > device.settled);
+    all.stream()
+        .filter(record -> record.generation() <= device.settled)
+        .forEach(record -> count(device, record));
+  }
+
+  private void count(DeviceLines device, HeldRecord record) {
+    switch (record.kind()) {
+      case START -> countStart(device, record);
+      case STOP -> countStop(device, record);
+      case RESTART -> countRestart(device, record);
+    }
+  }
+
+  private void countStart(DeviceLines device, HeldRecord record) {
+    Report start = record.report();
+    Line line = table.namesakes.counting(device, record.line(), start.task());
+    if (isNews(device, line, record) && isRecent(table.own(device.key), line, start)) {
       // The login that such a shell belongs to may have been revoked at any time.
       long horizon = table.mirror.view().marks().horizon();
       NewMarks all = table.marksSince(horizon, line.user(), line.device());
       change(
+          device,
           line,
           state -> {
             LineState after = state.start(line.kind(), start, table.mirror.level());
@@ -132,21 +188,19 @@ public final class Shells {
     }
   }
 
-  public void stop(Line named, Report stop) {
-    Line line = table.namesakes.counting(table.device(named.device()), named, stop.task());
-    if (isNews(line, stop)) {
-      CoarseRecord dropped = table.device(line.device()).coarse.get(line.user());
-      Guess guess = Guess.on(line, dropped, table.mirror.level());
-      change(line, state -> state.stop(line.kind(), stop, guess));
+  private void countStop(DeviceLines device, HeldRecord record) {
+    Line line = table.namesakes.counting(device, record.line(), record.report().task());
+    if (isNews(device, line, record)) {
+      Guess guess = Guess.on(line, device.coarse.get(line.user()), table.mirror.level());
+      change(device, line, state -> state.stop(line.kind(), record.report(), guess));
     }
   }
 
-  /** {@code box} is as a line has it. */
-  public void restarted(String name, String box, Report restart) {
-    DeviceLines device = table.device(name);
-    if (isFirstCopy(name, box, restart)) {
+  private void countRestart(DeviceLines device, HeldRecord record) {
+    Report restart = record.report();
+    if (isFirstCopy(record)) {
       for (TrackedLine tracked : List.copyOf(device.lines.values())) {
-        if (tracked.line().box().equals(box)) {
+        if (tracked.line().box().equals(record.line().box())) {
           LineState state = table.stateOf(tracked);
           table.put(
               device,
@@ -175,6 +229,7 @@ public final class Shells {
       }
       case DEVICE -> {
         requireAsSeen(isAsSeen(Math.max(device.coarseGrewAtMs, numbering.lostAtMs()), false, seen));
+        inheritance().forgo(line.device());
         numbering.vouchFor(device);
       }
     }
@@ -185,8 +240,13 @@ public final class Shells {
     numbering.stateLost(markIndexBefore, nowMs);
     for (TrackedLine tracked : table.linesAfter(0, Integer.MAX_VALUE)) {
       if (tracked.line().kind() != LineKind.UNASKED) {
+        Line line = tracked.line();
         LineState state = table.stateOf(tracked).besideUnknownShells();
-        table.put(table.deviceOf(tracked), tracked.line(), state);
+        if (table.has(Feature.MARKS_SINCE_A_LOSS)) {
+          // Marks may have come between the loss and the news of it.
+          state = state.after(table.marksSince(markIndexBefore, line.user(), line.device()));
+        }
+        table.put(table.deviceOf(tracked), line, state);
       }
     }
   }
@@ -246,31 +306,32 @@ public final class Shells {
   }
 
   /** Devices also report local accounts, whose shells are none of this shard's business. */
-  private boolean isNews(Line line, Report report) {
-    DeviceLines device = table.device(line.device());
+  private boolean isNews(DeviceLines device, Line line, HeldRecord record) {
     boolean ours =
         device.lines.containsKey(line)
-            || (table.mirror.view().estate().accounts().get(line.user()) != null
-                && numbering.isInReach(device, line));
-    return ours && isFirstCopy(line.device(), line.box(), report);
+            || (isAPrincipals(line) && numbering.isInReach(device, line));
+    return ours && isFirstCopy(record);
+  }
+
+  private boolean isAPrincipals(Line line) {
+    return table.mirror.view().estate().accounts().get(line.user()) != null;
   }
 
   /**
    * A network keeps a record's id mixed with its box's address, and a single device keeps it plain.
    * Each looks for the other form too, since a box may have joined or left a network meanwhile.
    */
-  private boolean isFirstCopy(String name, String box, Report report) {
-    Device device = table.mirror.view().estate().devices().get(name);
-    String address = box.isEmpty() && device != null ? device.prefix().toString() : box;
-    long plain = report.id();
-    long mixed = plain ^ Digest.of(address).high();
+  private boolean isFirstCopy(HeldRecord record) {
+    String name = record.line().device();
+    String box = record.line().box();
+    long plain = record.report().id();
+    long mixed = plain ^ Digest.of(record.address()).high();
     return !records.contains(name, box.isEmpty() ? mixed : plain)
         && records.add(name, box.isEmpty() ? plain : mixed);
   }
 
   /** The boxes of a network have many clocks, so their starts are known only by their ids. */
-  private boolean isRecent(Line line, Report start) {
-    DeviceLines device = table.own(line.device());
+  private boolean isRecent(DeviceLines device, Line line, Report start) {
     long startS = line.box().isEmpty() ? start.times().madeS() : 0;
     StartTimes times = device.starts.in(records.generation());
     boolean recent = !times.mayBeForgotten(startS);
@@ -278,8 +339,8 @@ public final class Shells {
     return recent;
   }
 
-  private void change(Line asked, UnaryOperator<LineState> step) {
-    DeviceLines device = table.own(asked.device());
+  private void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {
+    DeviceLines device = table.own(known.key);
     Line line = counting(device, asked);
     table.put(device, line, step.apply(table.stateOf(device, line)));
   }

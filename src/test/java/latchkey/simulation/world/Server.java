@@ -21,10 +21,12 @@ import latchkey.feed.View;
 import latchkey.link.Identity;
 import latchkey.model.Device;
 import latchkey.model.Prefix;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.server.Arrival;
 import latchkey.server.Asker;
+import latchkey.server.Authorization;
 import latchkey.server.Broker;
 import latchkey.server.device.TacacsPort;
 import latchkey.server.snapshot.MemoryStorage;
@@ -164,7 +166,13 @@ public final class Server extends Node {
               ? atLevel.apply(world.firstLevel())
               : broker.atLevelFor(caller.user(), atLevel);
         },
-        value -> value == null ? Outcome.UNKNOWN_BOX : outcomeOf.apply(value));
+        value ->
+            value == null || isForNoDevice(value) ? Outcome.UNKNOWN_BOX : outcomeOf.apply(value));
+  }
+
+  /** The box lost its record while the request waited. */
+  private static boolean isForNoDevice(Object answer) {
+    return answer.equals(new Authorization.Deny(Refusal.UNKNOWN_SUBJECT));
   }
 
   /** Sends an accounting record, which the real TACACS+ code reads. */
@@ -181,7 +189,7 @@ public final class Server extends Node {
                 ? Outcome.UNKNOWN_BOX
                 : reply.status() == AccountingReply.Status.SUCCESS
                     ? Outcome.DONE
-                    : Outcome.NO_STORE);
+                    : tacacs.at(source) == null ? Outcome.UNKNOWN_BOX : Outcome.NO_STORE);
   }
 
   /** The request waits while the server is paused. It is made even before the ports would open. */

@@ -1,0 +1,100 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import latchkey.model.Device;
+import latchkey.model.Estate;
+import latchkey.model.Lineage;
+import latchkey.model.Place;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a shard about a box under the record that the box has by then. A request may wait for long,
+ * and the shard may know of an edit before this server does. Any thread may call it.
+ */
+final class Naming {
+  /** All that decides where the lines of an address are kept, and how they are named. */
+  private record Owner(Place place, int generation) {}
+
+  private final Core core;
+
+  Naming(Core core) {
+    this.core = core;
+  }
+
+  /**
+   * A request that is refused because the record has changed is made again, if this server learns
+   * of the edit within that time.
+   */
+  <T> CompletableFuture<T> ask(
+      Asker asker, long withinMs, Function<Asker, CompletableFuture<T>> request) {
+    return askUntil(asker, core.loop.monotonicMs() + withinMs, request);
+  }
+
+  /**
+   * For a request that carries no address, so that no shard can refuse it under the wrong record.
+   * It is refused here if the record changes before the answer comes.
+   */
+  <T> CompletableFuture<T> whileUnchanged(Asker asker, Supplier<CompletableFuture<T>> request) {
+    Estate estate = core.view().estate();
+    Owner owner = ownerOf(estate.deviceAt(asker.address()), estate);
+    boolean isNamedSo = owner == null || owner.place().equals(Place.of(asker.device()));
+    return request
+        .get()
+        .thenApply(
+            answer -> {
+              if (!isNamedSo || hasChanged(asker, owner)) {
+                throw new Refused(Refusal.NO_STORE);
+              }
+              return answer;
+            });
+  }
+
+  private <T> CompletableFuture<T> askUntil(
+      Asker asker, long untilMs, Function<Asker, CompletableFuture<T>> request) {
+    Estate estate = core.view().estate();
+    Device record = estate.deviceAt(asker.address());
+    Owner owner = ownerOf(record, estate);
+    return request
+        .apply(record == null ? asker : asker.under(record))
+        .exceptionallyCompose(
+            failure -> {
+              Refused refused = Refused.in(failure);
+              if (refused == null || refused.refusal() != Refusal.NO_STORE) {
+                return failedFuture(failure);
+              }
+              long waitMs = owner == null ? 0 : untilMs - core.loop.monotonicMs();
+              return core.loop
+                  .call(() -> core.progress.await(() -> hasChanged(asker, owner), waitMs))
+                  .thenCompose(
+                      changed -> changed ? again(asker, untilMs, request) : failedFuture(failure));
+            });
+  }
+
+  private <T> CompletableFuture<T> again(
+      Asker asker, long untilMs, Function<Asker, CompletableFuture<T>> request) {
+    return core.view().estate().deviceAt(asker.address()) == null
+        ? failedFuture(new Refused(Refusal.UNKNOWN_SUBJECT))
+        : core.failingAfter(
+            untilMs - core.loop.monotonicMs(), Refusal.NO_STORE, askUntil(asker, untilMs, request));
+  }
+
+  private boolean hasChanged(Asker asker, @Nullable Owner owner) {
+    Estate estate = core.view().estate();
+    return !Objects.equals(owner, ownerOf(estate.deviceAt(asker.address()), estate));
+  }
+
+  private static @Nullable Owner ownerOf(@Nullable Device record, Estate estate) {
+    if (record == null) {
+      return null;
+    }
+    Lineage lineage = estate.lineages().of(record.name());
+    return new Owner(Place.of(record), lineage == null ? 0 : lineage.generation());
+  }
+}

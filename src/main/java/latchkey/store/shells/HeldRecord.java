@@ -1,0 +1,23 @@
+package latchkey.store.shells;
+
+import latchkey.model.Line;
+
+/**
+ * An accounting record about shells that may have yet to be handed over. It is counted after them,
+ * since it may end one, or be a copy of a record that their former shard has counted.
+ *
+ * @param line of a restart, only the device and the box
+ * @param address that of its box
+ * @param generation whose inheritance it waits for
+ */
+record HeldRecord(Kind kind, Line line, String address, Report report, int generation) {
+  enum Kind {
+    START,
+    STOP,
+    RESTART
+  }
+
+  boolean isCopyOf(HeldRecord other) {
+    return report.id() == other.report.id() && address.equals(other.address);
+  }
+}
