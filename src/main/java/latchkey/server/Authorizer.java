@@ -79,8 +79,7 @@ public final class Authorizer {
             asker,
             Core.HOLD_MS,
             named -> ask(named, command).thenApply(answer -> new Decided(named, answer)))
-        .exceptionally(
-            failure -> new Decided(asker, new Authorization.Deny(Refused.reasonOf(failure))))
+        .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
         .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
   }
 
@@ -98,10 +97,14 @@ public final class Authorizer {
         .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
         .thenApply(
             summary ->
-                summary.refusal().isEmpty()
-                        && core.view().estate().deviceAt(asker.address()) == null
+                summary.refusal().isEmpty() && !naming.hasARecord(asker)
                     ? new Authorization.Deny(Refusal.UNKNOWN_SUBJECT)
                     : byLine(summary, line, command));
+  }
+
+  private Authorization denial(Asker asker, Refusal reason) {
+    boolean isGone = reason == Refusal.NO_STORE && !naming.hasARecord(asker);
+    return new Authorization.Deny(isGone ? Refusal.UNKNOWN_SUBJECT : reason);
   }
 
   /** With no lease this server cannot yet say what the level or the user's rights are. */

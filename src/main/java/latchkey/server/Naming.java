@@ -73,16 +73,18 @@ final class Naming {
               return core.loop
                   .call(() -> core.progress.await(() -> hasChanged(asker, owner), waitMs))
                   .thenCompose(
-                      changed -> changed ? again(asker, untilMs, request) : failedFuture(failure));
+                      changed -> {
+                        long leftMs = untilMs - core.loop.monotonicMs();
+                        return changed && leftMs > 0 && hasARecord(asker)
+                            ? core.failingAfter(
+                                leftMs, Refusal.NO_STORE, askUntil(asker, untilMs, request))
+                            : failedFuture(failure);
+                      });
             });
   }
 
-  private <T> CompletableFuture<T> again(
-      Asker asker, long untilMs, Function<Asker, CompletableFuture<T>> request) {
-    return core.view().estate().deviceAt(asker.address()) == null
-        ? failedFuture(new Refused(Refusal.UNKNOWN_SUBJECT))
-        : core.failingAfter(
-            untilMs - core.loop.monotonicMs(), Refusal.NO_STORE, askUntil(asker, untilMs, request));
+  boolean hasARecord(Asker asker) {
+    return core.view().estate().deviceAt(asker.address()) != null;
   }
 
   private boolean hasChanged(Asker asker, @Nullable Owner owner) {

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import latchkey.feed.Delta;
 import latchkey.feed.Page;
 import latchkey.model.Device;
@@ -22,6 +23,7 @@ import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.LoginName;
 import latchkey.model.Mark;
+import latchkey.model.Place;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
@@ -222,6 +224,28 @@ final class Shard {
   }
 
   byte[] snapshot() {
+    return snapshotOf(state);
+  }
+
+  void restart() {
+    state = restored(state, _ -> true);
+    state.advance(nowMs);
+  }
+
+  /** Another state machine, from a snapshot of this one. */
+  static StoreState restored(StoreState state, Predicate<Place> isHome) {
+    var restored = new StoreState(isHome);
+    try {
+      restored.restore(
+          new DataInputStream(new ByteArrayInputStream(snapshotOf(state))),
+          state.snapshotVersion(state.level()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return restored;
+  }
+
+  private static byte[] snapshotOf(StoreState state) {
     try {
       var bytes = new ByteArrayOutputStream();
       state.freeze().writeTo(new DataOutputStream(bytes), state.level());
@@ -229,18 +253,5 @@ final class Shard {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  void restart() {
-    var restored = new StoreState(_ -> true);
-    try {
-      restored.restore(
-          new DataInputStream(new ByteArrayInputStream(snapshot())),
-          state.snapshotVersion(state.level()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    state = restored;
-    state.advance(nowMs);
   }
 }
