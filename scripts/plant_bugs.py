@@ -135,7 +135,9 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "elapsed-time-is-ignored": [
         ("store/shells/ShellCount", "stop.elapsedMs() == Report.UNTIMED", "true")
     ],
-    "start-records-are-ignored": [("store/shells/Shells", "START -> countStart(device, record);", "START -> {}")],
+    "start-records-are-ignored": [
+        ("store/shells/Shells", "START -> countStart(device, record);", "START -> {}")
+    ],
     "copies-of-a-record-count-again": [
         (
             "store/shells/Shells",
