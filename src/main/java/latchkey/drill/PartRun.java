@@ -32,11 +32,8 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
   /** What a part prints when it is prepared and waits to be told the start time. */
   static final String READY = "ready";
 
-  /**
-   * With forty exchanges each, this many keep a thread about half busy, mostly in the kernel. More
-   * threads would sleep and wake more often for the same work.
-   */
-  private static final double SESSIONS_PER_THREAD = 350;
+  /** With forty exchanges each, this many keep a thread half busy on a slow or a full machine. */
+  private static final double SESSIONS_PER_THREAD = 170;
 
   /** Without a start time, it prints {@code ready} once prepared and reads one from its input. */
   public void run(OptionalLong startEpochUs, Path historyFile)

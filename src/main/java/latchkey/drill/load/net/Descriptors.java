@@ -17,7 +17,7 @@ final class Descriptors {
   /** A quarter of the process's descriptors stay free for HTTPS connections and files. */
   private static final Semaphore ALLOWED = new Semaphore(Linux.openFileLimit() / 4 * 3);
 
-  private static final int MOST_SPARE = 256;
+  private static final int MOST_SPARE = 512;
 
   /** An open descriptor, whose events go to the socket that has it now. */
   static final class Descriptor implements Poller.Watcher {
