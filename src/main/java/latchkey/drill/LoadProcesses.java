@@ -17,6 +17,13 @@ import latchkey.linux.Priority;
 /** The parts of a load as child processes, each with its own descriptors, heap and history file. */
 final class LoadProcesses implements AutoCloseable {
 
+  /** Open sessions outlive many collections, and G1 stops every thread while it copies them. */
+  private static final List<String> PAUSELESS =
+      List.of(
+          "-XX:-UseG1GC",
+          "-XX:+UseZGC",
+          "-XX:SoftMaxHeapSize=" + Math.min(768 << 20, Runtime.getRuntime().maxMemory() / 2));
+
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final List<Path> histories = new ArrayList<>();
 
@@ -38,6 +45,7 @@ final class LoadProcesses implements AutoCloseable {
     var command = new ArrayList<>(List.of("setsid"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(PAUSELESS);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(arguments);
     command.addAll(List.of("--part=" + part, "--history=" + histories.getLast()));
