@@ -347,14 +347,14 @@ public final class RaftModel implements ReplicatedLog {
     }
 
     /**
-     * The real log refuses a transfer until the term's first entry is applied, and only falls
-     * silent.
+     * The real log refuses a transfer until the term's first entry is applied, and a later one may
+     * time out. The followers then find their leader silent.
      */
     @Override
     public void resign(long term, String successor) {
       boolean transfers = applier.isLeading();
       follow();
-      if (transfers) {
+      if (transfers && !group.network.scheduler().oneIn(4)) {
         urgeToStand(successor, term);
       }
     }

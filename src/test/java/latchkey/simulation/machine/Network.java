@@ -37,6 +37,7 @@ public final class Network {
   private final long[][] lastOrderedArrivalMs = new long[MAX_MACHINES][MAX_MACHINES];
   private final List<Runnable> heldByIsolation = new ArrayList<>();
   private final RoundTrips roundTrips;
+  private long silentSinceMs;
   private Runnable onChange = () -> {};
 
   public Network(Scheduler scheduler, long wanRoundTripMs) {
@@ -132,7 +133,11 @@ public final class Network {
       return;
     }
     if (from.isIsolatedFrom(to)) {
-      long lostAtMs = scheduler.nowMs() + (scheduler.oneIn(4) ? MAX_BUFFERED_MS : RETRANSMITTED_MS);
+      silentSinceMs = heldByIsolation.isEmpty() ? scheduler.nowMs() : silentSinceMs;
+      long lostAtMs =
+          scheduler.oneIn(4)
+              ? scheduler.nowMs() + MAX_BUFFERED_MS
+              : silentSinceMs + RETRANSMITTED_MS;
       buffer(heldByIsolation, lostAtMs, 0, () -> carry(from, to, delayMs, message));
       return;
     }
