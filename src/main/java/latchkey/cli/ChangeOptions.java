@@ -57,7 +57,7 @@ final class ChangeOptions {
   /** The follow-up cannot change the exit code, and in text the outcome is printed before it. */
   int submit(Submission submission, @Nullable FollowUp followUp) throws IOException {
     String requestId = requireNonNullElse(retryId, Client.newRequestId());
-    try (Connection connection = cluster.connect()) {
+    try (Connection connection = cluster.connect().urgently()) {
       String credential;
       try {
         credential = connection.credential();

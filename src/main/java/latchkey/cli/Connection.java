@@ -30,6 +30,15 @@ final class Connection implements AutoCloseable {
     client = new Client(transport, servers);
   }
 
+  /**
+   * For a change such as a revocation, which must reach even a server that is turning new
+   * connections away.
+   */
+  Connection urgently() {
+    transport.treatAllAsUrgent();
+    return this;
+  }
+
   Client client() {
     return client;
   }

@@ -2,7 +2,10 @@ package latchkey.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.URI;
 import java.net.URLEncoder;
@@ -12,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import latchkey.api.AuditQuery;
@@ -49,7 +53,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Calls the API of any of several servers. It keeps to one, and moves on when that one gives no
- * answer or a 5xx. A call tries each server at most once, so with one server it is one attempt.
+ * answer or a 5xx. A call tries each server once. If it is told to wait, it goes round again after
+ * that wait, for as long as its timeout allows.
  *
  * <p>A future fails with {@link ProblemException} or {@link NoAnswerException}. That of a change
  * completes with its outcome instead, unless the request itself is wrong or not allowed. Safe for
@@ -192,7 +197,7 @@ public final class Client {
             doubt.set(failure);
           }
         };
-    return attempt(request, ChangeReply.class, preferred, servers.size(), noteDoubt)
+    return rounds(request, ChangeReply.class, noteDoubt, timeout.toMillis())
         .exceptionallyCompose(
             thrown -> {
               RuntimeException failure = unwrap(thrown);
@@ -227,7 +232,29 @@ public final class Client {
   }
 
   private <T> CompletableFuture<T> call(Request request, Class<T> reply) {
-    return attempt(request, reply, preferred, servers.size(), _ -> {});
+    return rounds(request, reply, _ -> {}, timeout.toMillis());
+  }
+
+  /**
+   * Each wait is up to half as long again as was asked, so that a crowd does not return at once.
+   */
+  private <T> CompletableFuture<T> rounds(
+      Request request, Class<T> reply, Consumer<RuntimeException> onFailure, long leftMs) {
+    long startNs = System.nanoTime();
+    return attempt(request, reply, preferred, servers.size(), onFailure)
+        .exceptionallyCompose(
+            thrown -> {
+              long askedMs =
+                  unwrap(thrown) instanceof ProblemException told ? 1000L * told.retryAfterS() : 0;
+              long waitMs = askedMs + ThreadLocalRandom.current().nextLong(askedMs / 2 + 1);
+              long thenLeftMs = leftMs - NANOSECONDS.toMillis(System.nanoTime() - startNs) - waitMs;
+              return askedMs == 0 || thenLeftMs <= 0
+                  ? failedFuture(thrown)
+                  : completedFuture(request)
+                      .thenComposeAsync(
+                          same -> rounds(same, reply, onFailure, thenLeftMs),
+                          delayedExecutor(waitMs, MILLISECONDS));
+            });
   }
 
   private <T> CompletableFuture<T> attempt(
@@ -274,7 +301,8 @@ public final class Client {
     throw new ProblemException(
         parse(response, Problem.class)
             .filter(problem -> problem.status() == status)
-            .orElse(new Problem(title, status, "foreign_reply", title, null, null)));
+            .orElse(new Problem(title, status, "foreign_reply", title, null, null)),
+        response.retryAfterS());
   }
 
   private static <T> Optional<T> parse(Response response, Class<T> shape) {

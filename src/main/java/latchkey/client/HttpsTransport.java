@@ -21,15 +21,20 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
+import latchkey.api.Urgency;
 
 /**
  * HTTP/1.1 over TLS, with kept connections. Futures complete on this transport's threads: do not
  * block those.
  */
 public final class HttpsTransport implements Transport, AutoCloseable {
+  /** Urgent requests have connections of their own, so they wait behind no others. */
+  private record Route(URI server, boolean urgent) {}
+
   private final SslContext tls;
   private final EventLoopGroup threads;
-  private final Map<URI, Pool> pools = new ConcurrentHashMap<>();
+  private final Map<Route, Pool> pools = new ConcurrentHashMap<>();
+  private volatile boolean allUrgent;
 
   /** Trusts only servers whose certificate this authority signed for the name that is dialled. */
   public HttpsTransport(Path authorityPem, int threadCount) throws IOException {
@@ -69,7 +74,15 @@ public final class HttpsTransport implements Transport, AutoCloseable {
 
   @Override
   public CompletableFuture<Response> send(URI server, Request request) {
-    return pools.computeIfAbsent(server, _ -> new Pool(server, tls, threads.next())).send(request);
+    var route = new Route(server, allUrgent || Urgency.PATHS.contains(request.path()));
+    return pools
+        .computeIfAbsent(route, _ -> new Pool(server, route.urgent(), tls, threads.next()))
+        .send(request);
+  }
+
+  /** For a caller whose other requests, such as its sign-in, only lead up to a revocation. */
+  public void treatAllAsUrgent() {
+    allUrgent = true;
   }
 
   @Override

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLParameters;
+import latchkey.api.Urgency;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class Pool {
   }
 
   private final URI server;
+  private final boolean urgent;
   private final SslContext tls;
   private final EventLoop loop;
   private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
@@ -50,7 +53,8 @@ final class Pool {
   private int dialling;
   private int open;
 
-  Pool(URI server, SslContext tls, EventLoop loop) {
+  Pool(URI server, boolean urgent, SslContext tls, EventLoop loop) {
+    this.urgent = urgent;
     this.server = server;
     this.tls = tls;
     this.loop = loop;
@@ -127,6 +131,11 @@ final class Pool {
   private void secure(Channel channel, int port, ClientConnection connection) {
     SslHandler handler = tls.newHandler(channel.alloc(), server.getHost(), port);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+    if (urgent) {
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {"http/1.1", Urgency.PROTOCOL});
+      handler.engine().setSSLParameters(parameters);
+    }
     channel
         .pipeline()
         .addFirst(handler, new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES));

@@ -1,5 +1,6 @@
 package latchkey.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.Arena;
@@ -61,6 +62,12 @@ public final class Sockets {
   private static final int MSG_NOSIGNAL = 0x4000;
   private static final int MSG_MORE = 0x8000;
   private static final int SHUT_WR = 1;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+  private static final int TCP_ESTABLISHED = 1;
+
+  /** In {@code struct tcp_info}, whose first byte is the state. */
+  private static final int LAST_DATA_RECEIVED_OFFSET = 52;
 
   private final Linux linux = new Linux();
   private final Arena arena = Arena.ofAuto();
@@ -68,6 +75,8 @@ public final class Sockets {
   private final MemorySegment output = arena.allocate(BUFFER_BYTES);
   private final MemorySegment address = arena.allocate(Addresses.BYTES, Integer.BYTES);
   private final MemorySegment integers = arena.allocate(JAVA_INT, 2);
+  private final MemorySegment tcpInfo =
+      arena.allocate(LAST_DATA_RECEIVED_OFFSET + Integer.BYTES, Integer.BYTES);
   private final ByteBuffer inputBytes = input.asByteBuffer();
   private final ByteBuffer addressBytes = address.asByteBuffer();
 
@@ -144,6 +153,23 @@ public final class Sockets {
     int count = linux.call(Call.RECVFROM, fd, input.address(), BUFFER_BYTES);
     inputBytes.position(0).limit(Math.max(0, count));
     return count;
+  }
+
+  /** How long ago the kernel last got data for a TCP socket, or 0 if it cannot say. */
+  public long quietMs(int fd) {
+    return readTcpInfo(fd) ? tcpInfo.get(JAVA_INT, LAST_DATA_RECEIVED_OFFSET) : 0;
+  }
+
+  /** Whether the peer of a TCP socket has closed its end. */
+  public boolean hasPeerClosed(int fd) {
+    return readTcpInfo(fd) && tcpInfo.get(JAVA_BYTE, 0) != TCP_ESTABLISHED;
+  }
+
+  private boolean readTcpInfo(int fd) {
+    integers.set(JAVA_INT, 0, (int) tcpInfo.byteSize());
+    return linux.call(
+            Call.GETSOCKOPT, fd, IPPROTO_TCP, TCP_INFO, tcpInfo.address(), integers.address())
+        == 0;
   }
 
   /** Valid until the next {@link #receive}. */

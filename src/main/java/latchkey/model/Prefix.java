@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.StringJoiner;
 
 /** An address or a network. IPv4 is held as IPv4-mapped IPv6, so {@code length} is up to 128. */
@@ -52,6 +53,12 @@ public record Prefix(long high, long low, int length) {
   }
 
   /** For one host, its address. */
+  /** Who an address counts as when work is shared out. One IPv6 host may use a whole /64. */
+  public static String senderOf(String address) {
+    String[] groups = address.split(":", 5);
+    return groups.length < 5 ? address : String.join(":", List.of(groups).subList(0, 4));
+  }
+
   public InetAddress firstAddress() {
     return InetAddress.ofLiteral(new Prefix(high, low, MAX_LENGTH).toString());
   }

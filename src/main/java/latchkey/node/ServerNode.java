@@ -4,11 +4,8 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import latchkey.config.Endpoint;
 import latchkey.config.ServerConfig;
@@ -41,9 +38,6 @@ public final class ServerNode {
 
   /** Turned off by the JVM flags for servers with little load. */
   private static final boolean WARMS_UP = !Boolean.getBoolean("latchkey.start_cold");
-
-  /** A few seconds of hashing. Later sign-ins are told to try again. */
-  private static final int WAITING_PASSWORDS = 64;
 
   private final ServerConfig config;
   private final Node node;
@@ -86,6 +80,7 @@ public final class ServerNode {
       warmUp(broker, region);
     }
     node.own(DevicePorts.open(devicePorts(), broker, requests));
+    broker.pressure().startSlowly();
     devicePortsOpen = true;
     node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
@@ -116,13 +111,8 @@ public final class ServerNode {
 
   /** A quarter of the CPUs at most, so that a crowd signing in leaves the rest to devices. */
   private static Executor passwordPool() {
-    int threads = Math.clamp(CPUS / 4, 1, 4);
-    return new ThreadPoolExecutor(
-        threads,
-        threads,
-        0,
-        TimeUnit.SECONDS,
-        new ArrayBlockingQueue<>(WAITING_PASSWORDS),
+    return Executors.newFixedThreadPool(
+        Math.clamp(CPUS / 4, 1, 4),
         Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
   }
 

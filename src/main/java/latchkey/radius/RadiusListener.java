@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import latchkey.linux.Poller;
 import latchkey.linux.PollingThread;
 import latchkey.linux.UdpPort;
+import latchkey.runtime.Backlog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,12 +18,18 @@ public final class RadiusListener implements AutoCloseable {
   /** After this many, the replies that are ready get their turn. */
   private static final int DATAGRAMS_PER_TURN = 64;
 
+  /** The socket holds too little for a datagram to wait longer. */
+  private static final long LONGEST_WAIT_MS = 500;
+
   private static final long IDLE_US = TimeUnit.MINUTES.toMicros(1);
 
   private final Poller poller = new Poller();
+  private final Backlog backlog = new Backlog();
   private final UdpPort socket;
   private final Responder responder;
   private final PollingThread thread;
+  private boolean emptied = true;
+  private long busySinceMs;
 
   private RadiusListener(UdpPort socket, Responder responder) {
     this.socket = socket;
@@ -53,10 +60,24 @@ public final class RadiusListener implements AutoCloseable {
     thread.stop();
   }
 
+  /** How long the port has had datagrams waiting without a break, once that is long. */
+  public long backlogMs() {
+    return backlog.ms(monotonicMs());
+  }
+
+  private static long monotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   private void receiveSome() {
+    long nowMs = monotonicMs();
+    busySinceMs = emptied ? nowMs : busySinceMs;
+    backlog.note(Math.min(nowMs - busySinceMs, LONGEST_WAIT_MS), nowMs);
+    emptied = false;
     for (int i = 0; i < DATAGRAMS_PER_TURN; i++) {
       UdpPort.Envelope envelope = socket.receive();
       if (envelope == null) {
+        emptied = true;
         return;
       }
       try {

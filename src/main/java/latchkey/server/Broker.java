@@ -24,10 +24,10 @@ import latchkey.model.Names;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.runtime.HealthLog;
-import latchkey.runtime.Lag;
 import latchkey.store.Follower;
 import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
+import latchkey.store.Strain;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 
@@ -44,9 +44,6 @@ public final class Broker {
   private static final long UPGRADE_NEWS_MS = 400;
   private static final int MAX_OPENED_SECRETS = 100_000;
 
-  /** A decision passes through the loop several times, and all of them must fit in its hold. */
-  private static final long SWAMPED_LAG_MS = 50;
-
   private final Core core;
   private final LineCache cache;
   private final Executor passwordPool;
@@ -58,8 +55,9 @@ public final class Broker {
   private final Changes changes;
   private final Enrolments enrolments;
   private final Roster roster;
-  private final Lag lag;
+
   private final Arrivals arrivals;
+  private final Intake intake;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
@@ -68,10 +66,11 @@ public final class Broker {
     this.core = core;
     this.cache = cache;
     this.passwordPool = passwordPool;
-    lag = new Lag(core.loop);
+
     arrivals = new Arrivals(core.loop);
     signIns = new SignIns(core, passwordPool);
     mints = new Mints(core);
+    intake = new Intake(core);
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
     changes = new Changes(core);
@@ -83,7 +82,7 @@ public final class Broker {
    * Starts following the witness.
    *
    * @param mirror empty, or what snapshots gave; from now on only the loop changes it
-   * @param passwordPool for hashing passwords; bounded, and rejects when full
+   * @param passwordPool for hashing passwords
    * @param portsOpen until then it reports itself unsure, so that nobody counts on it for devices
    */
   public static Broker start(
@@ -95,7 +94,7 @@ public final class Broker {
       BooleanSupplier portsOpen) {
     var broker =
         new Broker(
-            new Core(around, keyring, audit, mirror),
+            new Core(around, keyring, audit, mirror, portsOpen),
             new LineCache(around.loop(), mirror.touches()),
             passwordPool,
             portsOpen);
@@ -207,9 +206,12 @@ public final class Broker {
         ConfirmationAge.isNever(ageMs) ? core.settings.stalenessCeiling().toMillis() : ageMs);
   }
 
-  /** Whether the loop is so far behind that callers should hold back new requests. */
-  public boolean isSwamped() {
-    return lag.ms() > SWAMPED_LAG_MS;
+  public Intake intake() {
+    return intake;
+  }
+
+  public Pressure pressure() {
+    return core.pressure;
   }
 
   /** 0 or less if this server holds no lease. */
@@ -302,6 +304,7 @@ public final class Broker {
     public void renewed(Renewal renewal, long sentAtMs) {
       arrivals.reached(core.mirror.index());
       core.lease.renew(renewal, sentAtMs);
+      core.pressure.heard(renewal.backlogMs());
       wellness.renewed();
       // Past the ceiling no other server would do better, and a closed port refuses nothing.
       if (core.lease.standing() != Standing.UNSURE) {
@@ -312,6 +315,11 @@ public final class Broker {
     @Override
     public Standing standing() {
       return reportedStanding();
+    }
+
+    @Override
+    public Strain strain() {
+      return new Strain(core.pressure.ownMs(), authorizer.permits());
     }
 
     @Override

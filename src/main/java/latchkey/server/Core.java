@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import latchkey.audit.Health;
 import latchkey.consensus.Surroundings;
@@ -57,7 +58,11 @@ final class Core {
   /** Rechecked whenever the mirror moves. */
   final Gate progress;
 
-  Core(Surroundings around, Keyring keyring, Audit audit, Mirror mirror) {
+  final Turns turns;
+  final Pressure pressure;
+
+  Core(
+      Surroundings around, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
     this.around = around;
     this.loop = around.loop();
     this.settings = around.settings();
@@ -67,6 +72,9 @@ final class Core {
     around.level().follow(mirror::level);
     lease = new Lease(loop, settings);
     progress = new Gate(loop);
+    turns = new Turns(loop);
+    pressure = new Pressure(loop, portsOpen);
+    pressure.watch(turns::backlogMs);
     directory = new DirectoryClient(around);
     around.layout().shards().forEach(shard -> shards.put(shard, new StoreClient(around, shard)));
     witness = requireNonNull(shards.get(around.layout().witnessOf(around.self().region())));
@@ -82,6 +90,8 @@ final class Core {
     mirror = other.mirror;
     lease = other.lease;
     progress = other.progress;
+    turns = other.turns;
+    pressure = other.pressure;
     directory = other.directory;
     shards.putAll(other.shards);
     witness = other.witness;
@@ -181,10 +191,16 @@ final class Core {
                     .thenApply(_ -> value));
   }
 
-  /** A caller is a stranger unless the fields name a sign-in that was not found to be dead. */
+  /**
+   * A caller is a stranger unless the fields name a sign-in that was not found to be dead. Records
+   * of work that was shed are limited in the same way, or they would add to the overload.
+   */
   void auditRefusal(Refusal refusal, String event, String... fields) {
     String[] all = withOutcome(refusal.code(), fields, List.of());
-    if (refusal.httpStatus() == UNAUTHORIZED || valueOf("sign_in", fields).isEmpty()) {
+    if (refusal.httpStatus() == UNAUTHORIZED
+        || refusal == Refusal.OVERLOADED
+        || refusal == Refusal.THROTTLED
+        || valueOf("sign_in", fields).isEmpty()) {
       audit.noteStranger(valueOf("source", fields), event, all);
     } else {
       audit.note(event, all);

@@ -132,7 +132,9 @@ public final class Enrolments {
     }
     Estate estate = core.view().estate();
     return signIns
-        .offLoop(() -> unlessShared(invitation.user(), enrolmentOf(choice, secret), estate))
+        .offLoop(
+            invitation.user(),
+            () -> unlessShared(invitation.user(), enrolmentOf(choice, secret), estate))
         .thenCompose(
             own ->
                 own.map(CompletableFuture::completedFuture)

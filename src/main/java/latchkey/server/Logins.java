@@ -69,7 +69,7 @@ public final class Logins {
           naming.ask(
               asker,
               Core.DEVICE_PATIENCE_MS,
-              named -> core.loop.call(() -> redeem(shard, hash, request, named.line(), sender)));
+              named -> core.turns.call(Turns.Rank.REDEMPTION, () -> redeem(shard, hash, request, named.line(), sender, startMs)));
     }
     return result
         .whenComplete(
@@ -121,8 +121,7 @@ public final class Logins {
   }
 
   private CompletableFuture<Redemption> redeem(
-      StoreClient shard, Digest hash, Digest request, Line line, StoreCommand.Sender sender) {
-    long startMs = core.loop.monotonicMs();
+      StoreClient shard, Digest hash, Digest request, Line line, StoreCommand.Sender sender, long startMs) {
     long lifetimeMs = core.settings.loginLifetime().toMillis();
     // Even with no lease the shard is asked, since a receipt may hold the answer.
     return core.lease
@@ -154,7 +153,7 @@ public final class Logins {
   }
 
   private CompletableFuture<Done> send(Asker asker, StoreCommand.FromServer command) {
-    return core.loop.call(
+ return core.turns.call(Turns.Rank.SHELL_RECORD,
         () ->
             core.homeOf(asker.device())
                 .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS));

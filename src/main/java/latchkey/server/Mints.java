@@ -1,6 +1,7 @@
 package latchkey.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,9 @@ import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Token;
+import latchkey.runtime.Throttle;
 import latchkey.store.Issued;
+import latchkey.store.MintGate;
 import latchkey.store.StoreCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +29,20 @@ public final class Mints {
   private static final long TIMEOUT_MS = 2500;
 
   private final Core core;
+  private final Throttle throttle;
 
   Mints(Core core) {
     this.core = core;
+    throttle = core.pressure.regionalThrottle(MintGate.LIMITS);
   }
 
   public CompletableFuture<MintedToken> mint(String credential, String device, String source) {
     Optional<SignIn> signIn = SignIn.verify(credential, core.keyring);
     String name = Names.fold(device);
     return core.audited(
-        core.loop.call(
-            () -> mint(signIn.orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN)), name)),
+        signIn
+            .map(known -> inTurn(known, name))
+            .orElseGet(() -> failedFuture(new Refused(Refusal.BAD_SIGN_IN))),
         _ -> Stake.GRANT,
         "mint",
         minted -> List.of("token", minted.id()),
@@ -48,7 +54,24 @@ public final class Mints {
         source);
   }
 
-  private CompletableFuture<MintedToken> mint(SignIn signIn, String deviceName) {
+  /** A mint is where new load is chosen, so this is where an overload is turned away (P14). */
+  private CompletableFuture<MintedToken> inTurn(SignIn signIn, String deviceName) {
+    return throttle
+        .enter(signIn.principal())
+        .thenCompose(
+            admitted -> {
+              if (!admitted) {
+                return failedFuture(new Refused(Refusal.OVERLOADED));
+              }
+              long latestMs = core.loop.monotonicMs() + Core.HOLD_MS;
+              return core.turns.call(Turns.Rank.MINT, () -> mint(signIn, deviceName, latestMs));
+            });
+  }
+
+  private CompletableFuture<MintedToken> mint(SignIn signIn, String deviceName, long latestMs) {
+    if (core.loop.monotonicMs() > latestMs) {
+      throw new Refused(Refusal.OVERLOADED);
+    }
     core.requireRoom();
     return core.lease
         .require(Core.HOLD_MS)

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import latchkey.directory.CodeSteps;
 import latchkey.directory.Majority;
@@ -19,12 +18,14 @@ import latchkey.model.JobKey;
 import latchkey.model.Keyring;
 import latchkey.model.Names;
 import latchkey.model.Passwords;
+import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Totp;
+import latchkey.runtime.Throttle;
 
 /** Turns a password and a code, or a job's key, into a sign-in (P3, P4). Any thread may call it. */
 public final class SignIns {
@@ -40,11 +41,16 @@ public final class SignIns {
       "The user, password or code is wrong, the code was used already, or the user is locked."
           + " Check them, and try a new code. Several wrong codes lock a user: wait, or ask an admin.";
 
+  /** A few seconds of hashing may wait. It is the first work to be held back in an overload. */
+  private static final Throttle.Limits HASHING = new Throttle.Limits(4, 256, 2, 5000, 3000);
+
   private final Core core;
+  private final Throttle hashes;
   private final Executor passwordPool;
 
   SignIns(Core core, Executor passwordPool) {
     this.core = core;
+    hashes = core.pressure.throttle(HASHING);
     this.passwordPool = passwordPool;
   }
 
@@ -79,7 +85,7 @@ public final class SignIns {
                       _ ->
                           throttled(
                               Digest.of(source + ' ' + name),
-                              () -> tryCode(name, password, code, requestId)));
+                              () -> tryCode(name, password, code, requestId, source)));
             }),
         "user",
         core.loggable(name),
@@ -223,11 +229,11 @@ public final class SignIns {
   }
 
   private CompletableFuture<SignIn> tryCode(
-      String name, String password, String code, String requestId) {
+      String name, String password, String code, String requestId, String source) {
     Account account = core.view().estate().accounts().get(name);
     Optional<Enrolment> enrolment = account == null ? Optional.empty() : account.enrolment();
     String hash = enrolment.map(Enrolment::passwordHash).orElse(Passwords.DECOY);
-    return offLoop(() -> Passwords.matches(password, hash))
+    return offLoop(Prefix.senderOf(source), () -> Passwords.matches(password, hash))
         .thenCompose(
             right ->
                 core.directory
@@ -246,14 +252,17 @@ public final class SignIns {
         .thenCompose(_ -> failedFuture(new Refused(Refusal.BAD_CREDENTIALS)));
   }
 
-  /** Runs slow hashing on its own bounded pool, and continues on the loop. */
-  <T> CompletableFuture<T> offLoop(Supplier<T> hashing) {
-    try {
-      return CompletableFuture.supplyAsync(hashing, passwordPool)
-          .whenCompleteAsync((_, _) -> {}, core.loop);
-    } catch (RejectedExecutionException full) {
-      return failedFuture(new Refused(Refusal.OVERLOADED));
-    }
+  /** Runs slow hashing on its own pool, in its sender's turn, and continues on the loop. */
+  <T> CompletableFuture<T> offLoop(String sender, Supplier<T> hashing) {
+    return hashes
+        .enter(sender)
+        .thenCompose(
+            admitted ->
+                admitted
+                    ? CompletableFuture.supplyAsync(hashing, passwordPool)
+                        .whenComplete((_, _) -> hashes.leave())
+                    : failedFuture(new Refused(Refusal.OVERLOADED)))
+        .whenCompleteAsync((_, _) -> {}, core.loop);
   }
 
   /** Right and wrong codes take the same path, so that only a commit tells them apart. */

@@ -26,6 +26,8 @@ public final class Follower {
 
     Standing standing();
 
+    Strain strain();
+
     /** Whether there is time to wait for news. If not, the witness answers as soon as it can. */
     boolean isPatient();
 
@@ -64,7 +66,7 @@ public final class Follower {
     }
     long sentAtMs = around.loop().monotonicMs();
     witness
-        .poll(mirror.index(), owner.isPatient(), owner.standing())
+        .poll(mirror.index(), owner.isPatient(), owner.standing(), owner.strain())
         .thenCompose(renewal -> take(renewal).thenApply(_ -> renewal))
         .whenComplete(
             (renewal, failure) -> {

@@ -1,6 +1,7 @@
 package latchkey.store;
 
 import latchkey.feed.Page;
+import latchkey.wire.Since;
 
 /**
  * The witness's reply to a poll. It binds only a follower that has reached {@code markIndex}.
@@ -13,6 +14,7 @@ import latchkey.feed.Page;
  * @param confirmationAgeMs of the region's newest confirmation
  * @param cut whether rounds are finishing without a majority
  * @param timeMs the witness's time when it replied
+ * @param backlogMs how late the region's work is
  */
 public record Renewal(
     long markIndex,
@@ -20,4 +22,5 @@ public record Renewal(
     long leaseMs,
     long confirmationAgeMs,
     boolean cut,
-    long timeMs) {}
+    long timeMs,
+    @Since(3) long backlogMs) {}

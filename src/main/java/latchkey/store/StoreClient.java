@@ -74,9 +74,12 @@ public final class StoreClient {
     return group.call(() -> request, Bequest.class, Lane.BULK, POLL_TIMEOUT_MS);
   }
 
-  CompletableFuture<Renewal> poll(long markIndex, boolean patient, Standing standing) {
+  CompletableFuture<Renewal> poll(
+      long markIndex, boolean patient, Standing standing, Strain strain) {
     return group.call(
-        new StoreRequest.Poll(markIndex, patient, standing), Renewal.class, POLL_TIMEOUT_MS);
+        new StoreRequest.Poll(markIndex, patient, standing, strain),
+        Renewal.class,
+        POLL_TIMEOUT_MS);
   }
 
   CompletableFuture<Page> fetch(String member, Want want) {

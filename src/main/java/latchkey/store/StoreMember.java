@@ -43,9 +43,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private final GroupService<StoreRequest> service;
   private final Gate progress;
   private final Ceiling ceiling;
+  private final MintGate mintGate;
   private @Nullable Witness witness;
   private @Nullable RestoreWatch restoreWatch;
   private long indexSeen;
+  private long heardBacklogMs;
 
   private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
     this.around = around;
@@ -59,6 +61,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     progress = new Gate(around.loop());
     handOvers = new HandOvers(around, shard, replica, state);
     ceiling = new Ceiling(around, shard, replica, state);
+    mintGate =
+        new MintGate(
+            around.loop(),
+            around.self().region(),
+            () -> witness == null ? heardBacklogMs : witness.backlogMs());
   }
 
   /** Starts a member, and returns what answers its links. Call it from any thread. */
@@ -73,7 +80,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     service.compareClocks(
         shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
-      witness = new Witness(around, replica, state, progress);
+      witness = new Witness(around, replica, state, progress, mintGate::backlogMs);
     } else {
       new Follower(
               around, new StoreClient(around, shard.witness()), state.mirror, new WhileLeading())
@@ -120,7 +127,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     }
     return switch (request) {
       case StoreRequest.Decide(long markIndex, StoreCommand.FromServer command) ->
-          decide(markIndex, command);
+          decide(caller, markIndex, command);
       case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
           atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
       case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
@@ -145,12 +152,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return state.mirror.index();
   }
 
-  private CompletableFuture<Object> decide(long markIndex, StoreCommand.FromServer command) {
+  private CompletableFuture<Object> decide(
+      Identity caller, long markIndex, StoreCommand.FromServer command) {
+    mintGate.noteRequest();
     return switch (command) {
       case StoreCommand.Redeem redeem -> redeem(markIndex, redeem);
       case StoreCommand.Mint mint ->
-          ceiling
-              .requireWithin()
+          mintGate
+              .admit(caller, mint)
+              .thenCompose(_ -> ceiling.requireWithin())
               .thenCompose(_ -> atIndex(markIndex, () -> submitOnceInherited(mint)));
       case StoreCommand.Inspect(Line line) ->
           atIndex(markIndex, () -> submitOnceInherited(command))
@@ -240,6 +250,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     public void renewed(Renewal renewal, long sentAtMs) {
       divergence.well();
       ceiling.renewed(renewal, sentAtMs);
+      heardBacklogMs = renewal.backlogMs();
     }
 
     @Override
@@ -251,6 +262,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     @Override
     public Standing standing() {
       return Standing.UNSURE;
+    }
+
+    @Override
+    public Strain strain() {
+      return new Strain(mintGate.backlogMs(), 0);
     }
 
     @Override

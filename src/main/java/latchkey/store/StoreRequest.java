@@ -23,7 +23,8 @@ sealed interface StoreRequest {
    *
    * @param patient whether the witness may hold the poll until it has something new
    */
-  record Poll(long markIndex, boolean patient, Standing standing) implements StoreRequest {}
+  record Poll(long markIndex, boolean patient, Standing standing, @Since(3) Strain strain)
+      implements StoreRequest {}
 
   /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */
   record Fetch(Want want) implements StoreRequest {}

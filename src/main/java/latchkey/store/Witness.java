@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
@@ -32,6 +33,8 @@ final class Witness {
   private final Publisher publisher;
   private final Rounds rounds;
   private final Guesses guesses = new Guesses();
+  private final RegionStrain strain = new RegionStrain();
+  private final LongSupplier ownBacklogMs;
   private final Map<String, Polled> servers = new TreeMap<>();
 
   /** Polls that wait here are looked at only when there is news, not at each entry. */
@@ -41,7 +44,13 @@ final class Witness {
   private long ledReign = -1;
   private long ledSinceMs;
 
-  Witness(Surroundings around, Replica<StoreCommand> replica, StoreState state, Gate progress) {
+  Witness(
+      Surroundings around,
+      Replica<StoreCommand> replica,
+      StoreState state,
+      Gate progress,
+      LongSupplier ownBacklogMs) {
+    this.ownBacklogMs = ownBacklogMs;
     this.loop = around.loop();
     this.ceilingMs = around.settings().stalenessCeiling().toMillis();
     this.replica = replica;
@@ -74,6 +83,7 @@ final class Witness {
       servers.put(
           caller.id(), new Polled(poll.standing(), poll.markIndex(), arrivedAtMs, caller.level()));
     }
+    strain.heard(caller, poll.strain(), arrivedAtMs);
     boolean behind = poll.markIndex() < state.mirror.index();
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
@@ -89,7 +99,12 @@ final class Witness {
                     rounds.leaseEndMs() - arrivedAtMs,
                     confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
                     rounds.isCut(confirmationAgeMs()),
-                    replica.nowMs()));
+                    replica.nowMs(),
+                    backlogMs()));
+  }
+
+  long backlogMs() {
+    return Math.max(ownBacklogMs.getAsLong(), strain.backlogMs(loop.monotonicMs()));
   }
 
   Fetched fetch(Want want) {

@@ -24,5 +24,8 @@ public interface Client {
 
   CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request);
 
+  /** The answer to an authorization whose decision would come too late. */
+  AuthorizationReply outOfTime();
+
   CompletableFuture<AccountingReply> account(AccountingRequest request);
 }

@@ -11,9 +11,6 @@ public interface Clients {
   /** Whether this sender may name the device in a PROXY header. */
   boolean isBalancer(InetAddress sender);
 
-  /** Whether decisions are queueing for CPU time, so that more requests would only fail. */
-  boolean isSwamped();
-
   /** Something was dropped. The text is ours, never the sender's. A sender can cause many calls. */
   void complain(InetAddress sender, String problem);
 }

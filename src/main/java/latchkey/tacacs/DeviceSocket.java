@@ -27,6 +27,7 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   private final Connection connection;
   private final ByteQueue unread = new ByteQueue();
   private final ByteQueue unsent = new ByteQueue();
+  private long waitedMs;
   private boolean inputEnded;
   private boolean closing;
 
@@ -81,6 +82,16 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     return Worker.monotonicMs();
   }
 
+  @Override
+  public long waitedMs() {
+    return waitedMs;
+  }
+
+  @Override
+  public boolean hasPeerClosed() {
+    return worker.sockets.hasPeerClosed(fd);
+  }
+
   /** Takes what the kernel holds, for {@link #decide}. */
   void read() {
     if (closing) {
@@ -89,6 +100,7 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     int count = worker.sockets.receive(fd);
     if (count > 0) {
       unread.add(worker.sockets.received());
+      waitedMs = worker.waitedMs(fd, monotonicMs());
     } else if (count == 0) {
       inputEnded = true;
     } else if (count != -Linux.EAGAIN) {

@@ -1,6 +1,7 @@
 package latchkey.tacacs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,14 @@ final class Exchanges {
 
   static final int MAX_OPEN_PER_TYPE = 4096;
   static final long PROMPT_MS = 120_000;
+
+  /** No device gives up sooner. */
+  static final long LEAST_PATIENCE_MS = 3000;
+
+  /** A decision comes sooner, unless the server is stalled. Silence would let the command run. */
+  private static final long DENY_ANYWAY_MS = 1950;
+
+  private static final long WAY_BACK_MS = 200;
 
   private record Prompt(Dialogue.Asking asking, int nextSequence, byte[] key, long expiresMs) {}
 
@@ -62,6 +71,9 @@ final class Exchanges {
    */
   void open(Packet packet, Client client) throws MalformedPacketException {
     Header header = packet.header();
+    if (header.type() != Header.ACCOUNTING && hasGivenUp()) {
+      return;
+    }
     Opened request = openWithAny(packet, client.keys());
     decide(
         header,
@@ -101,6 +113,24 @@ final class Exchanges {
     throw new MalformedPacketException("wrong key: the lengths in a packet do not add up");
   }
 
+  /** A record is worth keeping even then. */
+  private boolean hasGivenUp() {
+    return transport.waitedMs() >= LEAST_PATIENCE_MS && transport.hasPeerClosed();
+  }
+
+  /** A device that has already waited longer than the least patience has more than that. */
+  private CompletableFuture<AuthorizationReply> inTime(
+      CompletableFuture<AuthorizationReply> decision, Client client) {
+    if (decision.isDone()) {
+      return decision;
+    }
+    long leftMs = LEAST_PATIENCE_MS - WAY_BACK_MS - transport.waitedMs();
+    return decision.completeOnTimeout(
+        client.outOfTime(),
+        leftMs < 0 ? DENY_ANYWAY_MS : Math.min(leftMs, DENY_ANYWAY_MS),
+        MILLISECONDS);
+  }
+
   private boolean isFull(int type) {
     int waiting = type == Header.AUTHENTICATION ? prompts.size() : 0;
     return waiting + deciding[type] >= MAX_OPEN_PER_TYPE;
@@ -119,7 +149,7 @@ final class Exchanges {
           proceed(
               header, request.key(), Dialogue.begin(start, client.sendsPasswordInStart()), client);
       case AuthorizationRequest authorization ->
-          MandatoryArguments.authorize(authorization, client);
+          inTime(MandatoryArguments.authorize(authorization, client), client);
       case AccountingRequest record when record.hasValidFlags() -> client.account(record);
       default -> completedFuture(undecided(header, "The request is not valid."));
     };

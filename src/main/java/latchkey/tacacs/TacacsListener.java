@@ -63,6 +63,12 @@ public final class TacacsListener implements AutoCloseable {
     return port;
   }
 
+  /** How long requests wait in the kernel, as {@link latchkey.runtime.Backlog} measures it. */
+  public long backlogMs() {
+    long nowMs = Worker.monotonicMs();
+    return workers.stream().mapToLong(worker -> worker.backlog.ms(nowMs)).max().orElse(0);
+  }
+
   /** Returns once the port and every connection are closed. */
   @Override
   public void close() {

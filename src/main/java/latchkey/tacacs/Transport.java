@@ -11,4 +11,10 @@ public interface Transport extends Executor {
   void close();
 
   long monotonicMs();
+
+  /** How long the newest bytes waited at this machine before they were read, if that is long. */
+  long waitedMs();
+
+  /** Whether the device has closed its end, which one that still waits for a reply may also do. */
+  boolean hasPeerClosed();
 }

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetAddress;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
 import latchkey.linux.PollingThread;
 import latchkey.linux.Sockets;
+import latchkey.runtime.Backlog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,15 +23,18 @@ final class Worker {
   /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
 
-  private static final int MAX_GIVE_WAY_MS = 250;
+  /** While requests are prompt, one in this time is asked how long it has waited. */
+  private static final long SAMPLE_GAP_MS = 5;
 
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
   final Batch batch = new Batch();
+  final Backlog backlog = new Backlog();
   final Clients clients;
   final Admission admission;
   private final List<Door> doors;
   private final PollingThread thread;
+  private long sampleAtMs;
   private long sweepAtMs = monotonicMs() + SWEEP_MS;
 
   Worker(String name, List<Integer> listening, Clients clients, Admission admission) {
@@ -55,23 +58,22 @@ final class Worker {
     poller.pollDescriptors(MILLISECONDS.toMicros(SWEEP_MS));
     batch.serve();
     poller.runTasks();
-    giveWay();
+
     if (monotonicMs() >= sweepAtMs) {
       sweepAtMs = monotonicMs() + SWEEP_MS;
       sweep();
     }
   }
 
-  /**
-   * A request that waits in the kernel is late, but one that is read and then starved is denied. So
-   * this thread leaves the CPU to those that decide. It goes on after a while regardless, since
-   * silence may let a command run.
-   */
-  private void giveWay() {
-    for (int waitedMs = 0; waitedMs < MAX_GIVE_WAY_MS && clients.isSwamped(); waitedMs++) {
-      LockSupport.parkNanos(MILLISECONDS.toNanos(1));
-      poller.runTasks();
+  /** How long what was just read from this socket had been at this machine, if that is long. */
+  long waitedMs(int fd, long nowMs) {
+    if (nowMs < sampleAtMs) {
+      return 0;
     }
+    long waitedMs = sockets.quietMs(fd);
+    backlog.note(waitedMs, nowMs);
+    sampleAtMs = waitedMs < Backlog.PROMPT_MS ? nowMs + SAMPLE_GAP_MS : nowMs;
+    return waitedMs;
   }
 
   /** The request has mostly come already, and is then answered without ever joining the poll. */

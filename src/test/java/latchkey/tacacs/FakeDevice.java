@@ -29,7 +29,7 @@ final class FakeDevice implements Clients, Client {
   List<byte[]> keys = List.of(KEY);
   boolean passwordInStart;
   boolean removed;
-  volatile boolean swamped;
+
   Supplier<CompletableFuture<AuthorizationReply>> decision = () -> completedFuture(PERMIT);
 
   @Override
@@ -48,8 +48,8 @@ final class FakeDevice implements Clients, Client {
   }
 
   @Override
-  public boolean isSwamped() {
-    return swamped;
+  public AuthorizationReply outOfTime() {
+    return AuthorizationReply.fail("Out of time.");
   }
 
   @Override

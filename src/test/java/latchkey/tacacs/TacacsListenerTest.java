@@ -47,17 +47,6 @@ class TacacsListenerTest {
   }
 
   @Test
-  void anOwnerThatStaysSwampedDelaysRepliesButSilencesNone() throws Exception {
-    device.swamped = true;
-    for (int i = 0; i < 3; i++) {
-      try (Socket socket = connect(ADDRESS)) {
-        socket.getOutputStream().write(opening(SHOW, 1, false));
-        assertThat(lastReply(socket)).isEqualTo(PERMIT);
-      }
-    }
-  }
-
-  @Test
   void anUnknownSenderIsClosedAtOnce() throws Exception {
     try (Socket socket = connect(FakeDevice.STRANGER)) {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);

@@ -12,6 +12,8 @@ final class Wire implements Transport {
   final Connection connection;
   final Queue<byte[]> replies = new ArrayDeque<>();
   boolean closed;
+  long waitedMs;
+  boolean peerClosed;
   private final ByteBuffer unread = ByteBuffer.allocate(2 * Packet.MAX_BYTES);
   private long nowMs;
   private Header lastReply;
@@ -65,6 +67,16 @@ final class Wire implements Transport {
   @Override
   public void close() {
     closed = true;
+  }
+
+  @Override
+  public long waitedMs() {
+    return waitedMs;
+  }
+
+  @Override
+  public boolean hasPeerClosed() {
+    return peerClosed;
   }
 
   @Override

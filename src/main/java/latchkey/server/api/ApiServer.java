@@ -46,7 +46,9 @@ public final class ApiServer implements AutoCloseable {
     var waits = Map.of("/v1/tokens", requests.mint, "/v1/marks", requests.mark);
     endpoints.replaceAll(each -> timed(each, waits.get(each.path())));
     return new ApiServer(
-        changes, new HttpsListener(address, certificate, endpoints, Limits.DEFAULT, metrics));
+        changes,
+        new HttpsListener(
+            address, certificate, endpoints, Limits.DEFAULT, broker.pressure()::throttle, metrics));
   }
 
   private static Endpoint timed(Endpoint endpoint, RequestMetrics.@Nullable Wait wait) {

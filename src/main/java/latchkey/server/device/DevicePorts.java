@@ -55,6 +55,8 @@ public final class DevicePorts implements AutoCloseable {
         ports.bindRadius(
             options.radiusAccounting(), new Responder(clients, Responder.Port.ACCOUNTING));
       }
+      broker.pressure().watch(ports.tacacs::backlogMs);
+      ports.radius.forEach(port -> broker.pressure().watch(port::backlogMs));
       return ports;
     } catch (IOException e) {
       ports.close();

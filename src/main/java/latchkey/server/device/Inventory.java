@@ -107,10 +107,6 @@ abstract sealed class Inventory<D extends KnownDevice> {
     return maker.make(device, host, keys, weakly);
   }
 
-  public boolean isSwamped() {
-    return broker.isSwamped();
-  }
-
   public boolean isBalancer(InetAddress sender) {
     return balancers.test(sender);
   }

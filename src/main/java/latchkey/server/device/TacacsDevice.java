@@ -1,7 +1,6 @@
 package latchkey.server.device;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -31,9 +30,6 @@ import latchkey.tacacs.Client;
 
 /** Answers one device's TACACS+ requests from the broker. */
 final class TacacsDevice extends KnownDevice implements Client {
-  /** The broker answers sooner, unless its loop is stalled. Silence would let the command run. */
-  private static final long DENY_ANYWAY_MS = 1950;
-
   private static final AuthorizationReply PERMITTED = AuthorizationReply.pass(Arguments.NONE);
   private static final AuthenticationReply PASS = new AuthenticationReply(Status.PASS, "");
   private static final AccountingReply KEPT =
@@ -107,6 +103,11 @@ final class TacacsDevice extends KnownDevice implements Client {
   }
 
   @Override
+  public AuthorizationReply outOfTime() {
+    return refusal(Refusal.OVERLOADED);
+  }
+
+  @Override
   public CompletableFuture<AccountingReply> account(AccountingRequest request) {
     Caller caller = request.caller();
     String from = profile.addressInRecord(caller.remoteAddress());
@@ -119,10 +120,7 @@ final class TacacsDevice extends KnownDevice implements Client {
     return decision.isDone()
         ? completedFuture(reply(decision.join(), permit))
         : metrics.authorization.time(
-            () ->
-                decision
-                    .thenApply(authorization -> reply(authorization, permit))
-                    .completeOnTimeout(refusal(Refusal.OVERLOADED), DENY_ANYWAY_MS, MILLISECONDS));
+            () -> decision.thenApply(authorization -> reply(authorization, permit)));
   }
 
   private AuthorizationReply reply(

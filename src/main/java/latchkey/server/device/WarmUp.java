@@ -112,11 +112,6 @@ public final class WarmUp implements Clients {
   }
 
   @Override
-  public boolean isSwamped() {
-    return broker.isSwamped();
-  }
-
-  @Override
   public void complain(InetAddress sender, String problem) {
     LOG.debug("In the warm-up: {}", problem);
   }

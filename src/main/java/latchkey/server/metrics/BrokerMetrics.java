@@ -31,6 +31,15 @@ public final class BrokerMetrics {
         "latchkey_level_supported",
         "The newest feature level that this server supports.",
         () -> Level.NEWEST);
+    Series.gauges(
+        metrics,
+        "latchkey_backlog_seconds",
+        "How long work stands in line. New work is held back from 0.1.",
+        gauge -> {
+          gauge.call(broker.pressure().ownMs() / 1000.0, "server");
+          gauge.call(broker.pressure().regionMs() / 1000.0, "region");
+        },
+        "of");
     registerLease(metrics, broker, region);
   }
 

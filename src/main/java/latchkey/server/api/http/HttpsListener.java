@@ -21,31 +21,28 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import latchkey.link.CertifiedKey;
 import latchkey.link.Transport;
+import latchkey.model.Prefix;
 import latchkey.runtime.Series;
+import latchkey.runtime.Throttle;
 
-/**
- * Serves endpoints over HTTP/1.1 and TLS. The public-key work of handshakes runs on threads of its
- * own, so a crowd that connects does not delay those who are connected.
- */
+/** Serves endpoints over HTTP/1.1 and TLS. */
 public final class HttpsListener implements AutoCloseable {
   private static final int MAX_LINE_BYTES = 2048;
   private static final int MAX_HEADER_BYTES = 8192;
   private static final int SWEEPS_PER_LIMIT = 10;
 
-  private final Set<ServerConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Occupancy<ServerConnection> connections;
   private final Map<EventExecutor, Stalls> stalls = new ConcurrentHashMap<>();
   private final ServerTls tls;
   private final Router router;
   private final Limits limits;
   private final EventLoopGroup threads;
-  private final ExecutorService handshakes;
+  private final Handshakes handshakes;
   private final Channel listening;
 
   public HttpsListener(
@@ -53,19 +50,19 @@ public final class HttpsListener implements AutoCloseable {
       CertifiedKey certificate,
       List<Endpoint> endpoints,
       Limits limits,
+      Function<Throttle.Limits, Throttle> throttles,
       PrometheusRegistry metrics)
       throws IOException {
     this.tls = new ServerTls(certificate);
     this.router = new Router(endpoints, metrics);
     this.limits = limits;
+    connections = new Occupancy<>(limits.connections());
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("api", true), Transport.ioHandlers());
     threads.forEach(this::watchForStalls);
-    // The limit on connections bounds this pool's queue: each has one task at a time.
-    handshakes =
-        Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("api-handshake", true));
+    handshakes = new Handshakes(threadCount, throttles);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
@@ -102,15 +99,26 @@ public final class HttpsListener implements AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    if (connections.size() >= limits.connections()) {
-      channel.close();
-      return;
-    }
+    String sender =
+        Prefix.senderOf(
+            ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress());
     var connection =
         new ServerConnection(
-            channel, router, limits, requireNonNull(stalls.get(channel.eventLoop())));
-    connections.add(connection);
-    channel.closeFuture().addListener(closed -> connections.remove(connection));
+            channel,
+            router,
+            limits,
+            requireNonNull(stalls.get(channel.eventLoop())),
+            () -> handshakes.noteUrgent(sender));
+    ServerConnection surplus = connections.add(sender, connection);
+    if (surplus != null) {
+      surplus.close();
+    }
+    if (!channel.isOpen()) {
+      connections.remove(sender, connection);
+      return;
+    }
+    var shaker = handshakes.new Shaker(channel, sender);
+    channel.closeFuture().addListener(closed -> connections.remove(sender, connection));
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
@@ -118,30 +126,21 @@ public final class HttpsListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new SslHandler(tls.newEngine(), step -> shakeHands(channel, step)),
+            shaker,
+            new SslHandler(tls.newEngine(), shaker),
             connection.firstByteWatch(),
             new HttpServerCodec(decoding),
             connection);
   }
 
-  /** Work for a client that has given up would only make the next one give up too. */
-  private void shakeHands(Channel channel, Runnable step) {
-    handshakes.execute(
-        () -> {
-          if (channel.isActive()) {
-            step.run();
-          }
-        });
-  }
-
   private void dropOverdue() {
     long nowNanos = System.nanoTime();
-    connections.forEach(connection -> connection.closeIfOverdue(nowNanos));
+    connections.all().forEach(connection -> connection.closeIfOverdue(nowNanos));
   }
 
   @Override
   public void close() {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-    handshakes.shutdownNow();
+    handshakes.close();
   }
 }

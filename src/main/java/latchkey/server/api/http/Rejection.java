@@ -2,6 +2,7 @@ package latchkey.server.api.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Map;
 import latchkey.api.Outcome;
 import latchkey.api.Problem;
 import latchkey.api.Problem.Flaw;
@@ -12,6 +13,9 @@ import tools.jackson.core.JsonGenerator;
 
 /** Ends a request with a problem document. */
 public final class Rejection extends RuntimeException {
+  private static final Map<String, Integer> RETRY_AFTER_S =
+      Map.of(Refusal.OVERLOADED.code(), 1, Refusal.THROTTLED.code(), 15);
+
   private final transient Problem problem;
 
   public Rejection(int status, String code, String detail) {
@@ -40,7 +44,10 @@ public final class Rejection extends RuntimeException {
 
   Reply reply() {
     return new Reply(
-        problem.status(), "application/problem+json", StreamedJson.object(this::fields));
+        problem.status(),
+        "application/problem+json",
+        StreamedJson.object(this::fields),
+        RETRY_AFTER_S.getOrDefault(problem.code(), 0));
   }
 
   private void fields(JsonGenerator json) {

@@ -77,7 +77,9 @@ final class Router {
         .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
         .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    if (reply.status() == 401) {
+    if (reply.retryAfterS() > 0) {
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, reply.retryAfterS());
+    } else if (reply.status() == 401) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (reply.status() == 405 && endpoint != null) {
       response.headers().set(HttpHeaderNames.ALLOW, endpoint.method());

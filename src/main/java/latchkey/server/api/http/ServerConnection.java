@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import latchkey.api.Urgency;
 import latchkey.model.Refused;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Router router;
   private final Limits limits;
   private final Stalls stalls;
+  private final Runnable onUrgentPath;
 
   /** The earliest time at which the present request can have reached this machine. */
   private long arrivedNanos;
@@ -59,7 +61,9 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean keepAlive;
   private volatile long deadlineNanos;
 
-  ServerConnection(Channel channel, Router router, Limits limits, Stalls stalls) {
+  ServerConnection(
+      Channel channel, Router router, Limits limits, Stalls stalls, Runnable onUrgentPath) {
+    this.onUrgentPath = onUrgentPath;
     this.channel = channel;
     this.router = router;
     this.limits = limits;
@@ -96,6 +100,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** May be called from any thread. */
+  void close() {
+    channel.close();
+  }
+
+  /** The same. */
   void closeIfOverdue(long nowNanos) {
     if (nowNanos - deadlineNanos > 0) {
       channel.close();
@@ -143,6 +152,9 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
         throw tooLarge(limit);
       }
       admitted = new Admitted(call, endpoint, limit);
+      if (Urgency.PATHS.contains(endpoint.path())) {
+        onUrgentPath.run();
+      }
     } catch (RuntimeException e) {
       keepAlive &= !call.mayExceed(DROP_AND_KEEP_BYTES) && !waitsForConsent;
       turnAway(call, Router.replyTo(e));

@@ -22,8 +22,10 @@ import latchkey.client.HttpsTransport;
 import latchkey.client.NoAnswerException;
 import latchkey.client.Transport.Request;
 import latchkey.link.Authority;
+import latchkey.link.NettyLoop;
 import latchkey.link.Pem;
 import latchkey.runtime.Series;
+import latchkey.runtime.Throttle;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,11 +38,14 @@ class HttpsListenerTest {
 
   @TempDir Path dir;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final NettyLoop loop = new NettyLoop("throttles");
+  private volatile long backlogMs;
   private HttpsListener listener;
 
   @AfterEach
   void stop() {
     listener.close();
+    loop.close();
   }
 
   @Test
@@ -201,6 +206,7 @@ class HttpsListenerTest {
             tls,
             endpoints,
             limits,
+            each -> new Throttle(loop, each, () -> backlogMs),
             metrics);
   }
 

@@ -1,0 +1,88 @@
+package latchkey.runtime;
+
+import java.util.function.LongSupplier;
+
+/**
+ * The rate at which new work may start. It halves while older work is late, and grows while that is
+ * prompt until it limits nothing. For one thread at a time.
+ */
+final class Allowance {
+  /** Work that waits this long shows an overload. */
+  static final long LATE_MS = 100;
+
+  /** A backlog that is shrinking needs no further cut, unless it is this long. */
+  private static final long VERY_LATE_MS = 400;
+
+  private static final long STEP_MS = 100;
+  private static final double GROWTH_PER_STEP = 1.2;
+  private static final double UNLIMITED_PER_S = 1e6;
+  private static final double USUAL_OVER_MS = 4000;
+  private static final double BURST_S = 0.05;
+
+  private final LongSupplier backlogMs;
+  private final double leastPerS;
+  private double perS = UNLIMITED_PER_S;
+  private double usualPerS;
+  private double credit;
+  private long creditedAtMs;
+  private long steppedAtMs;
+  private long lastBacklogMs;
+  private long taken;
+
+  Allowance(LongSupplier backlogMs, double leastPerS, long nowMs) {
+    this.backlogMs = backlogMs;
+    this.leastPerS = leastPerS;
+    creditedAtMs = nowMs;
+    steppedAtMs = nowMs - STEP_MS;
+  }
+
+  /** Whether one more may start now. If so, it is counted. */
+  boolean take(long nowMs) {
+    if (nowMs - steppedAtMs >= STEP_MS) {
+      step(nowMs);
+    }
+    if (isLimiting()) {
+      credit = Math.min(credit + perS * (nowMs - creditedAtMs) / 1000, 1 + perS * BURST_S);
+      creditedAtMs = nowMs;
+      if (credit < 1) {
+        return false;
+      }
+      credit--;
+    }
+    taken++;
+    return true;
+  }
+
+  /** Grows from this rate, unless older work is late. */
+  void startAt(double firstPerS, long nowMs) {
+    perS = firstPerS;
+    steppedAtMs = nowMs;
+    lastBacklogMs = 0;
+    taken = 0;
+  }
+
+  boolean isLimiting() {
+    return perS < UNLIMITED_PER_S;
+  }
+
+  /** As of the last step. */
+  long backlogMs() {
+    return lastBacklogMs;
+  }
+
+  private void step(long nowMs) {
+    long elapsedMs = nowMs - steppedAtMs;
+    double recentPerS = taken * 1000.0 / elapsedMs;
+    usualPerS += (recentPerS - usualPerS) * Math.min(1, elapsedMs / USUAL_OVER_MS);
+    long lateMs = backlogMs.getAsLong();
+    if (lateMs >= VERY_LATE_MS || (lateMs >= LATE_MS && lateMs >= lastBacklogMs)) {
+      perS = Math.max(leastPerS, Math.min(perS, recentPerS) / 2);
+    } else if (lateMs < Backlog.PROMPT_MS) {
+      double growth = Math.pow(GROWTH_PER_STEP, (double) elapsedMs / STEP_MS);
+      perS = Math.min(UNLIMITED_PER_S, Math.max(perS, usualPerS / 2) * growth);
+    }
+    lastBacklogMs = lateMs;
+    steppedAtMs = nowMs;
+    taken = 0;
+  }
+}

@@ -1,0 +1,136 @@
+package latchkey.runtime;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * Lets one kind of new work start as fast as older work leaves room for it, and shares that room
+ * fairly among senders (P14). Any thread may call it.
+ *
+ * <p>A short overload only delays new work. In one that lasts, waiting would gain nothing and tie
+ * up the senders, so they are refused quickly.
+ */
+public final class Throttle {
+  /**
+   * @param atOnce how many may have entered and not left
+   * @param leastPerS this many may start however late older work is
+   * @param patienceMs the longest wait
+   * @param briefMs the longest wait in an overload that has lasted longer than that
+   */
+  public record Limits(int atOnce, int waiting, double leastPerS, long patienceMs, long briefMs) {
+    /** For work that never calls {@link Throttle#leave}. */
+    public static final int ANY_NUMBER = Integer.MAX_VALUE;
+  }
+
+  /** A backlog this long will outlast anybody's patience. */
+  public static final long HOPELESS_MS = 2000;
+
+  private static final long TICK_MS = 10;
+  private static final int FIRST_RATE_TIMES_LEAST = 10;
+  private static final CompletableFuture<Boolean> AT_ONCE = completedFuture(true);
+
+  private final Loop loop;
+  private final Limits limits;
+  private final Allowance allowance;
+  private final FairQueue<CompletableFuture<Boolean>> queue = new FairQueue<>();
+  private int inside;
+  private boolean ticking;
+
+  /** The present shortage, in which the queue has never been empty for as long as the patience. */
+  private long shortSinceMs;
+
+  private long shortAtMs = Long.MIN_VALUE / 2;
+
+  /** {@code backlogMs} says how late the older work is, as a {@link Backlog} does. */
+  public Throttle(Loop loop, Limits limits, LongSupplier backlogMs) {
+    this.loop = loop;
+    this.limits = limits;
+    allowance = new Allowance(backlogMs, limits.leastPerS(), loop.monotonicMs());
+  }
+
+  /** Completes with true when the work may start, or with false if it is refused. */
+  public CompletableFuture<Boolean> enter(String sender) {
+    CompletableFuture<Boolean> turn;
+    CompletableFuture<Boolean> pushedOut = null;
+    synchronized (this) {
+      long nowMs = loop.monotonicMs();
+      if (queue.isEmpty() && start(nowMs)) {
+        if (allowance.isLimiting()) {
+          queue.served(sender, nowMs);
+        }
+        return AT_ONCE;
+      }
+      shortSinceMs = nowMs - shortAtMs > limits.patienceMs() ? nowMs : shortSinceMs;
+      shortAtMs = nowMs;
+      turn = new CompletableFuture<>();
+      queue.add(sender, turn, nowMs);
+      if (queue.size() > limits.waiting()) {
+        pushedOut = queue.dropHeaviest();
+      }
+      tickSoon();
+    }
+    if (pushedOut != null) {
+      pushedOut.complete(false);
+    }
+    return turn;
+  }
+
+  /** Limits the rate from now on, until it has been seen that there is room for more. */
+  public synchronized void startSlowly() {
+    allowance.startAt(FIRST_RATE_TIMES_LEAST * limits.leastPerS(), loop.monotonicMs());
+    shortSinceMs = loop.monotonicMs();
+  }
+
+  /** Work that entered has ended. */
+  public void leave() {
+    synchronized (this) {
+      inside--;
+    }
+    serve();
+  }
+
+  private boolean start(long nowMs) {
+    if (inside == limits.atOnce() || !allowance.take(nowMs)) {
+      return false;
+    }
+    inside += limits.atOnce() == Limits.ANY_NUMBER ? 0 : 1;
+    return true;
+  }
+
+  private void tickSoon() {
+    if (!ticking && !queue.isEmpty()) {
+      ticking = true;
+      loop.schedule(TICK_MS, this::tick);
+    }
+  }
+
+  private void tick() {
+    serve();
+    synchronized (this) {
+      ticking = false;
+      tickSoon();
+    }
+  }
+
+  private void serve() {
+    List<CompletableFuture<Boolean>> started = new ArrayList<>();
+    List<CompletableFuture<Boolean>> refused = new ArrayList<>();
+    synchronized (this) {
+      long nowMs = loop.monotonicMs();
+      while (!queue.isEmpty() && start(nowMs)) {
+        started.add(queue.serveLightest());
+      }
+      boolean lasting =
+          nowMs - shortSinceMs > limits.patienceMs() || allowance.backlogMs() >= HOPELESS_MS;
+      while (queue.hasAnyFromBefore(nowMs - (lasting ? limits.briefMs() : limits.patienceMs()))) {
+        refused.add(queue.dropOldest());
+      }
+    }
+    started.forEach(turn -> turn.complete(true));
+    refused.forEach(turn -> turn.complete(false));
+  }
+}

@@ -1,0 +1,79 @@
+package latchkey.server;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import latchkey.runtime.Loop;
+import latchkey.runtime.Throttle;
+
+/**
+ * How late the work for open shells is, here and in the region. New work is let in by that (P14).
+ * Any thread may call it.
+ */
+public final class Pressure {
+  /** The witness's word counts for no longer, since it may be its last for a while. */
+  private static final long NEWS_LASTS_MS = 1000;
+
+  private record News(long regionMs, long heardAtMs) {}
+
+  private final Loop loop;
+  private final BooleanSupplier portsOpen;
+  private final List<LongSupplier> backlogs = new CopyOnWriteArrayList<>();
+  private final List<Throttle> throttles = new CopyOnWriteArrayList<>();
+  private volatile News news = new News(0, 0);
+
+  Pressure(Loop loop, BooleanSupplier portsOpen) {
+    this.loop = loop;
+    this.portsOpen = portsOpen;
+  }
+
+  /** Adds one of this server's queues, measured as {@link latchkey.runtime.Backlog} does. */
+  public void watch(LongSupplier backlogMs) {
+    backlogs.add(backlogMs);
+  }
+
+  /** The longest standing wait in this server. */
+  public long ownMs() {
+    long longestMs = 0;
+    for (LongSupplier backlog : backlogs) {
+      longestMs = Math.max(longestMs, backlog.getAsLong());
+    }
+    return longestMs;
+  }
+
+  /** The same for the region's busy servers and its shards. */
+  public long regionMs() {
+    News last = news;
+    return loop.monotonicMs() - last.heardAtMs() < NEWS_LASTS_MS ? last.regionMs() : 0;
+  }
+
+  /** For work that costs only this server's CPU. */
+  public Throttle throttle(Throttle.Limits limits) {
+    return added(new Throttle(loop, limits, this::ownOrStartingMs));
+  }
+
+  /** For work that brings more work to the whole region. */
+  Throttle regionalThrottle(Throttle.Limits limits) {
+    return added(new Throttle(loop, limits, () -> Math.max(ownOrStartingMs(), regionMs())));
+  }
+
+  /** For when the device ports open: commands get a new server's first CPU. */
+  public void startSlowly() {
+    throttles.forEach(Throttle::startSlowly);
+  }
+
+  void heard(long regionMs) {
+    news = new News(regionMs, loop.monotonicMs());
+  }
+
+  private Throttle added(Throttle throttle) {
+    throttles.add(throttle);
+    return throttle;
+  }
+
+  /** A server that is starting has no CPU to spare. */
+  private long ownOrStartingMs() {
+    return portsOpen.getAsBoolean() ? ownMs() : Throttle.HOPELESS_MS;
+  }
+}
