@@ -64,7 +64,8 @@ public final class MemberNode {
         new MemberOptions(
             node.config.cluster(), members, config.dataDir(), Timing.REGION, overrideReason),
         new MemoryRecord(config.runDir(), node.config.cluster(), node.id()),
-        log -> StoreMember.start(node.around, config.shard(), log));
+        log ->
+            StoreMember.start(node.around, config.shard(), log, Runtime.getRuntime().maxMemory()));
   }
 
   private static void run(

@@ -31,7 +31,7 @@ final class FairQueue<T> {
       new TreeSet<>(
           Comparator.<Place<T>>comparingInt(Place::weight).thenComparingLong(Place::number));
   private long lastNumber;
-  private long halvedAtMs;
+  private long halvedAtMs = Long.MIN_VALUE / 2;
 
   void add(String name, T item, long nowMs) {
     Sender sender = sender(name, nowMs);

@@ -63,15 +63,13 @@ public final class Mints {
               if (!admitted) {
                 return failedFuture(new Refused(Refusal.OVERLOADED));
               }
-              long latestMs = core.loop.monotonicMs() + Core.HOLD_MS;
+              long latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
               return core.turns.call(Turns.Rank.MINT, () -> mint(signIn, deviceName, latestMs));
             });
   }
 
   private CompletableFuture<MintedToken> mint(SignIn signIn, String deviceName, long latestMs) {
-    if (core.loop.monotonicMs() > latestMs) {
-      throw new Refused(Refusal.OVERLOADED);
-    }
+
     core.requireRoom();
     return core.lease
         .require(Core.HOLD_MS)
@@ -85,8 +83,9 @@ public final class Mints {
                 throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);
               }
               var attempts = new Attempts(signIn, device);
+              long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());
               return core.homeOf(device)
-                  .decide(view.index(), attempts::next, Issued.class, TIMEOUT_MS)
+                  .decide(view.index(), attempts::next, Issued.class, leftMs)
                   .thenApply(attempts::last);
             });
   }

@@ -1,7 +1,9 @@
 package latchkey.store;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import latchkey.link.Identity;
@@ -10,6 +12,7 @@ import latchkey.model.Refused;
 import latchkey.runtime.Backlog;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Throttle;
+import latchkey.store.shells.Holdings;
 
 /** What a shard's leader holds back before a mint reaches its log (P14). Call it on the loop. */
 public final class MintGate {
@@ -19,13 +22,27 @@ public final class MintGate {
 
   private static final long PROBE_GAP_MS = 20;
 
+  /** A token, a receipt or a login takes up to 450 bytes, and a quarter of the heap is spared. */
+  private static final long HEAP_BYTES_EACH = 600;
+
+  /**
+   * A principal may hold a third of what is still free. So one alone gets a quarter of the room,
+   * the next a little less, and some is always left for those that hold little.
+   */
+  private static final int SHARE_OF_FREE_ONE_IN = 3;
+
   private final Loop loop;
+  private final StoreState state;
+  private final long room;
   private final String region;
   private final Throttle fromOtherRegions;
   private final Backlog backlog = new Backlog();
-  private long nextProbeMs;
+  private long nextProbeMs = Long.MIN_VALUE;
 
-  MintGate(Loop loop, String region, LongSupplier regionBacklogMs) {
+  MintGate(
+      Loop loop, String region, StoreState state, long heapBytes, LongSupplier regionBacklogMs) {
+    this.state = state;
+    room = heapBytes / HEAP_BYTES_EACH;
     this.loop = loop;
     this.region = region;
     fromOtherRegions = new Throttle(loop, LIMITS, regionBacklogMs);
@@ -33,9 +50,17 @@ public final class MintGate {
 
   /** A region's own servers hear how late it is, and have already held back their mints. */
   CompletableFuture<?> admit(Identity caller, StoreCommand.Mint mint) {
+    String principal = mint.signIn().principal();
+    if (!hasRoom(principal, List.of(state.tokens.unspentHeld), Tokens.MAX_UNSPENT)
+        || !hasRoom(principal, state.holdings(), room)) {
+      return failedFuture(
+          new Refused(
+              Refusal.THROTTLED,
+              "You hold too many unused tokens or open logins on these devices. Use or end some, or ask an admin."));
+    }
     return caller.region().equals(region)
         ? completedFuture(true)
-        : fromOtherRegions.enter(mint.signIn().principal()).thenAccept(MintGate::requireAdmitted);
+        : fromOtherRegions.enter(principal).thenAccept(MintGate::requireAdmitted);
   }
 
   /** Call it for each request. Now and then it times one round of the loop. */
@@ -56,6 +81,16 @@ public final class MintGate {
   /** Of this member's loop. */
   long backlogMs() {
     return backlog.ms(loop.monotonicMs());
+  }
+
+  private static boolean hasRoom(String principal, List<Holdings> kinds, long room) {
+    long own = 0;
+    long free = room;
+    for (Holdings kind : kinds) {
+      own += kind.of(principal);
+      free -= kind.total();
+    }
+    return own * SHARE_OF_FREE_ONE_IN < free;
   }
 
   private static void requireAdmitted(boolean admitted) {

@@ -21,9 +21,9 @@ final class RegionStrain {
   private static final class Process {
     boolean server;
     long backlogMs;
-    long heardAtMs;
+    long heardAtMs = Long.MIN_VALUE / 2;
     long permits;
-    long countedAtMs;
+    long countedAtMs = Long.MIN_VALUE / 2;
     long permitsPerS;
   }
 

@@ -49,7 +49,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private long indexSeen;
   private long heardBacklogMs;
 
-  private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
+  private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
     this.around = around;
     this.shard = shard;
     state = new StoreState(place -> around.layout().homeOf(place).equals(shard));
@@ -65,12 +65,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         new MintGate(
             around.loop(),
             around.self().region(),
+            state,
+            heapBytes,
             () -> witness == null ? heardBacklogMs : witness.backlogMs());
   }
 
   /** Starts a member, and returns what answers its links. Call it from any thread. */
-  public static Service start(Surroundings around, Layout.Shard shard, ReplicatedLog log) {
-    var member = new StoreMember(around, shard, log);
+  public static Service start(
+      Surroundings around, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
+    var member = new StoreMember(around, shard, log, heapBytes);
     around.loop().execute(member::join);
     return member.service;
   }

@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
@@ -10,6 +11,7 @@ import latchkey.feed.Page;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.Place;
+import latchkey.store.shells.Holdings;
 import latchkey.store.shells.Inheritance;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -33,6 +35,13 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** {@code isHome} says which devices this shard keeps. */
   StoreState(Predicate<Place> isHome) {
     this.isHome = isHome;
+  }
+
+  /** Each counts things of about one login's size. The first feature level counts no lines. */
+  List<Holdings> holdings() {
+    return lines instanceof CountedLines counted
+        ? List.of(tokens.unspentHeld, tokens.receiptsHeld, counted.shells.weights())
+        : List.of(tokens.unspentHeld, tokens.receiptsHeld);
   }
 
   Lines lines() {

@@ -16,7 +16,9 @@ import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
+import latchkey.model.Subject;
 import latchkey.store.StoreCommand.Sender;
+import latchkey.store.shells.Holdings;
 import latchkey.store.shells.LineState;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
@@ -81,7 +83,7 @@ final class Tokens {
   /** The promised minute, and time for the first answer to reach the device. */
   private static final long RECEIPT_LIFETIME_MS = 65_000;
 
-  private static final int MAX_UNSPENT = 1_000_000;
+  static final int MAX_UNSPENT = 1_000_000;
 
   /** The next wrong use spends the token, so that its refusals can all be remembered. */
   private static final int MAX_MISUSES = 32;
@@ -89,6 +91,8 @@ final class Tokens {
   private static final Codec<Unspent> UNSPENT = Codec.of(Unspent.class);
   private static final Codec<Receipt> RECEIPTS = Codec.of(Receipt.class);
 
+  final Holdings unspentHeld = new Holdings();
+  final Holdings receiptsHeld = new Holdings();
   private final Mirror mirror;
   private final Supplier<Lines> lines;
   private final SequencedMap<Digest, Unspent> unspent = new LinkedHashMap<>();
@@ -111,7 +115,7 @@ final class Tokens {
     long name = lines.get().freeNumber(mint.signIn().principal(), mint.device());
     var token =
         new Unspent(mint.hash(), minted, ++lastNumber, nowMs + mint.lifetimeMs(), name, List.of());
-    unspent.put(mint.hash(), token);
+    keep(token);
     return new Issued(token.expiresAtMs(), name);
   }
 
@@ -156,14 +160,34 @@ final class Tokens {
   }
 
   void expire(long nowMs, int budget) {
-    Oldest.drop(unspent, token -> token.expiresAtMs() <= nowMs, budget, _ -> {});
+    Oldest.drop(unspent, token -> token.expiresAtMs() <= nowMs, budget, token -> count(token, -1));
     Oldest.drop(
-        receipts, receipt -> receipt.decidedAtMs() + RECEIPT_LIFETIME_MS <= nowMs, budget, _ -> {});
+        receipts,
+        receipt -> receipt.decidedAtMs() + RECEIPT_LIFETIME_MS <= nowMs,
+        budget,
+        receipt -> count(receipt, -1));
   }
 
   /** For when spends may have been forgotten. */
   void dropUnspent() {
     unspent.clear();
+    unspentHeld.clear();
+  }
+
+  private void keep(Unspent token) {
+    count(token, unspent.put(token.hash(), token) == null ? 1 : 0);
+  }
+
+  private void keep(Receipt receipt) {
+    count(receipt, receipts.put(receipt.hash(), receipt) == null ? 1 : 0);
+  }
+
+  private void count(Unspent token, int change) {
+    unspentHeld.add(token.minted().signIn().principal(), change);
+  }
+
+  private void count(Receipt receipt, int change) {
+    receiptsHeld.add(Subject.parse(Subject.Kind.TOKEN, receipt.tokenId()).principal(), change);
   }
 
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
@@ -213,7 +237,8 @@ final class Tokens {
             refusal == Refusal.BARRED ? lines.get().freeNumber(line.user(), line.device()) : 0,
             refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES);
     unspent.remove(token.hash());
-    receipts.put(token.hash(), receipt);
+    count(token, -1);
+    keep(receipt);
     return receipt;
   }
 
@@ -257,10 +282,11 @@ final class Tokens {
   }
 
   void restore(DataInputStream in) throws IOException {
-    unspent.clear();
+    dropUnspent();
     receipts.clear();
+    receiptsHeld.clear();
     lastNumber = in.readLong();
-    UNSPENT.readAll(in).forEach(token -> unspent.put(token.hash(), token));
-    RECEIPTS.readAll(in).forEach(receipt -> receipts.put(receipt.hash(), receipt));
+    UNSPENT.readAll(in).forEach(this::keep);
+    RECEIPTS.readAll(in).forEach(this::keep);
   }
 }

@@ -23,7 +23,7 @@ final class Worker {
   /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
 
-  /** While requests are prompt, one in this time is asked how long it has waited. */
+  /** While requests are prompt, one turn in this time asks how long they have waited. */
   private static final long SAMPLE_GAP_MS = 5;
 
   final Poller poller = new Poller();
@@ -34,7 +34,11 @@ final class Worker {
   final Admission admission;
   private final List<Door> doors;
   private final PollingThread thread;
-  private long sampleAtMs;
+  private long sampleAtMs = monotonicMs();
+
+  /** Of this turn, or -1. Held connections are served promptly even while new ones queue. */
+  private long longestWaitMs = -1;
+
   private long sweepAtMs = monotonicMs() + SWEEP_MS;
 
   Worker(String name, List<Integer> listening, Clients clients, Admission admission) {
@@ -57,6 +61,12 @@ final class Worker {
   private void turn() {
     poller.pollDescriptors(MILLISECONDS.toMicros(SWEEP_MS));
     batch.serve();
+    if (longestWaitMs >= 0) {
+      long nowMs = monotonicMs();
+      backlog.note(longestWaitMs, nowMs);
+      sampleAtMs = longestWaitMs < Backlog.PROMPT_MS ? nowMs + SAMPLE_GAP_MS : nowMs;
+      longestWaitMs = -1;
+    }
     poller.runTasks();
 
     if (monotonicMs() >= sweepAtMs) {
@@ -71,8 +81,7 @@ final class Worker {
       return 0;
     }
     long waitedMs = sockets.quietMs(fd);
-    backlog.note(waitedMs, nowMs);
-    sampleAtMs = waitedMs < Backlog.PROMPT_MS ? nowMs + SAMPLE_GAP_MS : nowMs;
+    longestWaitMs = Math.max(longestWaitMs, waitedMs);
     return waitedMs;
   }
 

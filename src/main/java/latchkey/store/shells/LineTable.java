@@ -36,6 +36,7 @@ final class LineTable {
 
   final Mirror mirror;
   final Namesakes namesakes = new Namesakes(this);
+  final Holdings weights = new Holdings();
 
   /** Every line, and every coarse record, has met the marks up to these indexes. */
   long linesCheckedAt;
@@ -47,7 +48,6 @@ final class LineTable {
   private final NavigableMap<Long, DeviceLines> devicesInOrder = new TreeMap<>();
   private final Map<CoarseRecord, CoarseRecord> sharedRecords = new HashMap<>();
   private long lastNumber;
-  private long weight;
 
   LineTable(Mirror mirror) {
     this.mirror = mirror;
@@ -59,7 +59,7 @@ final class LineTable {
 
   /** The sum of the lines' weights. */
   long weight() {
-    return weight;
+    return weights.total();
   }
 
   boolean has(Feature feature) {
@@ -152,7 +152,7 @@ final class LineTable {
     if (!device.freeNumbers.isEmpty() && state.isBarred() != stateOf(device, line).isBarred()) {
       device.freeNumbers.remove(line.user());
     }
-    weight -= old == null ? 0 : old.state().weight();
+    weights.add(line.user(), old == null ? 0 : -old.state().weight());
     if (!state.isEmpty()) {
       insert(
           device,
@@ -242,6 +242,6 @@ final class LineTable {
   private void insert(DeviceLines device, TrackedLine line) {
     device.lines.put(line.line(), line);
     lines.put(line.number(), line);
-    weight += line.state().weight();
+    weights.add(line.line().user(), line.state().weight());
   }
 }

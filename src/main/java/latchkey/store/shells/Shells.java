@@ -40,6 +40,11 @@ public final class Shells {
     return new Inheritance(table, numbering, records, this::countHeld);
   }
 
+  /** As {@link LineState#weight} counts them. */
+  public Holdings weights() {
+    return table.weights;
+  }
+
   public ShellListing listing() {
     return new ShellListing(table, numbering);
   }

@@ -39,6 +39,7 @@ public final class Member extends Node {
   private DirectoryClient probe;
   private long earlierMarkIndex;
   private boolean forgetful;
+  private long heapBytes = 1L << 30;
 
   Member(World world, String id, Region region, Group group, Layout.Shard shard) {
     super(world, id, shard == null ? Identity.Kind.DIRECTORY : Identity.Kind.STORE, region);
@@ -54,7 +55,7 @@ public final class Member extends Node {
     var service =
         shard == null
             ? DirectoryMember.start(around, log, Population.ADMIN, world.firstLevel())
-            : StoreMember.start(around, shard, log);
+            : StoreMember.start(around, shard, log, heapBytes);
     process().serve(service);
     Link direct = (_, _, request, _) -> service.handle(around.self(), request);
     probe =
@@ -85,6 +86,11 @@ public final class Member extends Node {
   /** A directory member's promise record, as another run of it would see it. */
   public PromiseRecord anotherRunsRecord() {
     return new PromiseInWitness(around());
+  }
+
+  /** From its next start. */
+  public void setHeapBytes(long bytes) {
+    heapBytes = bytes;
   }
 
   public long snapshotIndex() {

@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.Saved;
@@ -28,6 +29,7 @@ import latchkey.server.Arrival;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
 import latchkey.server.Broker;
+import latchkey.server.SignIns.SignedIn;
 import latchkey.server.device.TacacsPort;
 import latchkey.server.snapshot.MemoryStorage;
 import latchkey.server.snapshot.Seal;
@@ -100,6 +102,22 @@ public final class Server extends Node {
 
   public Broker.Status status() {
     return broker.status();
+  }
+
+  /** Has one of its queues seem this late, until it restarts. */
+  public void seemLate(LongSupplier backlogMs) {
+    broker.pressure().watch(backlogMs);
+  }
+
+  /** Gives "ok" or the refusal's code. For any other request, being shed fails the run. */
+  public Attempt<String> mintOrShed(SignedIn by, Device device) {
+    return ask(
+        broker ->
+            broker
+                .mints()
+                .mint(by.credential(), device.name(), "test")
+                .handle((_, failure) -> failure == null ? "ok" : Refused.reasonOf(failure).code()),
+        _ -> Outcome.DONE);
   }
 
   public View view() {

@@ -1,0 +1,90 @@
+package latchkey.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ThrottleTest {
+  private static final Throttle.Limits BY_RATE =
+      new Throttle.Limits(Throttle.Limits.ANY_NUMBER, 10_000, 20, 1000, 50);
+
+  private final StillLoop loop = new StillLoop(0);
+  private long backlogMs;
+
+  ThrottleTest() {
+    loop.schedule(0, () -> {});
+  }
+
+  @Test
+  void aShortOverloadDelaysWorkAndRefusesNone() {
+    var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
+    offer(throttle, 5000);
+
+    backlogMs = 500;
+    var during = offer(throttle, 300);
+    assertThat(during).anyMatch(turn -> !turn.isDone());
+    backlogMs = 0;
+    offer(throttle, 2000);
+
+    assertThat(during).allMatch(turn -> turn.getNow(false));
+  }
+
+  @Test
+  void aLastingOneIsRefusedQuicklyButForTheLeastRate() {
+    var throttle = new Throttle(loop, BY_RATE, () -> 500);
+    offer(throttle, 3000);
+
+    var later = offer(throttle, 1000);
+    offer(throttle, 70);
+
+    assertThat(later).allMatch(CompletableFuture::isDone);
+    assertThat(admitted(later)).isBetween(18L, 22L);
+  }
+
+  @Test
+  void aSlowStartOpensOnlyWhileOlderWorkIsPrompt() {
+    var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
+    throttle.startSlowly();
+
+    backlogMs = 50;
+    assertThat(admitted(offer(throttle, 2000))).isBetween(380L, 420L);
+    backlogMs = 0;
+    offer(throttle, 2000);
+    assertThat(admitted(offer(throttle, 1000))).isEqualTo(1000);
+  }
+
+  @Test
+  void aFullQueueMakesRoomAtTheCostOfItsHeaviestSender() {
+    var throttle = new Throttle(loop, new Throttle.Limits(1, 10, 0, 1000, 1000), () -> 0);
+    var crowd = Stream.generate(() -> throttle.enter("crowd")).limit(11).toList();
+
+    var other = throttle.enter("other");
+    throttle.leave();
+    throttle.leave();
+
+    assertThat(crowd.getLast()).isCompletedWithValue(false);
+    assertThat(other).isCompletedWithValue(true);
+    assertThat(admitted(crowd)).isEqualTo(2);
+  }
+
+  /** One each millisecond. */
+  private List<CompletableFuture<Boolean>> offer(Throttle throttle, int forMs) {
+    var turns = new ArrayList<CompletableFuture<Boolean>>();
+    for (int ms = 0; ms < forMs; ms++) {
+      turns.add(throttle.enter("sender"));
+      loop.skip(1);
+      if (ms % 10 == 0) {
+        loop.runNewestTimer();
+      }
+    }
+    return turns;
+  }
+
+  private static long admitted(List<CompletableFuture<Boolean>> turns) {
+    return turns.stream().filter(turn -> turn.getNow(false)).count();
+  }
+}
