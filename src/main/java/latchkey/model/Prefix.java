@@ -52,13 +52,13 @@ public record Prefix(long high, long low, int length) {
     }
   }
 
-  /** For one host, its address. */
   /** Who an address counts as when work is shared out. One IPv6 host may use a whole /64. */
   public static String senderOf(String address) {
     String[] groups = address.split(":", 5);
     return groups.length < 5 ? address : String.join(":", List.of(groups).subList(0, 4));
   }
 
+  /** For one host, its address. */
   public InetAddress firstAddress() {
     return InetAddress.ofLiteral(new Prefix(high, low, MAX_LENGTH).toString());
   }

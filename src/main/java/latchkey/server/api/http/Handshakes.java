@@ -104,9 +104,9 @@ final class Handshakes implements AutoCloseable {
         threads.execute(() -> runUnlessGone(step));
       } else if (hinted || wasUrgent(sender)) {
         String as = hinted ? Urgency.PROTOCOL + sender : sender;
-        runIn(reserved, as, step, () -> runIn(ordinary, sender, step, channel::close));
+        runIn(reserved, as, step, () -> runIn(ordinary, sender, step, this::turnAway));
       } else {
-        runIn(ordinary, sender, step, channel::close);
+        runIn(ordinary, sender, step, this::turnAway);
       }
     }
 
@@ -129,6 +129,14 @@ final class Handshakes implements AutoCloseable {
                   otherwise.run();
                 }
               });
+    }
+
+    /** Past the TLS handler, which would wait for its step so as to say goodbye. */
+    private void turnAway() {
+      ChannelHandlerContext first = channel.pipeline().firstContext();
+      if (first != null) {
+        first.close();
+      }
     }
 
     /** Work for a client that has given up would only make the next one give up too. */
