@@ -3,8 +3,8 @@ package latchkey.server;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.List;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,8 +34,7 @@ final class Turns {
   private static final int MAX_WAITING_PER_RANK = 100_000;
 
   private final Loop loop;
-  private final List<Queue<Waiting>> queues =
-      Arrays.stream(Rank.values()).<Queue<Waiting>>map(_ -> new ArrayDeque<>()).toList();
+  private final Map<Rank, Queue<Waiting>> queues = new EnumMap<>(Rank.class);
   private final Backlog backlog = new Backlog();
   private boolean due;
 
@@ -59,7 +58,7 @@ final class Turns {
   private void add(Rank rank, Runnable work) {
     var waiting = new Waiting(work, loop.monotonicMs());
     synchronized (this) {
-      Queue<Waiting> queue = queues.get(rank.ordinal());
+      Queue<Waiting> queue = queues.computeIfAbsent(rank, _ -> new ArrayDeque<>());
       if (queue.size() >= MAX_WAITING_PER_RANK) {
         throw new Refused(Refusal.OVERLOADED);
       }
@@ -88,7 +87,7 @@ final class Turns {
 
   private synchronized long longestWaitMs(long nowMs) {
     long longestMs = 0;
-    for (Queue<Waiting> queue : queues) {
+    for (Queue<Waiting> queue : queues.values()) {
       longestMs =
           queue.isEmpty() ? longestMs : Math.max(longestMs, nowMs - queue.element().cameAtMs());
     }
@@ -96,7 +95,7 @@ final class Turns {
   }
 
   private synchronized @Nullable Waiting next() {
-    for (Queue<Waiting> queue : queues) {
+    for (Queue<Waiting> queue : queues.values()) {
       if (!queue.isEmpty()) {
         return queue.remove();
       }
