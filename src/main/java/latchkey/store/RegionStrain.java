@@ -18,7 +18,7 @@ final class RegionStrain {
   private static final long RATE_OVER_MS = 200;
   private static final int FAIR_PART_ONE_IN = 4;
 
-  private static final class Process {
+  private static final class Reporter {
     boolean server;
     long backlogMs;
     long heardAtMs = Long.MIN_VALUE / 2;
@@ -27,20 +27,20 @@ final class RegionStrain {
     long permitsPerS;
   }
 
-  private final Map<String, Process> processes = new HashMap<>();
+  private final Map<String, Reporter> reporters = new HashMap<>();
   private long lateAtMs = Long.MIN_VALUE / 2;
 
   void heard(Identity caller, Strain strain, long nowMs) {
-    Process process = processes.computeIfAbsent(caller.id(), _ -> new Process());
-    process.server = caller.kind() == Identity.Kind.SERVER;
-    process.backlogMs = strain.backlogMs();
-    if (nowMs - process.countedAtMs >= RATE_OVER_MS) {
-      long more = nowMs - process.heardAtMs > MEMORY_MS ? 0 : strain.permits() - process.permits;
-      process.permitsPerS = Math.max(0, more) * 1000 / (nowMs - process.countedAtMs);
-      process.permits = strain.permits();
-      process.countedAtMs = nowMs;
+    Reporter reporter = reporters.computeIfAbsent(caller.id(), _ -> new Reporter());
+    reporter.server = caller.kind() == Identity.Kind.SERVER;
+    reporter.backlogMs = strain.backlogMs();
+    if (nowMs - reporter.countedAtMs >= RATE_OVER_MS) {
+      long more = nowMs - reporter.heardAtMs > MEMORY_MS ? 0 : strain.permits() - reporter.permits;
+      reporter.permitsPerS = Math.max(0, more) * 1000 / (nowMs - reporter.countedAtMs);
+      reporter.permits = strain.permits();
+      reporter.countedAtMs = nowMs;
     }
-    process.heardAtMs = nowMs;
+    reporter.heardAtMs = nowMs;
     lateAtMs = strain.backlogMs() > 0 ? nowMs : lateAtMs;
   }
 
@@ -48,17 +48,17 @@ final class RegionStrain {
     if (nowMs - lateAtMs > MEMORY_MS) {
       return 0;
     }
-    List<Process> latestFirst =
-        processes.values().stream()
-            .filter(process -> nowMs - process.heardAtMs <= MEMORY_MS)
-            .sorted(Comparator.comparingLong(process -> -process.backlogMs))
+    List<Reporter> latestFirst =
+        reporters.values().stream()
+            .filter(reporter -> nowMs - reporter.heardAtMs <= MEMORY_MS)
+            .sorted(Comparator.comparingLong(reporter -> -reporter.backlogMs))
             .toList();
-    long all = latestFirst.stream().mapToLong(process -> process.permitsPerS).sum();
+    long all = latestFirst.stream().mapToLong(reporter -> reporter.permitsPerS).sum();
     long carried = 0;
-    for (Process process : latestFirst) {
-      carried += process.permitsPerS;
-      if (!process.server || carried * FAIR_PART_ONE_IN > all) {
-        return process.backlogMs;
+    for (Reporter reporter : latestFirst) {
+      carried += reporter.permitsPerS;
+      if (!reporter.server || carried * FAIR_PART_ONE_IN > all) {
+        return reporter.backlogMs;
       }
     }
     return 0;
