@@ -91,7 +91,9 @@ public final class Authorizer {
           .thenApply(_ -> lookUp(line));
     }
     if (command == null && isCounted(line)) {
-      return core.turns.call(Turns.Rank.EXEC, () -> count(asker)).thenApply(it -> byLine(it, line, null));
+      return core.turns
+          .call(Turns.Rank.EXEC, () -> count(asker))
+          .thenApply(it -> byLine(it, line, null));
     }
     return naming
         .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))

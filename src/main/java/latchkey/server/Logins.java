@@ -69,7 +69,10 @@ public final class Logins {
           naming.ask(
               asker,
               Core.DEVICE_PATIENCE_MS,
-              named -> core.turns.call(Turns.Rank.REDEMPTION, () -> redeem(shard, hash, request, named.line(), sender, startMs)));
+              named ->
+                  core.turns.call(
+                      Turns.Rank.REDEMPTION,
+                      () -> redeem(shard, hash, request, named.line(), sender, startMs)));
     }
     return result
         .whenComplete(
@@ -121,7 +124,12 @@ public final class Logins {
   }
 
   private CompletableFuture<Redemption> redeem(
-      StoreClient shard, Digest hash, Digest request, Line line, StoreCommand.Sender sender, long startMs) {
+      StoreClient shard,
+      Digest hash,
+      Digest request,
+      Line line,
+      StoreCommand.Sender sender,
+      long startMs) {
     long lifetimeMs = core.settings.loginLifetime().toMillis();
     // Even with no lease the shard is asked, since a receipt may hold the answer.
     return core.lease
@@ -153,7 +161,8 @@ public final class Logins {
   }
 
   private CompletableFuture<Done> send(Asker asker, StoreCommand.FromServer command) {
- return core.turns.call(Turns.Rank.SHELL_RECORD,
+    return core.turns.call(
+        Turns.Rank.SHELL_RECORD,
         () ->
             core.homeOf(asker.device())
                 .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS));
