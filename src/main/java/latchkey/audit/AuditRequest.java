@@ -44,4 +44,8 @@ sealed interface AuditRequest {
   /** The reply is a {@link Sighting}. */
   @Since(3)
   record Look(Search search) implements AuditRequest {}
+
+  /** The reply is empty. */
+  @Since(3)
+  record Append(Piece piece, boolean vital) implements AuditRequest {}
 }

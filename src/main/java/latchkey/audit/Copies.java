@@ -78,8 +78,8 @@ public final class Copies {
     exported.add(self.id());
     exported.addAll(layout.membersIn(self.region()));
     members = new Members(self, layout, loop, watching.link(), searched ? claims::recall : _ -> {});
-    keeper = new Keeper(keeping.loop(), keeping.link(), own, members);
-    repair = new Repair(loop, own, members, this::oldestKeptMs, this::unexported, searched);
+    keeper = new Keeper(keeping, own, members);
+    repair = new Repair(watching, own, members, this::oldestKeptMs, this::unexported, searched);
     coverage = new Coverage(members);
   }
 
@@ -93,7 +93,7 @@ public final class Copies {
 
   /** Completes once two machines have synced the batch, or one below the level. */
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    return keeping.call(() -> keeper.keep(batch, vital, withMembers()));
+    return keeping.call(() -> keeper.keep(batch, vital));
   }
 
   public Health health() {

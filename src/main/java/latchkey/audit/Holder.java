@@ -1,5 +1,7 @@
 package latchkey.audit;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One machine's records. No method blocks, and a result may complete on any thread. */
@@ -17,4 +19,19 @@ public interface Holder {
   CompletableFuture<Batch> read(Ranges wanted);
 
   CompletableFuture<Found> search(Search search);
+
+  /** Starts a segment of the batches that are kept here from now on. */
+  Packer pack(String segment);
+
+  /** Completes once the segment is synced up to the piece's end. Fails if that leaves a gap. */
+  CompletableFuture<Void> append(Piece piece, boolean vital);
+
+  /** The segments that are still growing here. */
+  List<Tail> tails();
+
+  /** A file that is worth copying whole for the sake of the first of these records, if any is. */
+  CompletableFuture<Optional<Parcel>> parcel(Ranges wanted, Ranges owed);
+
+  /** A few MiB at most of a segment or a parcel, if there is more of it here than the tail has. */
+  CompletableFuture<Optional<Piece>> after(Tail tail);
 }

@@ -47,6 +47,8 @@ public final class HolderService implements Service {
     return switch (request) {
       case AuditRequest.Keep(Batch batch, boolean vital) ->
           own.keep(batch, vital).thenApply(_ -> new byte[0]);
+      case AuditRequest.Append(Piece piece, boolean vital) ->
+          own.append(piece, vital).thenApply(_ -> new byte[0]);
       case AuditRequest.TakeStock() -> stock().thenApply(AuditRequest.STOCK::encode);
       case AuditRequest.Read(Ranges wanted) ->
           own.read(wanted).thenApply(AuditRequest.BATCH::encode);
@@ -93,6 +95,7 @@ public final class HolderService implements Service {
         knownBaseId == baseId
             ? Optional.<Report.Base>empty()
             : Optional.of(new Report.Base(base, copies.claims().all()));
-    return new Report(stock.with(added), gone, baseId, whole, copies.expired(), copies.owed());
+    return new Report(
+        stock.with(added), gone, baseId, whole, copies.expired(), copies.owed(), own.tails());
   }
 }

@@ -3,11 +3,10 @@ package latchkey.audit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.Members.Member;
-import latchkey.link.Link;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +20,16 @@ final class Keeper {
   static final long GIVE_UP_MS = 4000;
 
   private final Loop loop;
-  private final Link link;
+  private final Channel channel;
+  private final Outflow outflow;
   private final Holder own;
   private final Members members;
   private volatile boolean ownIsBad;
 
-  Keeper(Loop loop, Link link, Holder own, Members members) {
-    this.link = link;
-    this.loop = loop;
+  Keeper(Channel channel, Holder own, Members members) {
+    this.channel = channel;
+    loop = channel.loop();
+    outflow = new Outflow(loop, own, it -> new RemoteHolder(channel.link(), it.holder.id()));
     this.own = own;
     this.members = members;
   }
@@ -38,12 +39,11 @@ final class Keeper {
   }
 
   /**
-   * Completes once enough machines have synced the batch. After a failure, some may have.
-   *
-   * @param withMembers whether it needs two machines; if not, the server's own disk alone
+   * Completes once two machines have synced the batch, or this one alone if the cluster makes no
+   * copies. After a failure, some may have.
    */
-  CompletableFuture<Void> keep(Batch batch, boolean vital, boolean withMembers) {
-    return new Attempt(batch, vital, withMembers ? 2 : 1).start();
+  CompletableFuture<Void> keep(Batch batch, boolean vital) {
+    return new Attempt(batch, vital, channel.has(Feature.AUDIT_COPIES) ? 2 : 1).start();
   }
 
   private final class Attempt {
@@ -68,7 +68,13 @@ final class Keeper {
       this.needed = needed;
     }
 
+    /** The own disk starts first, and syncs while the batch is compressed. */
     CompletableFuture<Void> start() {
+      List<Member> first = chooseEnough();
+      boolean streams = !first.isEmpty() && channel.has(Feature.AUDIT_SEGMENTS);
+      if (streams) {
+        outflow.turnTo(first, batch);
+      }
       own.keep(batch, vital)
           .whenCompleteAsync(
               (_, failure) -> {
@@ -77,26 +83,34 @@ final class Keeper {
                 answered(failure);
               },
               loop);
-      askEnough();
+      Piece piece = streams ? outflow.pack(batch) : null;
+      first.forEach(member -> ask(member, piece));
       return kept;
     }
 
-    void askEnough() {
+    /** Those that it gives must be asked. */
+    List<Member> chooseEnough() {
+      var chosen = new ArrayList<Member>(2);
       while (needed > 1 && synced + expected.size() + (expectsOwn ? 1 : 0) < needed) {
-        Optional<Member> next = members.choose(tried);
-        if (next.isEmpty()) {
-          return;
+        Member next = members.choose(tried).orElse(null);
+        if (next == null) {
+          break;
         }
-        ask(next.get());
+        tried.add(next);
+        expected.add(next);
+        chosen.add(next);
+        unanswered++;
       }
+      return chosen;
     }
 
-    void ask(Member member) {
-      tried.add(member);
-      expected.add(member);
-      unanswered++;
-      new RemoteHolder(link, member.holder.id())
-          .keep(batch, vital)
+    void askEnough() {
+      chooseEnough().forEach(member -> ask(member, null));
+    }
+
+    void ask(Member member, @Nullable Piece piece) {
+      outflow
+          .send(member, piece, batch, vital)
           .whenComplete(
               (_, failure) -> {
                 if (expected.remove(member) && failure != null) {

@@ -5,7 +5,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,6 +28,8 @@ final class Members {
   /** How long a member that was slow, or failed, is the last to be chosen. */
   private static final long SHUNNED_MS = 60_000;
 
+  private static final long COPY_PATIENCE_MS = 500;
+
   /** One member, and what it said last. */
   final class Member {
     final RemoteHolder holder;
@@ -35,6 +39,12 @@ final class Members {
     Ranges expired = Ranges.NONE;
 
     long owed;
+
+    /** The length of each segment that is growing there. */
+    final Map<String, Long> tails = new TreeMap<>();
+
+    /** Whether pieces are on their way to lengthen those. */
+    boolean isCatchingUp;
 
     /** Whether it has said what it remembers of this server's exporters. */
     boolean hasReminded;
@@ -53,6 +63,18 @@ final class Members {
 
     void shun() {
       shunnedUntilMs = loop.monotonicMs() + SHUNNED_MS;
+    }
+
+    /** Shuns it if this copy fails or is slow. */
+    CompletableFuture<Void> watched(CompletableFuture<Void> copy) {
+      Loop.Timer patience = loop.schedule(COPY_PATIENCE_MS, this::shun);
+      return copy.whenComplete(
+          (_, failure) -> {
+            patience.cancel();
+            if (failure != null) {
+              shun();
+            }
+          });
     }
 
     boolean isFull() {
@@ -123,6 +145,8 @@ final class Members {
       }
       expired = report.expired();
       owed = report.owed();
+      tails.clear();
+      report.tails().forEach(tail -> tails.put(tail.segment(), tail.length()));
       return report.stock(base);
     }
   }

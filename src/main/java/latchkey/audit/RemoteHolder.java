@@ -6,28 +6,28 @@ import latchkey.link.Lane;
 import latchkey.link.Link;
 
 /** A store member's copies, over the link. Results arrive on the link's loop. */
-record RemoteHolder(Link link, String id) implements Holder {
+record RemoteHolder(Link link, String id) {
   private static final long STOCK_TIMEOUT_MS = 1000;
   private static final long TIMEOUT_MS = 4000;
 
-  @Override
-  public CompletableFuture<Void> keep(Batch batch, boolean vital) {
+  CompletableFuture<Void> keep(Batch batch, boolean vital) {
     return ask(new AuditRequest.Keep(batch, vital), TIMEOUT_MS).thenAccept(_ -> {});
   }
 
-  @Override
-  public CompletableFuture<Stock> stock() {
+  CompletableFuture<Void> append(Piece piece, boolean vital) {
+    return ask(new AuditRequest.Append(piece, vital), TIMEOUT_MS).thenAccept(_ -> {});
+  }
+
+  CompletableFuture<Stock> stock() {
     return ask(new AuditRequest.TakeStock(), STOCK_TIMEOUT_MS)
         .thenApply(AuditRequest.STOCK::decode);
   }
 
-  @Override
-  public CompletableFuture<Batch> read(Ranges wanted) {
+  CompletableFuture<Batch> read(Ranges wanted) {
     return ask(new AuditRequest.Read(wanted), TIMEOUT_MS).thenApply(AuditRequest.BATCH::decode);
   }
 
-  @Override
-  public CompletableFuture<Found> search(Search search) {
+  CompletableFuture<Found> search(Search search) {
     return ask(new AuditRequest.Find(search), TIMEOUT_MS).thenApply(AuditRequest.FOUND::decode);
   }
 

@@ -3,12 +3,14 @@ package latchkey.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import latchkey.audit.Members.Member;
 import latchkey.consensus.Done;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +25,8 @@ final class Repair {
   /** So many batches share one sync of the member that gets them. */
   private static final int BATCHES_AT_ONCE = 8;
 
-  /** A member that takes longer over those is passed over for another. */
-  private static final long PATIENCE_MS = 500;
-
+  private final Channel channel;
+  private final Shipping shipping;
   private final Loop loop;
   private final Holder own;
   private final Members members;
@@ -46,7 +47,7 @@ final class Repair {
 
   /** {@code searched} says whether this machine is a store member, and so answers searches. */
   Repair(
-      Loop loop,
+      Channel channel,
       Holder own,
       Members members,
       LongSupplier oldestKeptMs,
@@ -54,7 +55,9 @@ final class Repair {
       boolean searched) {
     this.undelivered = undelivered;
     this.searched = searched;
-    this.loop = loop;
+    this.channel = channel;
+    loop = channel.loop();
+    shipping = new Shipping(loop, own);
     this.own = own;
     this.members = members;
     this.oldestKeptMs = oldestKeptMs;
@@ -78,6 +81,7 @@ final class Repair {
     if (members.unheard() > (searched ? 0 : 1)) {
       owed = owed.minus(atStart);
     }
+    members.all.forEach(shipping::catchUp);
     Ranges older = seenBefore;
     seenBefore = seen;
     seen = held;
@@ -99,8 +103,38 @@ final class Repair {
     if (owed.isEmpty() || loop.monotonicMs() > endMs || to == null || to.isFull()) {
       return completedFuture(Done.DONE);
     }
-    return sendSome(owed, older, to, BATCHES_AT_ONCE)
+    Ranges newer = owed.minus(older);
+    CompletableFuture<Optional<Parcel>> found =
+        channel.has(Feature.AUDIT_SEGMENTS)
+            ? own.parcel(newer.isEmpty() ? owed : newer, owed)
+            : completedFuture(Optional.empty());
+    return found
+        .thenComposeAsync(
+            parcel ->
+                parcel.isPresent()
+                    ? ship(parcel.get(), to)
+                    : sendSome(owed, older, to, BATCHES_AT_ONCE),
+            loop)
         .thenCompose(any -> any ? copyUntil(endMs, older) : completedFuture(Done.DONE));
+  }
+
+  /** Sends one piece of it. Says whether to go on. */
+  private CompletableFuture<Boolean> ship(Parcel parcel, Member to) {
+    Ranges records = parcel.extent().ranges();
+    if (parcel.extent().newestMs() < oldestKeptMs.getAsLong()) {
+      old = old.plus(records);
+      owed = owed.minus(expired());
+    }
+    if (!owed.overlaps(records)) {
+      return completedFuture(true);
+    }
+    return shipping
+        .send(parcel.segment(), to)
+        .thenApply(
+            sent -> {
+              owed = owed.minus(sent.map(Piece::ranges).orElse(records));
+              return true;
+            });
   }
 
   /** Reads each batch while the ones before it are on their way. Says whether there was any. */
@@ -135,20 +169,7 @@ final class Repair {
     return Batch.of(records.stream().filter(it -> !expired.contains(it)).toList());
   }
 
-  private CompletableFuture<Done> send(Batch batch, Member to) {
-    if (batch.isEmpty()) {
-      return completedFuture(Done.DONE);
-    }
-    Loop.Timer patience = loop.schedule(PATIENCE_MS, to::shun);
-    return to.holder
-        .keep(batch, false)
-        .thenApply(_ -> Done.DONE)
-        .whenComplete(
-            (_, failure) -> {
-              patience.cancel();
-              if (failure != null) {
-                to.shun();
-              }
-            });
+  private static CompletableFuture<Void> send(Batch batch, Member to) {
+    return batch.isEmpty() ? completedFuture(null) : to.watched(to.holder.keep(batch, false));
   }
 }

@@ -14,7 +14,13 @@ import java.util.Optional;
  * @param owed as in {@link Holding}
  */
 record Report(
-    Stock news, Ranges gone, long baseId, Optional<Base> base, Ranges expired, long owed) {
+    Stock news,
+    Ranges gone,
+    long baseId,
+    Optional<Base> base,
+    Ranges expired,
+    long owed,
+    List<Tail> tails) {
   /** The claims come with it, so that they outlive the members that a server told. */
   record Base(Ranges held, List<Claims.Claim> claims) {}
 

@@ -58,6 +58,16 @@ final class MemberAudit {
     shelf.start(
         new Retention() {
           @Override
+          public boolean hasSegments() {
+            return lane.has(Feature.AUDIT_SEGMENTS);
+          }
+
+          @Override
+          public boolean sorts() {
+            return hasSegments();
+          }
+
+          @Override
           public void prepare() throws IOException {
             holds.save(lane.loop().monotonicMs());
           }

@@ -111,6 +111,11 @@ final class ServerAudit implements Trail, Retention {
   }
 
   @Override
+  public boolean hasSegments() {
+    return lane.has(Feature.AUDIT_SEGMENTS);
+  }
+
+  @Override
   public boolean mayDelete(Extent file, int newerFiles) {
     boolean due =
         copies.isExpired(file)

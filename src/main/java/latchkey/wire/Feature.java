@@ -26,6 +26,9 @@ public enum Feature {
   /** Store members say what copies they owe, pass on exporters' claims, and vouch for searches. */
   AUDIT_REPORTS(3),
 
+  /** A server compresses its records once, and members keep those bytes in segments. */
+  AUDIT_SEGMENTS(3),
+
   /** A job's logout expires its logins, and bars nothing. */
   JOB_LOGOUT(3),
 

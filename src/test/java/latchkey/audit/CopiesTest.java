@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.audit.SimulatedRegion.Host;
+import latchkey.wire.Feature;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,6 +31,14 @@ class CopiesTest {
   @MethodSource("seeds")
   void oneBadMachineAtATimeLosesNoRecordAndHoldsUpNoneForLong(long seed) {
     region = new SimulatedRegion(seed, Map.of());
+    survive();
+    region = new SimulatedRegion(seed, Map.of());
+    region.level = Feature.AUDIT_COPIES.level();
+    survive();
+    assertThat(region.members).allMatch(it -> it.segments.pieces == 0);
+  }
+
+  private void survive() {
     for (int fault = 0; fault < 8; fault++) {
       region.load(region.scheduler.between(1, 1500));
       Host host = region.scheduler.oneOf(region.hosts());
@@ -243,7 +252,9 @@ class CopiesTest {
       region.scheduler.runFor(5000);
     }
     assertThat(region.acknowledged)
-        .allMatch(it -> copiesOf(it, region.members) == (it.seq() > 20 ? 2 : 0));
+        .filteredOn(it -> it.seq() > 20)
+        .hasSize(30)
+        .allMatch(it -> copiesOf(it, region.members) == 2);
   }
 
   @Test
@@ -268,6 +279,23 @@ class CopiesTest {
     assertThat(settle(cluster().holders()).join().get(replaced.id).refilling()).isFalse();
     survivor.machine.process().kill();
     assertThat(unanswered()).doesNotContain("west");
+  }
+
+  @Test
+  void membersGetTheServersBytesAndARefillCopiesThemAsTheyAre() {
+    region.load(20_000);
+    region.scheduler.runFor(3000);
+    var segments = Map.copyOf(region.members.getFirst().segments.files());
+    assertThat(segments).hasSizeGreaterThan(2);
+    assertThat(region.members.get(1).segments.files()).isEqualTo(segments);
+
+    region.server.destroy();
+    region.members.getFirst().destroy();
+    region.members.getFirst().start();
+    region.scheduler.runFor(5000);
+    assertThat(region.members.stream().filter(it -> it.segments.files().equals(segments)))
+        .hasSize(2);
+    assertThat(region.members).allMatch(it -> it.plainBatches == 0);
   }
 
   private ClusterSearch cluster() {

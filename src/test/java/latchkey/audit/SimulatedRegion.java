@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.link.Identity;
 import latchkey.link.Lane;
@@ -100,6 +102,8 @@ final class SimulatedRegion {
     final String id;
     final Machine machine;
     final TreeMap<Place, Stored> disk = new TreeMap<>();
+    final SimulatedSegments segments = new SimulatedSegments();
+    int plainBatches;
     Copies copies;
     Channel channel;
     long syncMs = 2;
@@ -132,23 +136,59 @@ final class SimulatedRegion {
 
     void wipe() {
       disk.clear();
+      segments.files().clear();
       held = Ranges.NONE;
     }
 
     @Override
     public CompletableFuture<Void> keep(Batch batch, boolean vital) {
+      plainBatches++;
+      return sync(vital, () -> Optional.of(batch.records()));
+    }
+
+    @Override
+    public CompletableFuture<Void> append(Piece piece, boolean vital) {
+      return sync(vital, () -> segments.append(piece));
+    }
+
+    private CompletableFuture<Void> sync(boolean vital, Supplier<Optional<List<Stored>>> write) {
       if (roomBytes <= 0 && !vital) {
         return failedFuture(new IOException("the disk is full"));
       }
       var synced = new CompletableFuture<Void>();
       Runnable sync =
-          () -> {
-            batch.records().forEach(record -> disk.put(record.place(), record));
-            held = held.plus(batch.ranges());
-            synced.complete(null);
-          };
+          () ->
+              write
+                  .get()
+                  .ifPresentOrElse(
+                      records -> {
+                        records.forEach(record -> disk.put(record.place(), record));
+                        held = held.plus(Extent.of(records).ranges());
+                        synced.complete(null);
+                      },
+                      () -> synced.completeExceptionally(new IOException("a gap")));
       machine.process().schedule(syncMs, sync);
       return synced;
+    }
+
+    @Override
+    public Packer pack(String segment) {
+      return SimulatedSegments.packer(segment);
+    }
+
+    @Override
+    public List<Tail> tails() {
+      return segments.tails();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Parcel>> parcel(Ranges wanted, Ranges owed) {
+      return completedFuture(segments.parcel(wanted));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Piece>> after(Tail tail) {
+      return completedFuture(segments.after(tail));
     }
 
     @Override

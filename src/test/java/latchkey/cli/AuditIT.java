@@ -3,6 +3,7 @@ package latchkey.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.ZstdInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -216,8 +217,15 @@ class AuditIT {
   }
 
   private static String copiesOf(String member) {
-    try {
-      return Files.readString(copies(member));
+    var text = new StringBuilder();
+    try (var files = Files.newDirectoryStream(copies(member).getParent(), "audit*.{jsonl,zst}")) {
+      for (Path file : files) {
+        try (var raw = Files.newInputStream(file);
+            var in = file.toString().endsWith(".zst") ? new ZstdInputStream(raw) : raw) {
+          text.append(new String(in.readAllBytes(), UTF_8));
+        }
+      }
+      return text.toString();
     } catch (IOException e) {
       return "";
     }

@@ -3,9 +3,7 @@ package latchkey.audit.disk;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import latchkey.audit.Extent;
 import latchkey.audit.Key;
+import latchkey.audit.Page;
 import latchkey.audit.Ranges;
 import latchkey.audit.Stored;
 import latchkey.wire.Codec;
@@ -54,9 +53,12 @@ final class Archive implements Pages {
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
   private static final int SKIPPABLE_FRAME = 0x184D2A50;
   private static final int MAGIC = 0x3141_4b4c; // "LKA1"
+
+  /** The same, where no page mixes servers' records, and a frame need not state its size. */
+  private static final int SORTED_MAGIC = 0x3241_4b4c; // "LKA2"
+
   private static final int HEAD_BYTES = 8;
   private static final int TAIL_BYTES = 8;
-  private static final int MAX_FRAME_BYTES = 256 << 20;
 
   /** journal/audit-files.md has what other levels give. */
   private static final int LEVEL = 9;
@@ -91,6 +93,17 @@ final class Archive implements Pages {
     }
   }
 
+  static boolean isSorted(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      return tail(file).getInt(Integer.BYTES) == SORTED_MAGIC;
+    }
+  }
+
+  @Override
+  public FileChannel file() {
+    return file;
+  }
+
   @Override
   public List<Page> with(List<Key> keys) throws IOException {
     var found = new BitSet();
@@ -98,16 +111,13 @@ final class Archive implements Pages {
     for (Key key : keys) {
       found.and(KeyIndex.lookUp(key, section(KeyIndex.partOf(key)), pages));
     }
-    return found.stream().mapToObj(this::page).toList();
+    return found.stream().mapToObj(number -> page(number, Ranges.NONE)).toList();
   }
 
   @Override
-  public List<Page> holding(Ranges wanted) throws IOException {
+  public List<Page> all() throws IOException {
     List<Ranges> ranges = decode(PAGE_RANGES, section(KeyIndex.PARTS)).list();
-    return IntStream.range(0, pages)
-        .filter(number -> ranges.get(number).overlaps(wanted))
-        .mapToObj(this::page)
-        .toList();
+    return IntStream.range(0, pages).mapToObj(number -> page(number, ranges.get(number))).toList();
   }
 
   @Override
@@ -120,8 +130,8 @@ final class Archive implements Pages {
     file.close();
   }
 
-  private Page page(int number) {
-    var times = new Extent(Ranges.NONE, table.oldestMs()[number], table.newestMs()[number]);
+  private Page page(int number, Ranges ranges) {
+    var times = new Extent(ranges, table.oldestMs()[number], table.newestMs()[number]);
     long start = table.starts()[number];
     return new Page(start, (int) (table.starts()[number + 1] - start), times);
   }
@@ -133,28 +143,24 @@ final class Archive implements Pages {
   }
 
   private static int summaryLength(FileChannel file) throws IOException {
+    return tail(file).getInt(0);
+  }
+
+  private static ByteBuffer tail(FileChannel file) throws IOException {
     long tailAt = file.size() - TAIL_BYTES;
     if (tailAt >= 0) {
       var tail = ByteBuffer.wrap(Pages.readAt(file, tailAt, TAIL_BYTES)).order(LITTLE_ENDIAN);
       int length = tail.getInt();
-      if (tail.getInt() == MAGIC && length > 0 && length <= tailAt) {
-        return length;
+      int magic = tail.getInt();
+      if ((magic == MAGIC || magic == SORTED_MAGIC) && length > 0 && length <= tailAt) {
+        return tail;
       }
     }
     throw new DamagedException("it does not end with an index");
   }
 
   private static byte[] frame(FileChannel file, long offset, int length) throws IOException {
-    byte[] frame = Pages.readAt(file, offset, length);
-    try {
-      long size = Zstd.getFrameContentSize(frame);
-      if (size < 0 || size > MAX_FRAME_BYTES) {
-        throw new DamagedException("no frame starts at " + offset);
-      }
-      return Zstd.decompress(frame, (int) size);
-    } catch (ZstdException e) {
-      throw new DamagedException("the frame at " + offset + " is bad: " + e.getMessage());
-    }
+    return Frames.read(file, offset, length, true);
   }
 
   private static <T> T decode(Codec<T> codec, byte[] bytes) throws DamagedException {
@@ -184,7 +190,15 @@ final class Archive implements Pages {
       append(lines.getBytes(ISO_8859_1), out);
     }
 
-    void finish() throws IOException {
+    /** Indexes a page that is compressed already, and is written by somebody else. */
+    void notePage(Page page, byte[] lines) {
+      index.add(Stored.parseAll(new String(lines, ISO_8859_1)));
+      extents.add(page.extent());
+      starts.add(page.end());
+    }
+
+    /** {@code sorted} makes a file that only {@link Feature#AUDIT_SEGMENTS} can read. */
+    void finish(boolean sorted) throws IOException {
       var sections = new ByteArrayOutputStream();
       starts.add(starts.getLast() + HEAD_BYTES);
       for (byte[] part : index.parts()) {
@@ -200,7 +214,7 @@ final class Archive implements Pages {
       int tableLength = append(TABLE.encode(table), sections);
       Extent all = extents.stream().reduce(Extent.EMPTY, Extent::plus);
       int summaryLength = append(SUMMARY.encode(new Summary(all, tableLength)), sections);
-      sections.write(twoInts(summaryLength, MAGIC));
+      sections.write(twoInts(summaryLength, sorted ? SORTED_MAGIC : MAGIC));
       out.write(twoInts(SKIPPABLE_FRAME, sections.size()));
       sections.writeTo(out);
     }

@@ -6,12 +6,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import latchkey.audit.Piece;
 import latchkey.audit.Ranges;
-import latchkey.linux.DurableFile;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,8 @@ final class Catalogue {
 
   /** By file name, and so from the oldest. */
   private final TreeMap<String, Volume> closed = new TreeMap<>();
+
+  private final Map<String, Volume> growing = new TreeMap<>();
 
   /** What the closed files hold, or null if that has to be worked out again. */
   private @Nullable Ranges heldInClosed;
@@ -49,24 +53,46 @@ final class Catalogue {
     return List.copyOf(closed.values());
   }
 
-  /** From the oldest to the live one. */
+  /** From the oldest to those that are still being written. */
   synchronized List<Volume> all() {
     var all = new ArrayList<>(closed.values());
-    all.add(live);
+    all.addAll(open());
     return all;
   }
 
-  /** The same, without the closed ones if none of them holds any of these. */
-  synchronized List<Volume> mayHold(Ranges wanted) {
-    return heldInClosed().overlaps(wanted) ? all() : List.of(live);
+  /** The first of those that holds any of these. */
+  Optional<Volume> holding(Ranges wanted) {
+    return mayHold(wanted).stream().filter(it -> it.extent().ranges().overlaps(wanted)).findFirst();
+  }
+
+  synchronized @Nullable Volume named(String name) {
+    return growing.getOrDefault(name, closed.get(name));
   }
 
   synchronized Ranges held() {
-    return heldInClosed().plus(live.extent().ranges());
+    return heldInClosed().plus(heldInOpen());
   }
 
   synchronized boolean holds(Ranges records) {
-    return records.minus(live.extent().ranges()).minus(heldInClosed()).isEmpty();
+    return heldInClosed().containsAll(records.minus(heldInOpen()));
+  }
+
+  /** Call it before the file is made, so that it is never taken for a closed one. */
+  synchronized void startGrowing(Volume segment) {
+    growing.put(nameOf(segment.path()), segment);
+  }
+
+  void stopGrowing(Volume segment, boolean exists) {
+    segment.stoppedGrowing();
+    synchronized (this) {
+      if (growing.remove(nameOf(segment.path()), segment) && exists) {
+        add(segment);
+      }
+    }
+  }
+
+  Path nextName() throws IOException {
+    return numbers.next();
   }
 
   /** Call it when a closed file's extent has changed. */
@@ -80,8 +106,7 @@ final class Catalogue {
     Volume full = live();
     full.rename(path);
     synchronized (this) {
-      closed.put(nameOf(path), full);
-      heldInClosed = heldInClosed == null ? null : heldInClosed.plus(full.extent().ranges());
+      add(full);
       live = new Volume(folder.resolve(Shelf.LIVE_FILE));
     }
   }
@@ -102,30 +127,18 @@ final class Catalogue {
     }
   }
 
-  /** Replaces a plain closed file with its archive, and never replaces another archive. */
-  void compress(Volume volume) throws IOException {
-    Path draft = folder.resolve(Volume.DRAFT);
-    try {
-      volume.compressTo(draft);
-      if (!volume.isAtRest()) {
-        return;
-      }
-      Path archive = Volume.archiveOf(volume.path());
-      if (Files.exists(archive) && Files.mismatch(archive, draft) >= 0) {
-        archive = Volume.archiveOf(numbers.next());
-      }
-      Path plain = volume.path();
-      boolean numbering = volume.hasUnnumbered();
-      DurableFile.rename(draft, archive);
-      volume.moveTo(archive);
-      synchronized (this) {
-        closed.remove(nameOf(plain));
-        closed.put(nameOf(archive), volume);
-        heldInClosed = numbering ? null : heldInClosed;
-      }
-      Files.delete(plain);
-    } finally {
-      Files.deleteIfExists(draft);
+  /** Deletes a closed file, all of whose records are in this archive. */
+  void replace(Volume volume, Path archive) throws IOException {
+    Path source = volume.path();
+    volume.moveTo(archive);
+    synchronized (this) {
+      closed.remove(nameOf(source));
+      add(volume);
+    }
+    if (volume.hasUnreadableEnd()) {
+      putAside(source, "only its start could be read, which is now in " + nameOf(archive));
+    } else {
+      Files.delete(source);
     }
   }
 
@@ -139,15 +152,41 @@ final class Catalogue {
   /** A damaged file is put aside, so that its records count as lost and are copied here again. */
   void unreadable(Volume volume, IOException why) {
     if (why instanceof Archive.DamagedException) {
-      Path path = volume.path();
-      LOG.error("{} is damaged, and is renamed: {}", path, why.getMessage());
-      try {
-        Files.move(path, Path.of(path + "." + System.currentTimeMillis() + ".damaged"));
-      } catch (IOException e) {
-        LOG.warn("Cannot rename {}: {}", path, e.toString());
-      }
+      putAside(volume.path(), String.valueOf(why.getMessage()));
       forget(volume);
     }
+  }
+
+  private static void putAside(Path path, String why) {
+    LOG.error("{} is damaged, and is renamed: {}", path, why);
+    try {
+      Files.move(path, Path.of(path + "." + System.currentTimeMillis() + ".damaged"));
+    } catch (IOException e) {
+      LOG.warn("Cannot rename {}: {}", path, e.toString());
+    }
+  }
+
+  private synchronized void add(Volume volume) {
+    closed.put(nameOf(volume.path()), volume);
+    heldInClosed = heldInClosed == null ? null : heldInClosed.plus(volume.extent().ranges());
+  }
+
+  private synchronized List<Volume> mayHold(Ranges wanted) {
+    return heldInClosed().overlaps(wanted) ? all() : open();
+  }
+
+  private synchronized List<Volume> open() {
+    var open = new ArrayList<>(growing.values());
+    open.add(live);
+    return open;
+  }
+
+  private synchronized Ranges heldInOpen() {
+    Ranges held = live.extent().ranges();
+    for (Volume segment : growing.values()) {
+      held = held.plus(segment.extent().ranges());
+    }
+    return held;
   }
 
   private void takeIn(Path path) throws IOException {
@@ -162,18 +201,20 @@ final class Catalogue {
       return;
     }
     synchronized (this) {
-      closed.putIfAbsent(nameOf(path), volume);
-      heldInClosed = null;
+      if (!knows(path)) {
+        add(volume);
+      }
     }
   }
 
   private synchronized void forget(Volume volume) {
     closed.remove(nameOf(volume.path()), volume);
+    growing.remove(nameOf(volume.path()), volume);
     heldInClosed = null;
   }
 
   private synchronized boolean knows(Path path) {
-    return closed.containsKey(nameOf(path));
+    return named(nameOf(path)) != null;
   }
 
   private synchronized Ranges heldInClosed() {
@@ -186,7 +227,10 @@ final class Catalogue {
 
   private Set<Path> list() throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return new TreeSet<>(files.filter(FileNumbers::isNumbered).toList());
+      return new TreeSet<>(
+          files
+              .filter(it -> FileNumbers.isNumbered(it) || Piece.namesSegment(nameOf(it)))
+              .toList());
     }
   }
 

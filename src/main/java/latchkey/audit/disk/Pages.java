@@ -7,15 +7,17 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.List;
 import latchkey.audit.Key;
-import latchkey.audit.Ranges;
+import latchkey.audit.Page;
 
 /** A file of records that is open for reading. Several threads may read pages at once. */
 interface Pages extends Closeable {
   /** Every page that has all these keys, and perhaps others. Their ranges may be left out. */
   List<Page> with(List<Key> keys) throws IOException;
 
-  /** The pages that hold any of these records. */
-  List<Page> holding(Ranges wanted) throws IOException;
+  /** In the file's order, with their ranges. */
+  List<Page> all() throws IOException;
+
+  FileChannel file();
 
   /** The page's lines. */
   byte[] read(Page page) throws IOException;

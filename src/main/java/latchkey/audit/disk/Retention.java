@@ -9,6 +9,16 @@ public interface Retention {
     return true;
   }
 
+  /** Whether {@link Feature#AUDIT_SEGMENTS} is on, so that archives may have the newer form. */
+  default boolean hasSegments() {
+    return false;
+  }
+
+  /** Whether archives that mix servers' records are written again, sorted. */
+  default boolean sorts() {
+    return false;
+  }
+
   /** Called before each pass through the files. */
   default void prepare() throws IOException {}
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import latchkey.audit.Batch;
+import latchkey.audit.Page;
 import latchkey.linux.DurableFile;
 import latchkey.linux.Syncs;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +64,11 @@ final class RotatingFile implements Closeable {
 
   /** Returns once the batches are on disk. After a failure, the next call starts afresh. */
   void append(List<Batch> batches) throws IOException {
+    if (batches.isEmpty()) {
+      return;
+    }
     try {
-      if (open() > 0
-          && end + batches.stream().mapToLong(it -> it.lines().length()).sum() > maxFileBytes) {
+      if (open() + batches.stream().mapToLong(it -> it.lines().length()).sum() > maxFileBytes) {
         rotate();
       }
       FileChannel file = current();
@@ -87,10 +90,13 @@ final class RotatingFile implements Closeable {
     }
   }
 
+  /** Does nothing to an empty file. */
   void rotate() throws IOException {
-    close();
-    catalogue.closeLive();
-    current();
+    if (open() > 0) {
+      close();
+      catalogue.closeLive();
+      current();
+    }
   }
 
   @Override

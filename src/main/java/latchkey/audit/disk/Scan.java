@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import latchkey.audit.Found;
 import latchkey.audit.Key;
+import latchkey.audit.Page;
 import latchkey.audit.Place;
 import latchkey.audit.Results;
 import latchkey.audit.Search;

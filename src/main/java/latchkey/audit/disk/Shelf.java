@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -22,10 +23,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 import latchkey.audit.Batch;
 import latchkey.audit.Found;
 import latchkey.audit.Holder;
+import latchkey.audit.Packer;
+import latchkey.audit.Page;
+import latchkey.audit.Parcel;
+import latchkey.audit.Piece;
 import latchkey.audit.Ranges;
 import latchkey.audit.Search;
 import latchkey.audit.Stock;
 import latchkey.audit.Stored;
+import latchkey.audit.Tail;
 import latchkey.linux.Priority;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +45,7 @@ public final class Shelf implements Holder, Closeable {
   private static final int READ_BYTES = 1 << 20;
   private static final long SEARCH_NS = SECONDS.toNanos(1);
   private static final int WAITING_READS = 16;
+  private static final int WAITING_INDEXES = 4;
   private static final int SCANNERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private static final long TIDY_GAP_MS = 500;
@@ -48,6 +55,14 @@ public final class Shelf implements Holder, Closeable {
   private final RotatingFile file;
   private final Space.Gauge gauge;
   private final Appender appender;
+  private final Inflow inflow;
+  private final Parcels parcels;
+  private final Compression compression;
+  private final long maxFileBytes;
+  private final ExecutorService segmentWriters = Executors.newCachedThreadPool(threads("segment"));
+  private final ExecutorService indexer =
+      new ThreadPoolExecutor(
+          1, 1, 0, SECONDS, new LinkedBlockingQueue<>(WAITING_INDEXES), threads("index"));
   private final ExecutorService writer = Executors.newSingleThreadExecutor(threads("writer"));
   private final ExecutorService reader = bounded(1, threads("reader"));
   private final ExecutorService searchers = bounded(2, Priority.lowered(threads("search")));
@@ -62,7 +77,12 @@ public final class Shelf implements Holder, Closeable {
     this.gauge = gauge;
     catalogue = new Catalogue(folder);
     file = new RotatingFile(catalogue, maxFileBytes);
-    appender = new Appender(catalogue, file, gauge, writer);
+    this.maxFileBytes = maxFileBytes;
+    var room = new Room(folder, gauge);
+    appender = new Appender(catalogue, file, room, writer);
+    inflow = new Inflow(catalogue, room, segmentWriters);
+    parcels = new Parcels(catalogue);
+    compression = new Compression(catalogue);
   }
 
   /** Opens the live file now, for a caller that must know that the folder can be used. */
@@ -72,18 +92,46 @@ public final class Shelf implements Holder, Closeable {
 
   /** Reads what the folder holds, in the background, and from then on keeps it tidy. */
   public void start(Retention retention) {
-    var started = new Tidying(catalogue, file, writer, retention);
+    var started = new Tidying(catalogue, file, writer, inflow, compression, retention);
     tidying = started;
     tidier.scheduleWithFixedDelay(started, 0, TIDY_GAP_MS, MILLISECONDS);
   }
 
   @Override
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    try {
-      return appender.add(batch, vital);
-    } catch (RejectedExecutionException closed) {
-      return failedFuture(closed);
-    }
+    return appender.add(batch, vital);
+  }
+
+  @Override
+  public Packer pack(String segment) {
+    return new StreamPacker(
+        segment,
+        maxFileBytes,
+        indexer,
+        packed -> {
+          compression.offer(packed);
+          appender.closeFile();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> append(Piece piece, boolean vital) {
+    return inflow.append(piece, vital);
+  }
+
+  @Override
+  public List<Tail> tails() {
+    return inflow.tails();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Parcel>> parcel(Ranges wanted, Ranges owed) {
+    return onceLoaded(reader, () -> parcels.holding(wanted, owed));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Piece>> after(Tail tail) {
+    return onceLoaded(reader, () -> parcels.after(tail));
   }
 
   @Override
@@ -116,10 +164,14 @@ public final class Shelf implements Holder, Closeable {
   /** Waits for what is queued to be written, unless the disk hangs. */
   @Override
   public void close() throws IOException {
-    List.of(tidier, reader, searchers, scanners, writer).forEach(ExecutorService::shutdown);
+    List.of(tidier, reader, searchers, scanners, indexer, writer, segmentWriters)
+        .forEach(ExecutorService::shutdown);
     try {
       if (writer.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)) {
         file.close();
+      }
+      if (segmentWriters.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)) {
+        inflow.closeAll();
       }
       tidier.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS);
     } catch (InterruptedException e) {
@@ -128,23 +180,25 @@ public final class Shelf implements Holder, Closeable {
   }
 
   private List<Stored> first(Ranges wanted) throws IOException {
-    for (Volume volume : catalogue.mayHold(wanted)) {
-      if (volume.extent().ranges().overlaps(wanted)) {
-        try (Pages pages = volume.open()) {
-          return first(wanted, pages);
-        } catch (IOException e) {
-          catalogue.unreadable(volume, e);
-          throw e;
-        }
-      }
+    Volume volume = catalogue.holding(wanted).orElse(null);
+    if (volume == null) {
+      return List.of();
     }
-    return List.of();
+    try (Pages pages = volume.open()) {
+      return first(wanted, pages);
+    } catch (IOException e) {
+      catalogue.unreadable(volume, e);
+      throw e;
+    }
   }
 
   private static List<Stored> first(Ranges wanted, Pages pages) throws IOException {
     var records = new ArrayList<Stored>();
     long bytes = 0;
-    for (Page page : pages.holding(wanted)) {
+    for (Page page : pages.all()) {
+      if (!page.extent().ranges().overlaps(wanted)) {
+        continue;
+      }
       String lines = new String(pages.read(page), ISO_8859_1);
       Stored.parseAll(lines).stream().filter(wanted::contains).forEach(records::add);
       bytes += lines.length();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +20,23 @@ final class Tidying implements Runnable {
   private final Catalogue catalogue;
   private final RotatingFile file;
   private final ExecutorService writer;
+  private final Inflow inflow;
+  private final Compression compression;
   private final Retention retention;
   private volatile boolean loaded;
   private boolean liveIsLoaded;
   private long nextSurveyNs = System.nanoTime();
   private String trouble = "";
 
-  Tidying(Catalogue catalogue, RotatingFile file, ExecutorService writer, Retention retention) {
+  Tidying(
+      Catalogue catalogue,
+      RotatingFile file,
+      ExecutorService writer,
+      Inflow inflow,
+      Compression compression,
+      Retention retention) {
+    this.inflow = inflow;
+    this.compression = compression;
     this.catalogue = catalogue;
     this.file = file;
     this.writer = writer;
@@ -59,6 +70,7 @@ final class Tidying implements Runnable {
     if (!loaded) {
       load();
     }
+    inflow.closeForsaken();
     if (System.nanoTime() - nextSurveyNs >= 0) {
       long startNs = System.nanoTime();
       catalogue.refresh();
@@ -105,12 +117,25 @@ final class Tidying implements Runnable {
     if (catalogue.live().hasUnnumbered()) {
       writer.submit(this::rotate).get();
     }
+    if (!compressFirst(it -> !it.isIndexed()) && retention.sorts()) {
+      compressFirst(Volume::isMixed);
+    }
+  }
+
+  private boolean compressFirst(Predicate<Volume> due) throws IOException {
     for (Volume volume : catalogue.closed().reversed()) {
-      if (!volume.isCompressed() && volume.isAtRest()) {
-        catalogue.compress(volume);
-        return;
+      if (due.test(volume) && volume.isAtRest()) {
+        if (volume.isSegment()
+            && volume.extent().ranges().isEmpty()
+            && !volume.hasUnreadableEnd()) {
+          catalogue.delete(volume);
+        } else {
+          compression.compress(volume, retention.hasSegments());
+        }
+        return true;
       }
     }
+    return false;
   }
 
   private boolean rotate() throws IOException {

@@ -3,24 +3,28 @@ package latchkey.audit.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import latchkey.audit.Extent;
+import latchkey.audit.Page;
+import latchkey.audit.Piece;
 import latchkey.audit.Stored;
-import latchkey.linux.DurableFile;
+import latchkey.audit.Tail;
 import latchkey.linux.FileWriters;
 
 /**
- * One file of records through its life: live, closed, and then compressed. Its name and its form
- * change under its lock, so a reader always opens what the pages describe.
+ * One file of records through its life: live or growing, closed, and then compressed with an index.
+ * Its name and its form change under its lock, so a reader always opens what the pages describe.
  */
 final class Volume {
   static final String COMPRESSED = ".zst";
-  static final String DRAFT = "compressing.draft";
 
   /** Where the kernel does not say who writes a file, it is whole once it has rested this long. */
   private static final long REST_MS = 600_000;
@@ -30,11 +34,22 @@ final class Volume {
   private volatile boolean hasUnnumbered;
   private volatile long closedBytes;
   private volatile boolean closedHere;
+  private volatile boolean indexed;
+  private volatile boolean sorted;
+  private volatile boolean hasUnreadableEnd;
+  private boolean endsMidPage;
   private final List<Page> pages = new ArrayList<>();
 
   /** Its extent is empty until it is {@linkplain #load loaded}. */
   Volume(Path path) {
     this.path = path;
+  }
+
+  /** A segment that is about to get its first piece. */
+  static Volume growing(Path path) {
+    var volume = new Volume(path);
+    volume.closedHere = true;
+    return volume;
   }
 
   static Path archiveOf(Path plain) {
@@ -53,6 +68,24 @@ final class Volume {
     return path.toString().endsWith(COMPRESSED);
   }
 
+  boolean isIndexed() {
+    return indexed;
+  }
+
+  boolean isSegment() {
+    return Piece.namesSegment(path.getFileName().toString());
+  }
+
+  /** Whether it is an archive from before {@link Sorter}, whose pages may each span a long time. */
+  boolean isMixed() {
+    return indexed && !sorted && extent.ranges().list().size() > 1;
+  }
+
+  /** Whether some bytes follow the records that could be read from a segment with no index. */
+  boolean hasUnreadableEnd() {
+    return hasUnreadableEnd;
+  }
+
   /** Records from before they had numbers get theirs, and can be found, once it is compressed. */
   boolean hasUnnumbered() {
     return hasUnnumbered;
@@ -62,7 +95,7 @@ final class Volume {
   void load() throws IOException {
     closedBytes = Files.size(path);
     if (isCompressed()) {
-      extent = Archive.extentOf(path);
+      loadCompressed();
       return;
     }
     try (FileChannel file = FileChannel.open(path)) {
@@ -77,7 +110,7 @@ final class Volume {
   void loadStart(long end) throws IOException {
     var found = new ArrayList<Page>();
     try (FileChannel file = openFile()) {
-      PlainPages.cut(
+      UnindexedPages.cut(
           file,
           end,
           (offset, lines) -> {
@@ -92,6 +125,81 @@ final class Volume {
     synchronized (this) {
       pages.addAll(0, found);
       extent = extent.plus(all);
+    }
+  }
+
+  private void loadCompressed() throws IOException {
+    try {
+      moveTo(path);
+    } catch (Archive.DamagedException noIndex) {
+      if (!isSegment()) {
+        throw noIndex;
+      }
+      salvage();
+    }
+  }
+
+  /** Finds the pages of a segment that was still growing when its member stopped. */
+  private synchronized void salvage() throws IOException {
+    var bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+    for (boolean more = true; more && bytes.hasRemaining(); ) {
+      Frames.Content frame = Frames.salvage(bytes);
+      Extent found = Extent.of(Stored.parseAll(new String(frame.bytes(), ISO_8859_1)));
+      if (frame.bytes().length > 0) {
+        pages.add(new Page(bytes.position(), frame.length(), found));
+        extent = extent.plus(found);
+      }
+      bytes.position(bytes.position() + frame.length());
+      hasUnreadableEnd = frame.trouble() != null;
+      more = frame.whole();
+    }
+  }
+
+  /** Notes a piece that has been synced. */
+  synchronized void grew(Piece piece) {
+    for (Page page : piece.pages()) {
+      if (pages.isEmpty() || page.offset() > pages.getLast().offset()) {
+        pages.add(page);
+      } else if (page.offset() == pages.getLast().offset()) {
+        pages.set(pages.size() - 1, page);
+      }
+      extent = extent.plus(page.extent());
+    }
+    endsMidPage = piece.ending() == Piece.Ending.BATCH;
+  }
+
+  /** Call it when nothing more will be added to a segment. */
+  void stoppedGrowing() {
+    closedBytes = path.toFile().length();
+  }
+
+  /** About so many bytes from this offset on, if there are any. They end where a page does. */
+  Optional<Piece> after(Tail tail, int mostBytes) throws IOException {
+    boolean midPage;
+    Pages opened;
+    synchronized (this) {
+      midPage = endsMidPage;
+      opened = open();
+    }
+    try (Pages file = opened) {
+      var rest = file.all().stream().filter(page -> page.end() > tail.length()).toList();
+      var sent = rest.stream().filter(page -> page.offset() < tail.length() + mostBytes).toList();
+      long end = sent.isEmpty() ? tail.length() : sent.getLast().end();
+      var ending = midPage && sent.size() == rest.size() ? Piece.Ending.BATCH : Piece.Ending.PAGE;
+      if (file instanceof Archive) {
+        for (Page page : sent) {
+          file.read(page); // damage must not spread
+        }
+        if (sent.size() == rest.size()) {
+          end = file.file().size();
+          ending = Piece.Ending.SEGMENT;
+        }
+      }
+      if (end <= tail.length()) {
+        return Optional.empty();
+      }
+      byte[] bytes = Pages.readAt(file.file(), tail.length(), (int) (end - tail.length()));
+      return Optional.of(new Piece(tail.segment(), tail.length(), bytes, sent, ending));
     }
   }
 
@@ -134,26 +242,30 @@ final class Volume {
   }
 
   synchronized Pages open() throws IOException {
-    return isCompressed() ? Archive.open(path) : new PlainPages(openFile(), List.copyOf(pages));
+    return indexed
+        ? Archive.open(path)
+        : new UnindexedPages(openFile(), List.copyOf(pages), isCompressed());
   }
 
-  /** Writes a closed file's archive, and syncs it. */
-  void compressTo(Path draft) throws IOException {
-    Files.deleteIfExists(draft);
-    Files.createFile(draft, RotatingFile.PERMISSIONS);
-    try (FileChannel file = openFile()) {
-      DurableFile.writeDraft(
-          draft,
-          out -> {
-            try (var writer = new Archive.Writer(out)) {
-              var numbering = new Numbering();
-              PlainPages.cut(
-                  file,
-                  file.size(),
-                  (_, lines) -> writer.addPage(hasUnnumbered ? numbering.apply(lines) : lines));
-              writer.finish();
-            }
-          });
+  /** Writes the archive that is to take a closed file's place. */
+  void compressTo(OutputStream out, boolean markSorted) throws IOException {
+    try (Pages source = open();
+        var writer = new Archive.Writer(out)) {
+      var sorter = new Sorter(writer);
+      if (isCompressed()) {
+        for (Page page : source.all()) {
+          String lines = new String(source.read(page), ISO_8859_1);
+          sorter.add(indexed ? lines : lines.substring(0, lines.lastIndexOf('\n') + 1));
+        }
+      } else {
+        var numbering = new Numbering();
+        UnindexedPages.cut(
+            source.file(),
+            source.file().size(),
+            (_, lines) -> sorter.add(hasUnnumbered ? numbering.apply(lines) : lines));
+      }
+      sorter.flush();
+      writer.finish(markSorted);
     }
   }
 
@@ -161,7 +273,9 @@ final class Volume {
   void moveTo(Path archive) throws IOException {
     Extent all = Archive.extentOf(archive);
     closedBytes = Files.size(archive);
+    sorted = Archive.isSorted(archive);
     synchronized (this) {
+      indexed = true;
       path = archive;
       extent = all;
       hasUnnumbered = false;

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import latchkey.audit.Page;
 import latchkey.audit.Records;
 import latchkey.audit.Stored;
 
@@ -54,7 +55,7 @@ public final class ManyRecords {
           page.setLength(0);
         }
       }
-      writer.finish();
+      writer.finish(true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -70,8 +70,12 @@ class ShelfTest {
     try (Shelf shelf = start(600_000, KEEP_ALL)) {
       compare(shelf, all, random);
     }
-    assertThat(unpacked(1) + unpacked(2) + Files.readString(dir.resolve("audit.jsonl")))
-        .isEqualTo(Batch.of(all).lines());
+    String kept = unpacked(1) + unpacked(2) + Files.readString(dir.resolve("audit.jsonl"));
+    assertThat(kept).hasSameSizeAs(Batch.of(all).lines());
+    for (String server : List.of("s0", "s1")) {
+      assertThat(Stored.parseAll(kept).stream().filter(it -> it.server().equals(server)))
+          .isEqualTo(all.stream().filter(it -> it.server().equals(server)).toList());
+    }
   }
 
   @Test

@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.List;
 import latchkey.audit.Key;
-import latchkey.audit.Ranges;
+import latchkey.audit.Page;
 
-/** A file that is not compressed, and so has no index of keys. */
-record PlainPages(FileChannel file, List<Page> pages) implements Pages {
+/** A file with no index of keys: a plain one, or a segment that has not ended. */
+record UnindexedPages(FileChannel file, List<Page> pages, boolean compressed) implements Pages {
   /** Takes the lines of one page, and where they start. */
   interface Visitor {
     void visit(long offset, String lines) throws IOException;
@@ -31,18 +31,20 @@ record PlainPages(FileChannel file, List<Page> pages) implements Pages {
   }
 
   @Override
+  public List<Page> all() {
+    return pages;
+  }
+
+  @Override
   public List<Page> with(List<Key> keys) {
     return pages;
   }
 
   @Override
-  public List<Page> holding(Ranges wanted) {
-    return pages.stream().filter(page -> page.extent().ranges().overlaps(wanted)).toList();
-  }
-
-  @Override
   public byte[] read(Page page) throws IOException {
-    return Pages.readAt(file, page.offset(), page.length());
+    return compressed
+        ? Frames.read(file, page.offset(), page.length(), false)
+        : Pages.readAt(file, page.offset(), page.length());
   }
 
   @Override

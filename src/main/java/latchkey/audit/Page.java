@@ -1,15 +1,13 @@
-package latchkey.audit.disk;
-
-import latchkey.audit.Extent;
+package latchkey.audit;
 
 /** Whole lines of a file, which are read, and compressed, as one piece. */
-record Page(long offset, int length, Extent extent) {
+public record Page(long offset, int length, Extent extent) {
   /**
    * Smaller pages compress worse, and larger ones make a search read more that it does not want.
    */
-  static final int BYTES = 128 << 10;
+  public static final int BYTES = 128 << 10;
 
-  long end() {
+  public long end() {
     return offset + length;
   }
 }

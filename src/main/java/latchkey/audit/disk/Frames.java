@@ -1,0 +1,74 @@
+package latchkey.audit.disk;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import latchkey.audit.Page;
+import org.jspecify.annotations.Nullable;
+
+/** Reads Zstandard frames (RFC 8878), even one that has not ended. */
+final class Frames {
+  private static final int MAX_CONTENT_BYTES = 256 << 20;
+
+  /**
+   * What a frame holds.
+   *
+   * @param length how many of its bytes that took
+   * @param trouble why it cannot be read further, if that is not for want of bytes
+   */
+  record Content(byte[] bytes, int length, boolean whole, @Nullable ZstdException trouble) {}
+
+  private Frames() {}
+
+  /** The content of a frame that has to be sound, and if so asked whole. */
+  static byte[] read(FileChannel file, long offset, int length, boolean whole) throws IOException {
+    Content content = decode(ByteBuffer.wrap(Pages.readAt(file, offset, length)), length);
+    if (content.trouble() != null || (whole && !content.whole())) {
+      String why = content.trouble() == null ? "it is cut short" : content.trouble().getMessage();
+      throw new Archive.DamagedException("the frame at " + offset + " is bad: " + why);
+    }
+    return content.bytes();
+  }
+
+  /** All that can be trusted of the frame at the buffer's position, which is left alone. */
+  static Content salvage(ByteBuffer input) {
+    Content content = decode(input.slice(), input.remaining());
+    if (content.trouble() == null) {
+      return content;
+    }
+    if (content.trouble().getErrorCode() == Zstd.errChecksumWrong()) {
+      return new Content(new byte[0], 0, false, content.trouble());
+    }
+    return decode(input.slice(), 1); // a call that fails does not say what it had decoded by then
+  }
+
+  private static Content decode(ByteBuffer input, int step) {
+    int end = input.limit();
+    var out = ByteBuffer.allocate(Page.BYTES + Page.BYTES / 4);
+    int length = 0;
+    int decoded = 0;
+    boolean whole = false;
+    ZstdException trouble = null;
+    try (var zstd = new ZstdDecompressCtx()) {
+      while (!whole && (input.position() < end || !out.hasRemaining())) {
+        if (!out.hasRemaining()) {
+          if (out.capacity() >= MAX_CONTENT_BYTES) {
+            throw new ZstdException(Zstd.errGeneric(), "it is too large");
+          }
+          out = ByteBuffer.allocate(2 * out.capacity()).put(out.flip());
+        }
+        input.limit((int) Math.min(end, (long) input.position() + step));
+        whole = zstd.decompressByteBufferStream(out, input);
+        length = whole || out.position() > decoded ? input.position() : length;
+        decoded = out.position();
+      }
+    } catch (ZstdException e) {
+      trouble = e;
+    }
+    return new Content(Arrays.copyOf(out.array(), decoded), length, whole, trouble);
+  }
+}

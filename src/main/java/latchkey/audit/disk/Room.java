@@ -1,0 +1,58 @@
+package latchkey.audit.disk;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets writes through while the disk has room, and logs when they start and stop failing. */
+final class Room {
+  private static final Logger LOG = LoggerFactory.getLogger(Room.class);
+
+  /** Makes sure that the folder is there to be measured. */
+  interface Opener {
+    void open() throws IOException;
+  }
+
+  private final Path folder;
+  private final Space.Gauge gauge;
+  private final AtomicBoolean failing = new AtomicBoolean();
+
+  Room(Path folder, Space.Gauge gauge) {
+    this.folder = folder;
+    this.gauge = gauge;
+  }
+
+  <T> WriteQueue.Writer<T> guard(Opener opener, WriteQueue.Writer<T> writer) {
+    return group -> {
+      try {
+        opener.open();
+        Space space = gauge.of(folder);
+        var admitted = new ArrayList<WriteQueue.Write<T>>(group.size());
+        for (WriteQueue.Write<T> write : group) {
+          if (space.takes(write.vital())) {
+            admitted.add(write);
+          } else {
+            write.fail("the disk is full");
+          }
+        }
+        writer.write(admitted);
+        report(space.takes(false) ? "" : "the disk is full, but for its reserve");
+      } catch (IOException e) {
+        report(e.toString());
+        throw e;
+      }
+    };
+  }
+
+  private void report(String trouble) {
+    boolean failed = failing.getAndSet(!trouble.isEmpty());
+    if (!trouble.isEmpty() && !failed) {
+      LOG.error("Cannot write audit records in {}: {}", folder, trouble);
+    } else if (trouble.isEmpty() && failed) {
+      LOG.info("Audit records are written in {} again", folder);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package latchkey.audit.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.github.luben.zstd.EndDirective;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import latchkey.audit.Batch;
+import latchkey.audit.Extent;
+import latchkey.audit.Packer;
+import latchkey.audit.Page;
+import latchkey.audit.Piece;
+
+/**
+ * Makes an {@link Archive} a batch at a time. A page's frame is flushed after each batch, so a
+ * member can read every record that it has, and later batches still refer back to earlier ones.
+ */
+final class StreamPacker implements Packer {
+  /** journal/audit-segments.md has what other levels give. */
+  private static final int LEVEL = Integer.getInteger("zl", 6);
+
+  private static final int WINDOW_LOG = 18;
+  private static final int TABLE_LOG = 14;
+
+  /** The whole segment stays in memory until it is indexed. */
+  private static final long MAX_BYTES = 16 << 20;
+
+  /** A whole segment, which had so many bytes before compression. */
+  record Packed(Extent extent, long plainBytes, CompletableFuture<List<byte[]>> parts) {}
+
+  private final String name;
+  private final long maxPlainBytes;
+  private final Executor indexer;
+  private final Consumer<Packed> closeFile;
+  private final ZstdCompressCtx zstd =
+      new ZstdCompressCtx()
+          .setLevel(LEVEL)
+          .setChecksum(true)
+          .setWindowLog(WINDOW_LOG)
+          .setHashLog(TABLE_LOG)
+          .setChainLog(TABLE_LOG);
+  private final List<Page> pages = new ArrayList<>();
+  private final List<byte[]> frames = new ArrayList<>();
+  private ByteBuffer frame = ByteBuffer.allocate(Page.BYTES);
+  private Extent inPage = Extent.EMPTY;
+  private long pageAt;
+  private long plainInPage;
+  private long plainBytes;
+
+  /**
+   * @param indexer may refuse, if it is behind
+   * @param closeFile is given a full segment, which may serve as the live file's archive
+   */
+  StreamPacker(String name, long maxPlainBytes, Executor indexer, Consumer<Packed> closeFile) {
+    this.name = name;
+    this.maxPlainBytes = maxPlainBytes;
+    this.indexer = indexer;
+    this.closeFile = closeFile;
+  }
+
+  @Override
+  public boolean takes(Batch batch) {
+    return plainBytes + batch.lines().length() <= maxPlainBytes && pageAt < MAX_BYTES;
+  }
+
+  @Override
+  public Piece add(Batch batch) {
+    byte[] lines = batch.lines().getBytes(ISO_8859_1);
+    inPage = inPage.plus(batch.extent());
+    plainBytes += lines.length;
+    plainInPage += lines.length;
+    return compress(lines, plainInPage >= Page.BYTES);
+  }
+
+  @Override
+  public Optional<Piece> endPage() {
+    return plainInPage == 0 ? Optional.empty() : Optional.of(compress(new byte[0], true));
+  }
+
+  @Override
+  public CompletableFuture<Piece> seal(boolean full) {
+    zstd.close();
+    CompletableFuture<byte[]> index;
+    try {
+      index = CompletableFuture.supplyAsync(this::index, indexer);
+    } catch (RejectedExecutionException behind) {
+      return failedFuture(behind);
+    }
+    if (full && pageAt < MAX_BYTES) {
+      Extent all = pages.stream().map(Page::extent).reduce(Extent.EMPTY, Extent::plus);
+      var parts = index.thenApply(end -> Stream.concat(frames.stream(), Stream.of(end)).toList());
+      closeFile.accept(new Packed(all, plainBytes, parts));
+    }
+    return index.thenApply(end -> new Piece(name, pageAt, end, List.of(), Piece.Ending.SEGMENT));
+  }
+
+  private Piece compress(byte[] lines, boolean endsPage) {
+    int from = frame.position();
+    var input = ByteBuffer.wrap(lines);
+    var directive = endsPage ? EndDirective.END : EndDirective.FLUSH;
+    while (!zstd.compressByteBufferStream(frame, input, directive)) {
+      frame = ByteBuffer.allocate(2 * frame.capacity()).put(frame.flip());
+    }
+    var page = new Page(pageAt, frame.position(), inPage);
+    byte[] bytes = Arrays.copyOfRange(frame.array(), from, frame.position());
+    if (endsPage) {
+      pages.add(page);
+      frames.add(Arrays.copyOf(frame.array(), frame.position()));
+      frame.clear();
+      pageAt = page.end();
+      inPage = Extent.EMPTY;
+      plainInPage = 0;
+    }
+    var ending = endsPage ? Piece.Ending.PAGE : Piece.Ending.BATCH;
+    return new Piece(name, page.offset() + from, bytes, List.of(page), ending);
+  }
+
+  private byte[] index() {
+    var out = new ByteArrayOutputStream();
+    try (var writer = new Archive.Writer(out)) {
+      for (int i = 0; i < pages.size(); i++) {
+        writer.notePage(pages.get(i), Frames.salvage(ByteBuffer.wrap(frames.get(i))).bytes());
+      }
+      writer.finish(true);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return out.toByteArray();
+  }
+}

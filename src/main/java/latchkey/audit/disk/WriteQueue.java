@@ -1,0 +1,84 @@
+package latchkey.audit.disk;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+
+/** Writes for one file, in order. Whatever arrives during one sync shares the next. */
+final class WriteQueue<T> {
+  /** About two seconds of a whole carrier's peak, before compression. */
+  private static final long MAX_QUEUED_BYTES = 48L << 20;
+
+  /** {@code vital} says whether it may use some of the disk's reserve. */
+  record Write<T>(T item, boolean vital, CompletableFuture<Void> synced) {
+    void fail(String why) {
+      synced.completeExceptionally(new IOException(why));
+    }
+  }
+
+  /** Writes and syncs a group, but for those that it {@linkplain Write#fail fails}. */
+  interface Writer<T> {
+    void write(List<Write<T>> group) throws IOException;
+  }
+
+  private final Writer<T> writer;
+  private final Executor threads;
+  private List<Write<T>> queue = new ArrayList<>();
+  private long queuedBytes;
+  private boolean running;
+
+  WriteQueue(Writer<T> writer, Executor threads) {
+    this.writer = writer;
+    this.threads = threads;
+  }
+
+  synchronized CompletableFuture<Void> add(T item, long bytes, boolean vital) {
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
+      return failedFuture(new IOException("the disk is too slow"));
+    }
+    try {
+      start();
+    } catch (RejectedExecutionException closed) {
+      return failedFuture(closed);
+    }
+    var write = new Write<>(item, vital, new CompletableFuture<>());
+    queue.add(write);
+    queuedBytes += bytes;
+    return write.synced();
+  }
+
+  synchronized boolean isIdle() {
+    return !running;
+  }
+
+  private void start() {
+    if (!running) {
+      threads.execute(this::run);
+      running = true;
+    }
+  }
+
+  private void run() {
+    for (List<Write<T>> group = take(); !group.isEmpty(); group = take()) {
+      try {
+        writer.write(group);
+        group.forEach(write -> write.synced().complete(null));
+      } catch (IOException e) {
+        group.forEach(write -> write.synced().completeExceptionally(e));
+      }
+    }
+  }
+
+  private synchronized List<Write<T>> take() {
+    List<Write<T>> taken = queue;
+    queue = new ArrayList<>();
+    queuedBytes = 0;
+    running = !taken.isEmpty();
+    return taken;
+  }
+}
