@@ -1,5 +1,6 @@
 package latchkey.audit;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,12 @@ public final class Claims {
   public record Claim(String server, Optional<Ranges> delivered) {}
 
   private final Map<String, Claim> claims = new ConcurrentHashMap<>();
+  private final List<String> members;
+
+  /** Every server exports the records that these members write, and one delivery is enough. */
+  public Claims(List<String> members) {
+    this.members = members;
+  }
 
   /** Takes the server's own word, and gives what was known before. */
   public Ranges tell(Claim claim) {
@@ -32,9 +39,14 @@ public final class Claims {
 
   /** Those of these records that some exporter waits for. */
   public Ranges undelivered(Ranges records) {
-    return Ranges.union(
-        claims.values().stream()
-            .flatMap(it -> it.delivered().map(records.ofServer(it.server())::minus).stream())
-            .toList());
+    var awaited = new ArrayList<Ranges>();
+    Ranges ofMembers = Ranges.union(members.stream().map(records::ofServer).toList());
+    for (Claim claim : claims.values()) {
+      if (claim.delivered().isPresent()) {
+        awaited.add(records.ofServer(claim.server()).minus(claim.delivered().get()));
+        ofMembers = ofMembers.minus(claim.delivered().get());
+      }
+    }
+    return awaited.isEmpty() ? Ranges.NONE : Ranges.union(awaited).plus(ofMembers);
   }
 }

@@ -38,7 +38,7 @@ public final class Copies {
   private final Channel watching;
   private final Loop keeping;
   private final boolean searched;
-  private final Claims claims = new Claims();
+  private final Claims claims;
   private final Coverage coverage;
   private final Members members;
   private final Keeper keeper;
@@ -75,6 +75,7 @@ public final class Copies {
     this.own = own;
     this.searched = searched;
     loop = watching.loop();
+    claims = new Claims(layout.membersIn(self.region()));
     exported.add(self.id());
     exported.addAll(layout.membersIn(self.region()));
     members = new Members(self, layout, loop, watching.link(), searched ? claims::recall : _ -> {});

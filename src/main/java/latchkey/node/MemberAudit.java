@@ -5,8 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Extent;
@@ -26,8 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class MemberAudit {
   private static final long FILE_BYTES = 128 << 20;
 
+  private record Own(Shelf shelf, AuditWriter writer) {}
+
   private final Node node;
-  private @Nullable Shelf own;
+  private @Nullable Own own;
+
+  /** Whether the retention lets a file go. Only a store knows what exporters wait for. */
+  private volatile Predicate<Extent> released = _ -> false;
 
   /** Records of its own from earlier runs are offered to the region's store members again. */
   MemberAudit(Node node) {
@@ -39,13 +46,21 @@ final class MemberAudit {
 
   /** Returns once the record is on disk. A step that cannot be audited does not happen. */
   void record(String event, String operator, String what) {
-    try (var writer = new AuditWriter(node.id(), own()::keep, () -> Health.Room.OK, null)) {
+    try (var writer = new AuditWriter(node.id(), own().shelf()::keep, () -> Health.Room.OK)) {
       writer.recordVital(event, "operator", operator, "detail", what).join();
     } catch (IOException | CompletionException e) {
       String why =
           "cannot write the audit log in " + node.config.auditDir() + ": " + e.getMessage();
       throw new UncheckedIOException(new IOException(why, e));
     }
+  }
+
+  /**
+   * Writes, in a run of this member's own, a record that a server left unwritten. It completes once
+   * two machines have synced it, and never blocks.
+   */
+  CompletableFuture<Void> makeGood(long wallMs, String event, String... fields) {
+    return own().writer().recordLate(wallMs, event, fields);
   }
 
   /** A folder that cannot be used is logged, and stops nothing else that the member does. */
@@ -55,11 +70,12 @@ final class MemberAudit {
     Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space::of));
     Copies copies = AuditLane.copies(node, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
+    released = file -> copies.isExpired(file) && holds.releases(file.ranges());
     shelf.start(
-        new Retention() {
+        new Keeping(lane) {
           @Override
-          public boolean hasSegments() {
-            return lane.has(Feature.AUDIT_SEGMENTS);
+          public boolean compresses() {
+            return true;
           }
 
           @Override
@@ -71,11 +87,6 @@ final class MemberAudit {
           public void prepare() throws IOException {
             holds.save(lane.loop().monotonicMs());
           }
-
-          @Override
-          public boolean mayDelete(Extent file, int newerFiles) {
-            return copies.isExpired(file) && holds.releases(file.ranges());
-          }
         });
     copies.start();
     String region = node.config.identity().region();
@@ -85,19 +96,39 @@ final class MemberAudit {
         new HolderService(region, shelf, copies, leads, firstBaseId));
   }
 
-  private synchronized Shelf own() {
+  private synchronized Own own() {
     if (own == null) {
       Channel lane = AuditLane.open(node, "audit-own");
-      own = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space::of));
-      own.start(
-          new Retention() {
-            @Override
-            public boolean compresses() {
-              return lane.has(Feature.AUDIT_COPIES);
-            }
-          });
-      AuditLane.copies(node, lane, lane, own, false).start();
+      Shelf shelf = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space::of));
+      shelf.start(new Keeping(lane));
+      Copies copies = AuditLane.copies(node, lane, lane, shelf, false);
+      copies.start();
+      own =
+          new Own(shelf, node.own(new AuditWriter(node.id(), copies::keep, () -> Health.Room.OK)));
     }
     return own;
+  }
+
+  private class Keeping implements Retention {
+    private final Channel lane;
+
+    Keeping(Channel lane) {
+      this.lane = lane;
+    }
+
+    @Override
+    public boolean compresses() {
+      return lane.has(Feature.AUDIT_COPIES);
+    }
+
+    @Override
+    public boolean hasSegments() {
+      return lane.has(Feature.AUDIT_SEGMENTS);
+    }
+
+    @Override
+    public boolean mayDelete(Extent file, int newerFiles) {
+      return released.test(file);
+    }
   }
 }

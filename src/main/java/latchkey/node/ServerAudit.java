@@ -28,6 +28,7 @@ import latchkey.config.ServerOptions;
 import latchkey.export.Exporters;
 import latchkey.linux.DurableFile;
 import latchkey.server.audit.AuditWriter;
+import latchkey.server.audit.Syslog;
 import latchkey.server.metrics.AuditMetrics;
 import latchkey.wire.Feature;
 
@@ -57,7 +58,8 @@ final class ServerAudit implements Trail, Retention {
       throw new IOException("cannot open the audit log in " + dir + ": " + e, e);
     }
     copies = AuditLane.copies(node, AuditLane.open(node, "audit-copies"), lane, shelf, false);
-    var syslog = options.syslog().map(Endpoint::resolve).orElse(null);
+    var collector = options.syslog().map(Endpoint::resolve).orElse(null);
+    Syslog syslog = collector == null ? null : new Syslog(collector, node.id());
     writer =
         node.own(new AuditWriter(node.id(), copies::keep, () -> copies.health().room(), syslog));
     search = new ClusterSearch(node.config.layout(), AuditLane.open(node, "audit-search"));

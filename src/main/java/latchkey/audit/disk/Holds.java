@@ -13,7 +13,7 @@ import latchkey.linux.DurableFile;
 
 /**
  * A member's {@link Claims} on disk: one file for each server that has an exporter. A server that
- * is away thus still holds back the member's retention. For one thread.
+ * is away thus still holds back the member's retention. One thread saves.
  */
 public final class Holds {
   private static final String SUFFIX = ".delivered";
@@ -24,7 +24,7 @@ public final class Holds {
   private final Path folder;
   private final Claims claims;
   private final Map<String, Long> savedAtMs = new HashMap<>();
-  private boolean loaded;
+  private volatile boolean loaded;
 
   public Holds(Path folder, Claims claims) {
     this.folder = folder;

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,24 +40,24 @@ public final class AuditWriter implements Audit, Closeable {
   private final LongAdder turnedAway = new LongAdder();
   private final LongAdder suppressed = new LongAdder();
 
+  public AuditWriter(String server, Destination destination, Supplier<Health.Room> room) {
+    this(server, destination, room, null);
+  }
+
   /**
-   * @param syslog a UDP collector that gets a copy of each record
+   * @param syslog a collector that gets a copy of each record. It is closed with this writer
    */
   public AuditWriter(
-      String server,
-      Destination destination,
-      Supplier<Health.Room> room,
-      @Nullable InetSocketAddress syslog)
-      throws IOException {
+      String server, Destination destination, Supplier<Health.Room> room, @Nullable Syslog syslog) {
     lines = new JsonLines(server);
     this.destination = destination;
     this.room = room;
-    this.syslog = syslog == null ? null : new Syslog(syslog, server);
+    this.syslog = syslog;
     commit = new GroupCommit<>(this::write, MAX_UNKEPT_BYTES);
   }
 
   /** A log that does all the work of writing, but keeps nothing. */
-  public static AuditWriter discarding(String server) throws IOException {
+  public static AuditWriter discarding(String server) {
     return new AuditWriter(server, (_, _) -> completedFuture(null), () -> Health.Room.OK, null);
   }
 
@@ -83,6 +82,13 @@ public final class AuditWriter implements Audit, Closeable {
   @Override
   public CompletableFuture<Void> recordVital(String event, String... fields) {
     return submit(entry(event, fields, true));
+  }
+
+  /**
+   * A vital record of something that happened earlier, and that another process failed to write.
+   */
+  public CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
+    return submit(new Entry(wallMs, event, fields, true));
   }
 
   @Override

@@ -28,7 +28,7 @@ public final class Syslog implements Closeable {
   private final ByteBuffer message = ByteBuffer.allocateDirect(MAX_MESSAGE_BYTES);
   private boolean failing;
 
-  Syslog(InetSocketAddress collector, String process) throws IOException {
+  public Syslog(InetSocketAddress collector, String process) throws IOException {
     this.collector = new InetSocketAddress(collector.getHostString(), collector.getPort());
     if (this.collector.isUnresolved()) {
       throw new IOException("cannot resolve the syslog host " + collector.getHostString());

@@ -190,16 +190,17 @@ class ShelfTest {
 
   @Test
   void anExportersHoldOutlastsAMembersRestartUntilItsServerLiftsIt() throws IOException {
-    var before = new Claims();
+    var before = new Claims(List.of());
     before.tell(new Claims.Claim("s", Optional.of(batch(1).ranges())));
     new Holds(dir, before).save(0);
 
-    var claims = new Claims();
+    var claims = new Claims(List.of("member"));
     var holds = new Holds(dir, claims);
     assertThat(holds.releases(batch(1).ranges())).as("before it has read its files").isFalse();
     holds.save(0);
     assertThat(holds.releases(batch(1).ranges().plus(Ranges.of("other", "a", 1, 9)))).isTrue();
     assertThat(holds.releases(batch(2).ranges())).isFalse();
+    assertThat(holds.releases(Ranges.of("member", "a", 1, 9))).isFalse();
     claims.tell(new Claims.Claim("s", Optional.empty()));
     holds.save(1);
     assertThat(holds.releases(batch(2).ranges())).isTrue();

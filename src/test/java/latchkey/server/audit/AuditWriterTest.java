@@ -49,6 +49,14 @@ class AuditWriterTest {
   }
 
   @Test
+  void aLateRecordHasTheTimeOfWhatItRecords() throws IOException {
+    try (var audit = open()) {
+      audit.recordLate(1234, "mark").join();
+    }
+    assertThat(records().map(Stored::timeMs)).containsExactly(1234L);
+  }
+
+  @Test
   void closingWritesWhatManyThreadsQueued() throws IOException {
     try (var audit = open()) {
       IntStream.range(0, 20_000).parallel().forEach(n -> audit.record("account", "n", "#" + n));
@@ -104,7 +112,7 @@ class AuditWriterTest {
     try (var collector = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
       collector.setSoTimeout(30_000);
       var address = (InetSocketAddress) collector.getLocalSocketAddress();
-      try (var audit = new AuditWriter("s1", this::keep, () -> room, address)) {
+      try (var audit = new AuditWriter("s1", this::keep, () -> room, new Syslog(address, "s1"))) {
         audit.record("account", "command", "x ".repeat(10_000));
         audit.record("mint", "device", "r1");
       }
