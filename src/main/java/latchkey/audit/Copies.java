@@ -243,15 +243,20 @@ public final class Copies {
             roomBytes,
             owed + owedByMembers,
             keeper.ownIsBad() || (stock != null && stock.isFull()));
-    if (!searched) {
-      heldByTwo = members.heldByTwo(Member::answers);
-    } else if (stock != null && copying) {
-      coverage.look(stock.held(), expired);
-    }
     if (stock != null && !exporters.isEmpty()) {
-      exportable = stock.held().plus(exportedOf(members.heldByOne(_ -> true)));
+      exportable =
+          members.all.stream().map(it -> exportedOf(it.held())).reduce(stock.held(), Ranges::plus);
     }
-    return stock != null && copying ? repair.round(stock.held()) : completedFuture(null);
+    if (stock == null || !copying) {
+      return completedFuture(null);
+    }
+    Ranges shortfall = members.lacking(new Shortfall.Share(stock.held(), searched));
+    if (searched) {
+      coverage.look(stock.held(), shortfall, expired);
+    } else {
+      heldByTwo = stock.held().minus(shortfall);
+    }
+    return repair.round(stock.held(), shortfall);
   }
 
   private void tellDelivered() {

@@ -35,11 +35,10 @@ final class Coverage {
     return spare;
   }
 
-  /** Call it just after the members were polled, with what this one holds. */
-  void look(Ranges held, Ranges expired) {
-    Ranges others = members.heldByOne(Member::answers);
-    Ranges reachable = others.plus(held);
-    Ranges now = reachable.minus(others.within(held)).minus(members.heldByTwo(Member::answers));
+  /** Call it just after the members were polled, with what this one holds and what is short. */
+  void look(Ranges held, Ranges shortfall, Ranges expired) {
+    Ranges now = members.heldByOne(shortfall, Member::answers).plus(held.within(shortfall));
+    Ranges unreachable = shortfall.minus(now);
     now = members.all.stream().map(it -> it.expired).reduce(now.minus(expired), Ranges::minus);
     Ranges overdue = now.within(singleTwice); // newer records are on their way
     singleTwice = now.within(single);
@@ -57,7 +56,7 @@ final class Coverage {
                 it ->
                     it.answers()
                         ? !it.held().overlaps(lacking)
-                        : reachable.containsAll(it.lastHeld().minus(it.expired)))
+                        : !it.lastHeld().overlaps(unreachable.minus(it.expired)))
             .map(it -> it.holder.id())
             .toList();
   }

@@ -151,6 +151,7 @@ final class Members {
     }
   }
 
+  private final Shortfall shortfall = new Shortfall();
   private final Consumer<Claims.Claim> claims;
   private final Loop loop;
   final List<Member> all = new ArrayList<>();
@@ -202,20 +203,29 @@ final class Members {
     return all.stream().filter(member -> member.stock == null && !member.isLost()).count();
   }
 
-  /** What at least one of these members holds. */
-  Ranges heldByOne(Predicate<Member> counted) {
-    return all.stream().filter(counted).map(Member::held).reduce(Ranges.NONE, Ranges::plus);
+  /** Those of the records that at least one of these members holds. */
+  Ranges heldByOne(Ranges records, Predicate<Member> counted) {
+    return all.stream()
+        .filter(counted)
+        .map(member -> member.held().within(records))
+        .reduce(Ranges.NONE, Ranges::plus);
   }
 
-  Ranges heldByTwo(Predicate<Member> counted) {
+  Ranges heldByTwo(Ranges records) {
     Ranges once = Ranges.NONE;
     Ranges twice = Ranges.NONE;
     for (Member member : all) {
-      if (counted.test(member)) {
-        twice = twice.plus(member.held().within(once));
-        once = once.plus(member.held());
-      }
+      Ranges held = member.held().within(records);
+      twice = twice.plus(held.within(once));
+      once = once.plus(held);
     }
     return twice;
+  }
+
+  /** What this machine or a member was last seen with, and is not on two members that answer. */
+  Ranges lacking(Shortfall.Share own) {
+    var shares = new ArrayList<>(List.of(own));
+    all.forEach(member -> shares.add(new Shortfall.Share(member.lastHeld(), member.answers())));
+    return shortfall.update(shares);
   }
 }

@@ -6,6 +6,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.Predicate;
 
@@ -52,6 +53,16 @@ public record Ranges(List<Range> list) {
     @Override
     public int size() {
       return ranges.size();
+    }
+
+    /** How many are equal, from these places on. It is quick where the two share their objects. */
+    int sameAs(int from, Ordered other, int otherFrom) {
+      int most = Math.min(size() - from, other.size() - otherFrom);
+      int same = 0;
+      while (same < most && Objects.equals(get(from + same), other.get(otherFrom + same))) {
+        same++;
+      }
+      return same;
     }
 
     /** It must not start before the last one does. */
@@ -143,9 +154,10 @@ public record Ranges(List<Range> list) {
     var left = new Ordered();
     for (int mine = 0, theirs = 0; mine < list.size(); ) {
       Range range = list.get(mine);
-      if (theirs < other.list.size() && range.equals(other.list.get(theirs))) {
-        mine++;
-        theirs++;
+      int same = ((Ordered) list).sameAs(mine, (Ordered) other.list, theirs);
+      if (same > 0) {
+        mine += same;
+        theirs += same;
         continue;
       }
       theirs = other.first(theirs, it -> !it.isBefore(range));

@@ -73,11 +73,14 @@ final class Repair {
     return old.minus(undelivered.apply(old));
   }
 
-  /** Call it just after the members were polled, with what this machine holds. Never fails. */
-  CompletableFuture<?> round(Ranges held) {
+  /**
+   * Call it just after the members were polled, with what this machine holds and what its region is
+   * short of. Never fails.
+   */
+  CompletableFuture<?> round(Ranges held, Ranges shortfall) {
     atStart = atStart == null ? held : atStart;
     old = old.within(held);
-    owed = seen.minus(covered()).within(held).minus(expired());
+    owed = uncovered(shortfall.within(seen).within(held)).minus(expired());
     if (members.unheard() > (searched ? 0 : 1)) {
       owed = owed.minus(atStart);
     }
@@ -92,10 +95,12 @@ final class Repair {
    * A member that has just fallen silent is given time to come back. But a search reaches only
    * members, so what it alone held is sent to another at once by whoever wrote it.
    */
-  private Ranges covered() {
+  private Ranges uncovered(Ranges records) {
     return searched
-        ? members.heldByOne(_ -> true)
-        : members.heldByOne(Member::answers).plus(members.heldByTwo(_ -> true));
+        ? records.minus(members.heldByOne(records, _ -> true))
+        : records
+            .minus(members.heldByOne(records, Member::answers))
+            .minus(members.heldByTwo(records));
   }
 
   private CompletableFuture<Done> copyUntil(long endMs, Ranges older) {

@@ -1,0 +1,35 @@
+package latchkey.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ShortfallTest {
+  @Test
+  void judgingOnlyWhatChangedGivesWhatJudgingEverythingWould() {
+    var random = new Random(1);
+    var shortfall = new Shortfall();
+    var shares = new ArrayList<>(Collections.nCopies(4, new Shortfall.Share(Ranges.NONE, true)));
+    for (int step = 0; step < 3000; step++) {
+      int machine = random.nextInt(shares.size());
+      long first = random.nextInt(30);
+      Ranges change = Ranges.of("s", "r" + random.nextInt(3), first, first + random.nextInt(9));
+      Ranges held = shares.get(machine).held();
+      held = random.nextInt(3) > 0 ? held.plus(change) : held.minus(change);
+      shares.set(machine, new Shortfall.Share(held, random.nextInt(5) > 0));
+
+      Ranges expected = Ranges.union(shares.stream().map(Shortfall.Share::held).toList());
+      var counted = shares.stream().filter(Shortfall.Share::counts).toList();
+      for (int a = 0; a < counted.size(); a++) {
+        for (int b = 0; b < a; b++) {
+          expected = expected.minus(counted.get(a).held().within(counted.get(b).held()));
+        }
+      }
+      assertThat(shortfall.update(List.copyOf(shares))).isEqualTo(expected);
+    }
+  }
+}
