@@ -30,8 +30,9 @@ public record Piece(String segment, long offset, byte[] bytes, List<Page> pages,
 
   /** The name of the segment that starts with this record. Those of one run sort in order. */
   static String nameFrom(Ranges.Range start) {
+    String server = start.server().replaceAll("[^\\w.-]", "_");
     return String.format(
-        Locale.ROOT, "audit-%s-%s-%012d.jsonl.zst", start.server(), start.run(), start.first());
+        Locale.ROOT, "audit-%.100s-%s-%012d.jsonl.zst", server, start.run(), start.first());
   }
 
   public static boolean namesSegment(String fileName) {

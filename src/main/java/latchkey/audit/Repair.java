@@ -84,7 +84,9 @@ final class Repair {
     if (members.unheard() > (searched ? 0 : 1)) {
       owed = owed.minus(atStart);
     }
-    members.all.forEach(shipping::catchUp);
+    if (searched) {
+      members.all.forEach(shipping::catchUp);
+    }
     Ranges older = seenBefore;
     seenBefore = seen;
     seen = held;

@@ -136,6 +136,9 @@ final class Inflow {
             written.add(piece);
           }
         }
+        if (file != null && !volume.equals(catalogue.named(name))) {
+          throw new IOException(name + " has been put aside as damaged");
+        }
         if (!written.isEmpty()) {
           Syncs.force(file(), false);
           synced(written);

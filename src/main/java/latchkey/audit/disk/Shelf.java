@@ -104,6 +104,7 @@ public final class Shelf implements Holder, Closeable {
 
   @Override
   public Packer pack(String segment) {
+    Zstandard.load();
     return new StreamPacker(
         segment,
         maxFileBytes,

@@ -6,6 +6,7 @@ import com.github.luben.zstd.util.Native;
 import com.github.luben.zstd.util.ZstdVersion;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import latchkey.linux.MemoryFile;
 
 /**
@@ -16,7 +17,7 @@ public final class Zstandard {
 
   /** Call it before anything in the process compresses. */
   @SuppressWarnings("restricted")
-  public static synchronized void load() throws IOException {
+  public static synchronized void load() {
     if (Native.isLoaded()) {
       return;
     }
@@ -24,7 +25,9 @@ public final class Zstandard {
     String resource = "/linux/" + System.getProperty("os.arch") + "/" + name;
     try (InputStream library = requireNonNull(Native.class.getResourceAsStream(resource))) {
       System.load(MemoryFile.of(name, library.readAllBytes()).toString());
+      Native.assumeLoaded();
+    } catch (IOException | UncheckedIOException | UnsatisfiedLinkError forbidden) {
+      // A security policy may forbid code in memory. The library then unpacks itself at first use.
     }
-    Native.assumeLoaded();
   }
 }
