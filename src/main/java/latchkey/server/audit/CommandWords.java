@@ -10,19 +10,29 @@ import latchkey.model.Names;
 /** Finds the commands in a field's value, and the words of each. */
 final class CommandWords {
   /** {@code text} is in lower case. */
-  record Word(int start, int end, String text) {}
+  record Word(int start, int end, String text, String typed) {}
 
-  private static final Set<String> SEPARATORS = Set.of(";", "|", "&&", "||", "<cr>");
+  private static final Set<String> SEPARATORS =
+      Set.of(";", "|", "&", "&&", "||", "`", "$(", "<cr>");
   private static final String ARGUMENT = "cmd-arg=";
 
   /** A quoted string is one word, and one whose quote is never closed runs to the end. */
   private static final Pattern WORD =
       Pattern.compile("(?:[^\\s\"']++|\"[^\"]*+\"?|(?<=[\\s=])'[^']*+'?|')++");
 
+  /** Where no word is a password as it stands, a sign ends a word as it does in a shell. */
+  private static final Pattern SHELL_WORD =
+      Pattern.compile(
+          "[;|&`]|\\$\\(|<cr>|>*+(?:[^\\s\"';|&`>$]++|\\$(?!\\()|\"[^\"]*+\"?|'[^']*+'?)++|>++");
+
+  private static final Set<String> WITH_SHELL_WORDS = Set.of("echo", "printf", "show");
+
   private static final Pattern NAMED = Pattern.compile("[\\w-]{1,32}[=*]");
 
   private final String value;
   private final List<List<Word>> commands = new ArrayList<>();
+
+  private boolean shellWords;
 
   private CommandWords(String value) {
     this.value = value;
@@ -75,13 +85,27 @@ final class CommandWords {
   }
 
   private void addWords(int start, int end) {
-    for (Matcher word = WORD.matcher(value).region(start, end); word.find(); ) {
+    Matcher word = WORD.matcher(value);
+    int at = start;
+    while (word.usePattern(shellWords ? SHELL_WORD : WORD).region(at, end).find()) {
+      at = word.end();
       String text = Names.fold(word.group());
       if (SEPARATORS.contains(text)) {
         commands.add(new ArrayList<>());
+        shellWords &= text.equals("|");
+      } else if (text.endsWith(";")) {
+        add(word.start(), at - 1);
+        commands.add(new ArrayList<>());
       } else {
-        commands.getLast().add(new Word(word.start(), word.end(), text));
+        add(word.start(), at);
       }
     }
+  }
+
+  private void add(int start, int end) {
+    String typed = value.substring(start, end);
+    String text = Names.fold(typed);
+    shellWords |= commands.getLast().isEmpty() && WITH_SHELL_WORDS.contains(text);
+    commands.getLast().add(new Word(start, end, text, typed));
   }
 }

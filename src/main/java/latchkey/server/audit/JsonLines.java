@@ -111,8 +111,7 @@ final class JsonLines {
     String[] fields = entry.fields();
     for (int i = 1; i < fields.length; i += 2) {
       if (!fields[i].isEmpty()) {
-        json.writeStringProperty(
-            fields[i - 1], Redaction.apply(CommandSecrets.mask(fields[i - 1], fields[i])));
+        json.writeStringProperty(fields[i - 1], Redaction.field(fields[i - 1], fields[i]));
       }
     }
     json.writeStringProperty("run", run).writeStringProperty("seq", Long.toString(nextSeq++));

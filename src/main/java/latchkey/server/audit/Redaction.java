@@ -15,6 +15,13 @@ public final class Redaction {
 
   private Redaction() {}
 
+  /**
+   * What may be logged of this field of a record. A value that was masked before stays as it is.
+   */
+  public static String field(String name, String value) {
+    return apply(CommandSecrets.mask(name, value));
+  }
+
   /** The text with every token, job key and sign-in masked. Linear in its length. */
   public static String apply(String text) {
     if (text.length() < Token.LENGTH) {

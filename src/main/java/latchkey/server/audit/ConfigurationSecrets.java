@@ -1,0 +1,159 @@
+package latchkey.server.audit;
+
+import static latchkey.server.audit.MaskedCommand.setOf;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Finds the secrets in a network device's command. Platforms share most of their keywords. */
+final class ConfigurationSecrets {
+  /** May stand between a keyword and its secret. */
+  private static final Pattern QUALIFIER =
+      Pattern.compile(
+          "[0-9]{1,3}|8a|md5|sha-?[0-9]*|[hc]mac-.*|aes-?[0-9]*|3?des(?:56)?|clear|(?:un)?encrypted|text|"
+              + "ascii(?:-text)?|hex(?:adecimal)?|local|remote|level|type|value|password6?|key|"
+              + "config-key|password-encrypt(?:ion)?");
+
+  private static final Pattern CIPHER =
+      Pattern.compile("md5|sha-?[0-9]*|aes(?:-cbc|-?[0-9]+(?:-cbc)?)?|3?des(?:-cbc)?");
+
+  /** After a keyword, these show that the command only talks about passwords or keys. */
+  private static final Set<String> NO_SECRET =
+      setOf(
+          "chain generate zeroize import export pubkey-chain mypubkey storage encryption"
+              + " strength-check policy minimum-length restriction prompt secure-mode");
+
+  /** The word after one of these is a name that somebody chose, whatever it looks like. */
+  private static final Set<String> BEFORE_A_NAME =
+      setOf(
+          "route-policy route-map prefix-list prefix-set policy-map class-map policy-statement term"
+              + " access-list access-group access-class extended service-policy peer-group chain"
+              + " key-chain keychain username");
+
+  /** What commands go on with after a secret. */
+  private static final Set<String> AFTER_SECRET =
+      setOf(
+          "role privilege group class address hostname host port auth-port acct-port timeout"
+              + " retransmit single-connection vrf use-vrf source source-address authentication"
+              + " accounting prefer expire level cryptographic-algorithm start-time > >>");
+
+  private static final Set<String> FREE_TEXT = setOf("description remark");
+  private static final Set<String> BEFORE_COMMUNITY =
+      setOf(
+          "community community-map community-name trap-group readonly-community"
+              + " readonly-community-v6 community-password");
+  private static final Set<String> SNMP_HOST_OPTIONS =
+      setOf("traps informs auth noauth priv clear encrypted 0 7");
+  private static final Set<String> SNMP_HOST_OPTIONS_WITH_VALUE =
+      setOf("version vrf use-vrf filter-vrf source-interface udp-port");
+  private static final Set<String> FIRST_HOP = setOf("standby vrrp hsrp glbp nhrp");
+
+  private final MaskedCommand command;
+  private final boolean snmp;
+  private final boolean snmpUser;
+  private final boolean ipsec;
+  private final boolean firstHop;
+
+  private ConfigurationSecrets(MaskedCommand command) {
+    this.command = command;
+    snmp = command.words().stream().anyMatch(word -> word.text().startsWith("snmp"));
+    snmpUser = snmp && command.has(Set.of("user", "username"));
+    ipsec = command.has(Set.of("spi", "session-key"));
+    firstHop = command.has(FIRST_HOP);
+  }
+
+  static void hideIn(MaskedCommand command) {
+    var secrets = new ConfigurationSecrets(command);
+    int at = 0;
+    while (at + 1 < command.size() && !secrets.startsFreeText(at)) {
+      at = secrets.hideAfter(at);
+    }
+  }
+
+  /** On Junos a description is one word, and the statement may go on. */
+  private boolean startsFreeText(int at) {
+    return at <= 2 && FREE_TEXT.contains(command.word(at)) && !command.word(0).equals("set");
+  }
+
+  /** Hides what this word announces, and gives the place of the next word to look at. */
+  private int hideAfter(int at) {
+    String word = command.word(at);
+    String next = command.word(at + 1);
+    if (word.equals("session-key")) {
+      return at + 1;
+    } else if (command.isKeyword(at) && !NO_SECRET.contains(next) && !isName(at)) {
+      return hideAfterKeyword(at);
+    } else if (snmp && word.equals("host") && command.word(at - 1).startsWith("snmp")) {
+      return command.hide(pastSnmpHostOptions(at + 2));
+    } else if (snmp && BEFORE_COMMUNITY.contains(word)) {
+      return hideCommunities(at + 1);
+    } else if (snmpUser && (word.equals("auth") || word.equals("priv"))) {
+      return next.matches("r[ow]") ? at + 1 : command.hide(pastQualifiers(at + 1));
+    } else if ((snmpUser || ipsec) && CIPHER.matcher(word).matches()) {
+      return command.hide(pastQualifiers(at + 1));
+    } else if ((ipsec && (word.equals("cipher") || word.equals("authenticator")))
+        || (word.equals("trap") && command.word(0).equals("rmon"))) {
+      return command.hide(at + 1);
+    } else if (word.equals("authentication")
+        && (next.equals("text")
+            || (firstHop && !next.endsWith("md5") && !next.startsWith("key")))) {
+      return command.hide(pastQualifiers(at + 1));
+    }
+    return at + 1;
+  }
+
+  /** Devices send their own keywords in lower case, so {@code TOP-SECRET} is none. */
+  private boolean isName(int at) {
+    String word = command.word(at);
+    return BEFORE_A_NAME.contains(command.word(at - 1))
+        || (at > 0
+            && (word.contains("-") || word.contains("_") || word.equals("pass"))
+            && !command.asTyped(at).equals(word)
+            && command.asTyped(0).equals(command.word(0)));
+  }
+
+  private int hideAfterKeyword(int keyword) {
+    int at = pastQualifiers(keyword + 1);
+    String number =
+        command.word(0).equals("ntp") && at == keyword + 1 ? "[0-9]{1,10}" : "[0-9]{1,3}";
+    if (command.word(keyword).equals("key") && command.word(at).matches(number)) {
+      return at + 1;
+    }
+    return command.word(keyword).startsWith("-")
+        ? command.hide(at)
+        : command.hidePhrase(at, AFTER_SECRET);
+  }
+
+  /** SONiC puts a verb first, and names two to replace one. */
+  private int hideCommunities(int at) {
+    return switch (command.word(at)) {
+      case "add", "del" -> at + 1 < command.size() ? command.hide(at + 1) : command.hide(at);
+      case "replace" -> command.hide(command.hide(at + 1));
+      default -> command.hide(pastQualifiers(at));
+    };
+  }
+
+  /** A qualifier with nothing after it is the secret itself. */
+  private int pastQualifiers(int from) {
+    int at = from;
+    while (at + 1 < command.size()
+        && QUALIFIER.matcher(command.word(at)).matches()
+        && !AFTER_SECRET.contains(command.word(at + 1))) {
+      at++;
+    }
+    return at;
+  }
+
+  /** Version 3 names a user where the others name a community. */
+  private int pastSnmpHostOptions(int from) {
+    int at = from;
+    while (SNMP_HOST_OPTIONS_WITH_VALUE.contains(command.word(at))
+        || SNMP_HOST_OPTIONS.contains(command.word(at))) {
+      if (command.word(at).equals("version") && command.word(at + 1).equals("3")) {
+        return command.size();
+      }
+      at += SNMP_HOST_OPTIONS.contains(command.word(at)) ? 1 : 2;
+    }
+    return at;
+  }
+}

@@ -1,0 +1,68 @@
+package latchkey.server.audit;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import latchkey.server.audit.CommandWords.Word;
+
+/** One command's words, and the characters of its field that are to be masked. */
+record MaskedCommand(List<Word> words, BitSet hidden) {
+  /** Comes before a secret. */
+  private static final Pattern KEYWORD =
+      Pattern.compile(
+          "(?!.*(?:public|host|trusted|ssh)-key$)(?:.*[-_])?"
+              + "(?:passw|passwd|password|passphrase|secret|key|passkey|apikey|psk|cak|pmk|token|idtoken)"
+              + "|(?:-.*|auth-?|priv-?)?pass|key-(?:octet-)?string|key-hex|plain-text-password-value"
+              + "|text-authentication|authorization:");
+
+  private static final Pattern REDIRECT = Pattern.compile("[0-9]?>|\\$\\(|`");
+
+  static Set<String> setOf(String spaced) {
+    return Set.of(spaced.split(" "));
+  }
+
+  int size() {
+    return words.size();
+  }
+
+  /** In lower case. Empty where there is no word. */
+  String word(int at) {
+    return at >= 0 && at < size() ? words.get(at).text() : "";
+  }
+
+  String asTyped(int at) {
+    return words.get(at).typed();
+  }
+
+  boolean has(Set<String> any) {
+    return words.stream().anyMatch(word -> any.contains(word.text()));
+  }
+
+  boolean isKeyword(int at) {
+    return KEYWORD.matcher(word(at)).matches();
+  }
+
+  boolean isRedirect(int at) {
+    return REDIRECT.matcher(word(at)).lookingAt();
+  }
+
+  /** Gives the place of the next word. A sign that stands alone is no secret. */
+  int hide(int at) {
+    if (at < size() && !word(at).equals(">") && !word(at).equals(">>")) {
+      hidden.set(words.get(at).start(), words.get(at).end());
+    }
+    return at + 1;
+  }
+
+  /** A secret with spaces in it runs to a redirect or one of these words, unless it is quoted. */
+  int hidePhrase(int first, Set<String> ends) {
+    int at = hide(first);
+    boolean whole = word(first).matches("[\"'].*|>>?");
+    while (!whole && at < size() && !ends.contains(word(at)) && !isRedirect(at)) {
+      hidden.set(words.get(at - 1).end(), words.get(at).end());
+      at++;
+    }
+    return at;
+  }
+}

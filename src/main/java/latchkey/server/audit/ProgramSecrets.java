@@ -1,0 +1,125 @@
+package latchkey.server.audit;
+
+import static java.util.Map.entry;
+import static latchkey.server.audit.MaskedCommand.setOf;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the secrets in the arguments of a Unix program, or of a command that only shows something.
+ * Each is one word, so the word "password" cannot hide what else the program was given.
+ */
+final class ProgramSecrets {
+  /** By program, or by one of SONiC's subcommands. Case matters: {@code -P} is often a port. */
+  private static final Map<String, Set<String>> OPTIONS =
+      Map.ofEntries(
+          entry("sshpass", setOf("-p")),
+          entry("useradd", setOf("-p")),
+          entry("usermod", setOf("-p")),
+          entry("groupadd", setOf("-p")),
+          entry("mysql", setOf("-p")),
+          entry("login", setOf("-p")),
+          entry("curl", setOf("-u -U --user --proxy-user -H --header")),
+          entry("wget", setOf("--header")),
+          entry("ipmitool", setOf("-P")),
+          entry("redis-cli", setOf("-a")),
+          entry("ldapsearch", setOf("-w")),
+          entry("tacacs", setOf("-k")),
+          entry("radius", setOf("-k")),
+          entry("snmp", setOf("-c --comm -A -X")));
+
+  private static final Set<String> TAKING_PORTS = setOf("ssh scp sftp");
+
+  /** These go on with another program's name. */
+  private static final Set<String> WRAPPERS = setOf("sudo env nohup timeout nice time");
+
+  /** Their arguments are a network device's command, or a script that may hold one. */
+  private static final Set<String> CONFIGURING =
+      setOf("config nv net vtysh sonic-cli cli fastcli sh bash");
+
+  /** Their arguments are patterns, files and users. */
+  private static final Set<String> NO_KEYWORDS =
+      setOf("passwd grep egrep cat less tail head ls find rm cp mv scp vi vim chmod chown man");
+
+  /** Taken for programs even without a path. */
+  private static final Set<String> KNOWN =
+      setOf(
+          "sudo echo printf curl wget sshpass useradd usermod ssh show include exclude begin section");
+
+  private static final Pattern FEEDS_PASSWORDS =
+      Pattern.compile("chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd|sudo -s\\b");
+
+  private ProgramSecrets() {}
+
+  /** Whether the line, in lower case, pipes a password into a program. */
+  static boolean feedsPasswords(String line) {
+    return FEEDS_PASSWORDS.matcher(line).find();
+  }
+
+  /** False if the command is a network device's, or holds one. */
+  static boolean hideIn(MaskedCommand command, boolean feedsPasswords) {
+    hideOptions(command);
+    for (int at = 0; feedsPasswords && at < command.size(); at++) {
+      if (nameAt(command, at).matches("echo|printf|<<<")) {
+        at = command.hidePhrase(at + 1, Set.of()) - 1;
+      }
+    }
+    int start = programAt(command);
+    String program = nameAt(command, start);
+    if (CONFIGURING.contains(program)
+        || !(command.word(0).startsWith("/") || KNOWN.contains(command.word(0)))) {
+      return false;
+    }
+    for (int at = start + 1; at + 1 < command.size() && !NO_KEYWORDS.contains(program); at++) {
+      boolean option = command.word(at).startsWith("-");
+      String next = command.word(at + 1);
+      if ((command.isKeyword(at) || command.word(at).equals("community"))
+          && !command.word(at).contains("/")
+          && !command.isRedirect(at + 1)
+          && !(program.equals("show") && !command.word(at - 1).equals("snmp"))
+          && !(command.word(at).equals("community") && !command.word(at - 1).startsWith("snmp"))
+          && (option || !(next.startsWith("-") || next.startsWith("/")))) {
+        at = command.hide(next.matches("[0-9]") && at + 2 < command.size() ? at + 2 : at + 1) - 1;
+      }
+    }
+    if (program.equals("htpasswd") || command.word(start + 1).equals("passwd")) {
+      command.hide(Math.max(start + 2, command.size() - 1));
+    }
+    return true;
+  }
+
+  /** An option counts from its program's name on, and its value may touch it. */
+  private static void hideOptions(MaskedCommand command) {
+    var options = new HashSet<String>();
+    for (int at = 0; at < command.size(); at++) {
+      String word = command.asTyped(at);
+      if (options.contains(word)) {
+        at = command.hide(at + 1) - 1;
+      } else if (word.length() > 2 && options.contains(word.substring(0, 2))) {
+        command.hidden().set(command.words().get(at).start() + 2, command.words().get(at).end());
+      } else if (TAKING_PORTS.contains(nameAt(command, at))) {
+        options.clear();
+      } else {
+        String name = nameAt(command, at);
+        options.addAll(OPTIONS.getOrDefault(name.startsWith("snmp") ? "snmp" : name, Set.of()));
+      }
+    }
+  }
+
+  private static int programAt(MaskedCommand command) {
+    int at = 0;
+    while (WRAPPERS.contains(nameAt(command, at))
+        || (at > 0 && command.word(at).matches("[-0-9].*|\\w+=.*"))) {
+      at += command.word(at).equals("-u") ? 2 : 1;
+    }
+    return at;
+  }
+
+  private static String nameAt(MaskedCommand command, int at) {
+    String word = command.word(at);
+    return word.substring(word.lastIndexOf('/') + 1);
+  }
+}
