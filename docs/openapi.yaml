@@ -350,6 +350,9 @@ components:
           type: array
           description: Lists that are complete in this request. What they lack is removed.
           items: {type: string, enum: [principals, devices, roles, grants]}
+        confirm_prune: {type: boolean, description: Needed for a prune of more than ten records and a tenth of their list.}
+        skipped_devices: {type: array, items: {type: string}, description: Names that a prune leaves alone and warns of.}
+        new_device_secret: {type: string, description: The secret of each new device that is given none.}
     PrincipalSpec:
       type: object
       description: Secrets that are left out stay as they are.
@@ -370,14 +373,14 @@ components:
         hash: {type: string, description: The key's SHA-256 in hexadecimal.}
     DeviceSpec:
       type: object
-      required: [name, address, platform, region, secret]
+      required: [name, address, platform, region]
       properties:
         name: {type: string}
         address: {type: string, description: An IPv4 or IPv6 address or prefix.}
         platform: {type: string, enum: [ios, iosxr, nxos, eos, junos, linux]}
         region: {type: string}
         groups: {type: array, items: {type: string}}
-        secret: {type: string}
+        secret: {type: string, description: "If it is left out, the device keeps its secrets."}
         second_secret: {type: string}
         require_message_authenticator: {type: boolean, default: true}
         disconnect_port: {type: integer}
@@ -427,8 +430,8 @@ components:
         changed: {type: integer}
         removed: {type: integer}
         unchanged: {type: integer}
-        entries: {type: array, description: Up to 1000 of each action., items: {$ref: "#/components/schemas/Entry"}}
-        warnings: {type: array, description: Of device secrets that are due for a change or shared., items: {type: string}}
+        entries: {type: array, description: One for each record that differs., items: {$ref: "#/components/schemas/Entry"}}
+        warnings: {type: array, description: For people. Records that may not do what was meant., items: {type: string}}
     Entry:
       type: object
       required: [action, kind, name, fields]
@@ -437,6 +440,8 @@ components:
         kind: {type: string, enum: [principal, device, role, grant]}
         name: {type: string}
         fields: {type: array, items: {type: string}}
+        before: {type: object, additionalProperties: true, description: "The values of the changed fields, or for a removal of all. Secrets are withheld."}
+        after: {type: object, additionalProperties: true, description: "The same, and for an addition all."}
     LocksReply:
       type: object
       required: [locks]

@@ -1,14 +1,30 @@
 # Policy for a small network. Try it: latchkey apply --dry-run --lab DIR examples/estate.yaml
 roles:
+  # Sees the state of every platform, but no configuration, which holds secrets.
   - name: viewer
     privilege: 1
     rules:
-      - deny: show running-config( .*)?
-      - permit: (show|ping|traceroute|terminal|exit)( .*)?
+      - deny: show (run|start|conf|derived|tech|archive|file|system rollback).*
+      - &look
+        permit: (show|ping|traceroute|exit|quit|logout)( .*)?
+      - &terminal
+        permit: terminal (length|width|monitor|no monitor|dont-ask|exec prompt)( .*)?
+      - &junos-terminal
+        permit: set cli (screen-length|screen-width|complete-on-space) .*
+      # Linux asks about each program of a pipeline. These take a pattern or a count, and no file.
+      - permit: 'grep( -[iv]+)* [^ -][^ ]*|(head|tail)( -n)?( -?[0-9]+)?|wc( -l)?'
+  # Reads configurations too. At privilege 15 it could write them over NETCONF on IOS-XE.
+  - name: backup
+    privilege: 5
+    rules: [*look, *terminal, *junos-terminal]
+  # Does anything but restart or wipe a device.
   - name: maintainer
     privilege: 15
     rules:
-      - deny: (reload|erase)( .*)?
+      - deny: (admin )?(reload|erase|write erase|format|hw-module .*reload)( .*)?
+      - deny: request (system|vmhost) (reboot|halt|power-off|zeroize)( .*)?
+      - deny: ((fast|warm|soft)-)?reboot( .*)?|(systemctl )?(halt|poweroff|reboot)( .*)?
+      - deny: (sudo shutdown|shutdown now|config reload|reset-factory)( .*)?|shutdown -.*
       - permit: .*
 
 grants:
@@ -16,6 +32,10 @@ grants:
     principal_groups: [noc]
     device_groups: ["*"]
     role: viewer
+  - name: backups-read-everything
+    principal_groups: [backups]
+    device_groups: ["*"]
+    role: backup
   - name: backbone-runs-the-core
     principal_groups: [backbone]
     device_groups: [core]
@@ -27,4 +47,4 @@ principals:
     groups: [noc, backbone]
   - name: config-backup
     kind: job
-    groups: [noc]
+    groups: [backups]

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * {@code POST /v1/changes}: records to add or replace, and records to remove, all or nothing.
  *
  * @param prune lists, such as {@code devices}, that are complete here: what they lack is removed
+ * @param confirmPrune true to let a prune remove much of a list
+ * @param skippedDevices names that a prune leaves alone, though no record is given for them
+ * @param newDeviceSecret the secret of each new device that is given none
  */
 public record ChangesRequest(
     String requestId,
@@ -16,7 +19,10 @@ public record ChangesRequest(
     @Nullable List<RoleSpec> roles,
     @Nullable List<GrantSpec> grants,
     @Nullable Removals remove,
-    @Nullable List<String> prune) {
+    @Nullable List<String> prune,
+    @Nullable Boolean confirmPrune,
+    @Nullable List<String> skippedDevices,
+    @Nullable String newDeviceSecret) {
 
   public static ChangesRequest upserting(
       String requestId,
@@ -24,6 +30,12 @@ public record ChangesRequest(
       List<DeviceSpec> devices,
       List<RoleSpec> roles,
       List<GrantSpec> grants) {
-    return new ChangesRequest(requestId, false, principals, devices, roles, grants, null, null);
+    return new ChangesRequest(
+        requestId, false, principals, devices, roles, grants, null, null, null, null, null);
+  }
+
+  @Override
+  public String toString() {
+    return "ChangesRequest[" + requestId + "]";
   }
 }

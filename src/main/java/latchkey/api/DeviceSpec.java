@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A router or switch.
  *
  * @param address the IPv4 or IPv6 address, or prefix, that its requests come from
+ * @param secret if absent, the device keeps its secrets
  * @param secondSecret also accepted, during a rotation
  * @param requireMessageAuthenticator for RADIUS; true if absent
  * @param disconnectPort where it takes a RADIUS Disconnect-Request, if it does
@@ -19,7 +20,7 @@ public record DeviceSpec(
     String platform,
     String region,
     @Nullable List<String> groups,
-    String secret,
+    @Nullable String secret,
     @Nullable String secondSecret,
     @Nullable Boolean requireMessageAuthenticator,
     @Nullable Integer disconnectPort,
@@ -32,7 +33,7 @@ public record DeviceSpec(
       String platform,
       String region,
       List<String> groups,
-      String secret) {
+      @Nullable String secret) {
     return new DeviceSpec(
         name, address, platform, region, groups, secret, null, null, null, null, null);
   }

@@ -1,12 +1,13 @@
 package latchkey.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a change differs from the estate as it was. The counts are whole; the list may be cut short.
+ * How a change differs from the estate as it was.
  *
- * @param warnings for people, about the secrets of the devices that the request gives
+ * @param warnings for people, about records that may not do what was meant
  */
 public record Diff(
     int added,
@@ -20,7 +21,16 @@ public record Diff(
    *
    * @param action {@code add}, {@code change} or {@code remove}
    * @param kind {@code principal}, {@code device}, {@code role} or {@code grant}
-   * @param fields for a change, the fields that differ; never their values, which may be secret
+   * @param fields for a change, the fields that differ
+   * @param before the values of those fields, or for a removal of all. A secret shows only that it
+   *     is there, and a job's keys show their ids
+   * @param after the same, and for an addition all
    */
-  public record Entry(String action, String kind, String name, List<String> fields) {}
+  public record Entry(
+      String action,
+      String kind,
+      String name,
+      List<String> fields,
+      @Nullable Map<String, Object> before,
+      @Nullable Map<String, Object> after) {}
 }

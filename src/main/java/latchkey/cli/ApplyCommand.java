@@ -1,12 +1,20 @@
 package latchkey.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import latchkey.api.ChangesRequest;
 import latchkey.api.files.EstateFiles;
+import latchkey.api.files.Import;
 import latchkey.client.ProblemException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,6 +28,7 @@ import picocli.CommandLine.Parameters;
     footer = ChangeOptions.EXIT_CODES)
 final class ApplyCommand implements Callable<Integer> {
   private static final int ERRORS_SHOWN = 100;
+  private static final int MANY_DEVICES = 50_000;
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "YAML, or devices as CSV.")
   private List<Path> files = new ArrayList<>();
@@ -36,18 +45,48 @@ final class ApplyCommand implements Callable<Integer> {
       description = "Remove the principals, devices, roles or grants that the files do not name.")
   private List<String> prune = new ArrayList<>();
 
+  @Option(names = "--confirm-prune", description = "Let --prune remove much of a list.")
+  private boolean confirmPrune;
+
+  @Option(
+      names = "--region",
+      paramLabel = "PLACE=REGION",
+      description =
+          "The region of a CSV file's rows with this site or region. * is every other row.")
+  private Map<String, String> regions = new HashMap<>();
+
+  @Option(
+      names = "--platform",
+      paramLabel = "NAME=PLATFORM",
+      description = "What a platform's name in a CSV file stands for. * is every unknown name.")
+  private Map<String, String> platforms = new HashMap<>();
+
+  @Option(
+      names = "--status",
+      split = ",",
+      paramLabel = "LIST",
+      description = "The statuses of the exported rows to take. The default is active.")
+  private Set<String> statuses = new HashSet<>();
+
   @Option(
       names = "--device-secret-file",
       paramLabel = "FILE",
-      description = "The secret of devices that are given none.")
+      description = "The secret of new devices that are given none.")
   private @Nullable Path deviceSecretFile;
 
   @Mixin private final ChangeOptions change = new ChangeOptions();
 
   @Override
   public Integer call() throws IOException {
-    EstateFiles estate =
-        EstateFiles.read(files, deviceSecretFile == null ? null : Secrets.inFile(deviceSecretFile));
+    String secret = deviceSecretFile == null ? null : Secrets.inFile(deviceSecretFile);
+    var how =
+        new Import(
+            regions,
+            platforms,
+            statuses.isEmpty() ? Import.PLAIN.statuses() : statuses,
+            rows -> change.warn("Read " + rows + " rows."));
+    EstateFiles estate = EstateFiles.read(files, how);
+    estate.skips().forEach(change::warn);
     if (!estate.errors().isEmpty()) {
       estate.errors().stream().limit(ERRORS_SHOWN).map(Terminal::oneLine).forEach(change::warn);
       throw new IllegalArgumentException(
@@ -55,7 +94,14 @@ final class ApplyCommand implements Callable<Integer> {
     }
     try {
       return change.submit(
-          (client, credential, id) -> client.apply(credential, estate.request(id, dryRun, prune)));
+          (client, credential, id) -> {
+            ChangesRequest request = estate.request(id, dryRun, prune, confirmPrune, secret);
+            int devices = requireNonNull(request.devices()).size();
+            if (devices >= MANY_DEVICES) {
+              change.warn("Sending " + devices + " devices to be checked.");
+            }
+            return client.apply(credential, request);
+          });
     } catch (ProblemException e) {
       Stream.ofNullable(e.problem().errors())
           .flatMap(List::stream)

@@ -1,14 +1,17 @@
 package latchkey.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.Diff;
+import latchkey.api.Json;
 import latchkey.api.Outcome;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
@@ -114,7 +117,7 @@ final class ChangeOptions {
         };
     output.report(
         new Report(outcome, requestId, reply.index(), reply.diff(), reply.detail(), enforcement),
-        reply.diff() == null ? verdict : describe(reply.diff()) + verdict);
+        reply.diff() == null || output.isJson() ? verdict : describe(reply.diff()) + verdict);
     Stream.ofNullable(reply.diff())
         .flatMap(diff -> Stream.ofNullable(diff.warnings()))
         .flatMap(List::stream)
@@ -134,11 +137,21 @@ final class ChangeOptions {
     };
   }
 
+  private static void appendValues(
+      StringBuilder text, String sign, @Nullable Map<String, Object> values) {
+    if (values != null) {
+      text.append("     ").append(sign).append(' ');
+      text.append(new String(Json.write(values), UTF_8)).append('\n');
+    }
+  }
+
   private static String describe(Diff diff) {
     var text = new StringBuilder();
     for (Diff.Entry entry : diff.entries()) {
       String fields = entry.fields().isEmpty() ? "" : ": " + String.join(", ", entry.fields());
       text.append("%-6s %s %s%s%n".formatted(entry.action(), entry.kind(), entry.name(), fields));
+      appendValues(text, "-", entry.before());
+      appendValues(text, "+", entry.after());
     }
     int unlisted = diff.added() + diff.changed() + diff.removed() - diff.entries().size();
     if (unlisted > 0 && !diff.entries().isEmpty()) {

@@ -32,7 +32,7 @@ final class Pool {
   private static final int MAX_DIALS = 8;
   private static final int DIAL_TIMEOUT_MS = 3_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 6_000;
-  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+  private static final int MAX_RESPONSE_BYTES = 1 << 30; // a whole inventory's diff
 
   private static final class Exchange {
     final Request request;

@@ -74,6 +74,11 @@ public final class Rights {
     this.platform = platform;
   }
 
+  /** What one role allows by itself. */
+  public static Rights of(Role role, Platform platform) {
+    return new Rights(List.of(Compiled.of(role)), platform);
+  }
+
   /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
   public static void check(Role role) {
     patternsOf(

@@ -4,6 +4,7 @@ import java.util.List;
 
 /** A privilege level and ordered command rules. A command that no rule matches is denied. */
 public record Role(String name, int privilege, List<Rule> rules) {
+  public static final int FULL_PRIVILEGE = 15;
   public static final int MAX_RULES = 500;
   public static final int MAX_PATTERN_LENGTH = 500;
 
@@ -19,7 +20,7 @@ public record Role(String name, int privilege, List<Rule> rules) {
   public Role {
     name = Names.label("role", name);
     rules = List.copyOf(rules);
-    if (privilege < 0 || privilege > 15) {
+    if (privilege < 0 || privilege > FULL_PRIVILEGE) {
       throw Refused.invalid("A privilege level is 0 to 15.");
     }
     if (rules.size() > MAX_RULES) {

@@ -29,7 +29,7 @@ public record Settings(
           Map.entry("snapshot_interval", "30s"),
           Map.entry("code_lock_time", "15m"),
           Map.entry("wrong_code_limit", "5"),
-          Map.entry("shortest_device_secret", "1"),
+          Map.entry("shortest_device_secret", "16"),
           Map.entry("remembered_shells", "250000"),
           Map.entry("audit_retention", "forever"),
           Map.entry("audit_commands", "false"));

@@ -50,7 +50,7 @@ class UserCommandsIT {
         typing("a long enough password\n", 0, "new engineer carol --groups noc --dir HOME")
             .out()
             .strip();
-    Files.writeString(home.resolve("secret"), "shared secret\n");
+    Files.writeString(home.resolve("secret"), "a long shared secret\n");
     run(
         0,
         "apply --lab LAB --device-secret-file HOME/secret HOME/carol.yaml examples/estate.yaml examples/devices.csv");
@@ -210,8 +210,11 @@ class UserCommandsIT {
   @Test
   void applyNamesEachErrorAndChangesNothingUntilAllIsRight() throws Exception {
     Path file = home.resolve("devices.csv");
-    String good = "name,address,platform,region,secret\nd1,203.0.113.1,ios,west,s\n";
-    Files.writeString(file, good + "d2,203.0.113.1,ios,west,s\nd3,203.0.113.3,vms,west,s\n");
+    String good = "name,address,platform,region,secret\nd1,203.0.113.1,ios,west,sixteen-letters!\n";
+    Files.writeString(
+        file,
+        good
+            + "d2,203.0.113.1,ios,west,sixteen-letters!\nd3,203.0.113.3,vms,west,sixteen-letters!\n");
     assertThat(run(1, "apply --lab LAB " + file).err())
         .contains(
             file + ":3: The device at " + file + ":2 has the same address.",
@@ -238,8 +241,8 @@ class UserCommandsIT {
         file,
         """
         name,address,platform,region,secret,Change secret by
-        o1,203.0.113.11,ios,west,twin,2020-01-31
-        o2,203.0.113.12,ios,west,twin,
+        o1,203.0.113.11,ios,west,twin-of-the-other,2020-01-31
+        o2,203.0.113.12,ios,west,twin-of-the-other,
         """);
 
     assertThat(run(0, "apply --lab LAB --dry-run " + file).err())

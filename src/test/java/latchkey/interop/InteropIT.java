@@ -120,7 +120,7 @@ class InteropIT {
           eos;   ascii; service=shell cmd*;              priv-lvl=15
           nxos;  pap;   service=shell cmd= shell:roles*; shell:roles*network-admin
           linux; pap;   service=shell protocol=ssh;      priv-lvl=15
-          junos; ascii; service=junos-exec;              local-user-name=operator deny-commands=(^|\\| *)(reload|reload .*|erase|erase .*) *(\\||$)|^(junoscript|netconf|xml-mode)( |$)
+          junos; ascii; service=junos-exec;              local-user-name=operator deny-commands=(^|\\| *)((reload|erase)( .*)?) *(\\||$)|^(junoscript|netconf|xml-mode)( |$)
           """)
   void scapyGetsEachPlatformsExecReply(String platform, String method, String exec, String reply)
       throws Exception {
@@ -195,7 +195,7 @@ class InteropIT {
   @CsvSource({
     "nxos,  Cisco-AVPair = \"shell:roles*network-admin\"",
     "eos,   Arista-AVPair = \"shell:priv-lvl=15\"",
-    "junos, Juniper-Deny-Commands = \"(^|\\\\| *)(reload|reload .*|erase|erase .*) *(\\\\||$)|^(junoscript|netconf|xml-mode)( |$)\"",
+    "junos, Juniper-Deny-Commands = \"(^|\\\\| *)((reload|erase)( .*)?) *(\\\\||$)|^(junoscript|netconf|xml-mode)( |$)\"",
     "linux, Management-Privilege-Level = 15"
   })
   void radclientReadsEachPlatformsAttributes(String platform, String attribute) throws Exception {

@@ -241,7 +241,7 @@ class CommandsTest {
   }
 
   private static Rights rights(Platform platform, Role role) {
-    return new Rights(List.of(Rights.Compiled.of(role)), platform);
+    return Rights.of(role, platform);
   }
 
   private static Role role(String... rules) {

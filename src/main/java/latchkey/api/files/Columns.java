@@ -1,12 +1,13 @@
 package latchkey.api.files;
 
-import java.text.Normalizer;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import latchkey.api.Slugs;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,17 +15,13 @@ import tools.jackson.databind.node.ObjectNode;
 /** What the columns of an inventory mean: our own field names, and those of a NetBox export. */
 final class Columns {
   private static final Pattern NOT_IN_NAMES = Pattern.compile("[^a-z0-9]");
-  private static final Pattern NOT_IN_GROUPS = Pattern.compile("[^\\p{L}0-9._-]+");
-  private static final Pattern ACCENTS = Pattern.compile("\\p{M}");
+  private static final Pattern DEVICE_NAME = Pattern.compile("[A-Za-z0-9][\\w.-]*");
   private static final Pattern BETWEEN_GROUPS = Pattern.compile("[,;|\\s]+");
   private static final Pattern BETWEEN_TAGS = Pattern.compile("\\s*,\\s*");
-  private static final Pattern VENDOR = Pattern.compile("^(cisco|arista|juniper)");
 
   /** The columns that are read as they stand, by their names without punctuation. */
   private static final Map<String, String> VERBATIM =
       Map.of(
-          "name",
-          "name",
           "secret",
           "secret",
           "secondsecret",
@@ -41,17 +38,27 @@ final class Columns {
   private static final List<String> GROUPED_BY = List.of("role", "site");
 
   private final List<String> names;
+  private final EstateFiles estate;
 
-  private Columns(List<String> names) {
+  /** Another system wrote it, so not every row is meant for this one. */
+  private final boolean exported;
+
+  // Many rows share a site or a platform, so each is worked out and kept once.
+  private final Map<String, String> slugs = new HashMap<>();
+  private final Map<String, Optional<String>> platforms = new HashMap<>();
+
+  private Columns(List<String> names, EstateFiles estate) {
     this.names = names;
+    this.estate = estate;
+    exported = !names.contains("address");
   }
 
   /** Null unless this row is a header. */
-  static @Nullable Columns in(List<String> row) {
+  static @Nullable Columns in(List<String> row, EstateFiles estate) {
     List<String> names = row.stream().map(Columns::squeezed).toList();
     boolean hasAddress =
         names.contains("address") || !Collections.disjoint(names, INTERFACE_ADDRESSES);
-    return names.contains("name") && hasAddress ? new Columns(names) : null;
+    return names.contains("name") && hasAddress ? new Columns(names, estate) : null;
   }
 
   int count() {
@@ -66,13 +73,22 @@ final class Columns {
         .toList();
   }
 
-  ObjectNode device(List<String> row) {
+  /** Empty for a row that is skipped. */
+  Optional<ObjectNode> device(List<String> row) {
+    String name = cell(row, "name").map(this::deviceName).orElse("");
+    String reason = exported ? reasonToSkip(row) : null;
+    if (reason != null) {
+      estate.skip(name, reason);
+      return Optional.empty();
+    }
     ObjectNode device = JsonNodeFactory.instance.objectNode();
     VERBATIM.forEach(
         (column, field) -> cell(row, column).ifPresent(text -> device.put(field, text)));
+    cell(row, "name").ifPresent(_ -> device.put("name", name));
     address(row).ifPresent(address -> device.put("address", address));
-    cell(row, "platform").ifPresent(text -> device.put("platform", platform(text)));
-    cell(row, "region").ifPresent(text -> device.put("region", slug(text)));
+    String platform = cell(row, "platform").orElse("");
+    platform(platform).or(() -> cell(row, "platform")).ifPresent(it -> device.put("platform", it));
+    region(row).ifPresent(region -> device.put("region", region));
     cell(row, "requiremessageauthenticator")
         .ifPresent(text -> device.put("require_message_authenticator", truth(text)));
     cell(row, "nofallback").ifPresent(text -> device.put("no_fallback", truth(text)));
@@ -80,12 +96,44 @@ final class Columns {
     cell(row, "groups").stream().flatMap(BETWEEN_GROUPS::splitAsStream).forEach(groups::add);
     cell(row, "tags").stream()
         .flatMap(BETWEEN_TAGS::splitAsStream)
-        .map(Columns::slug)
+        .map(this::slug)
         .forEach(groups::add);
     for (String column : GROUPED_BY) {
-      cell(row, column).ifPresent(text -> groups.add(column + "-" + slug(text)));
+      cell(row, column).ifPresent(text -> groups.add(slug(column + " " + text)));
     }
-    return device;
+    return Optional.of(device);
+  }
+
+  private @Nullable String reasonToSkip(List<String> row) {
+    if (cell(row, "name").isEmpty()) {
+      return "with no name";
+    }
+    if (address(row).isEmpty()) {
+      return "with no address";
+    }
+    String status = cell(row, "status").map(this::slug).orElse("");
+    if (!status.isEmpty() && !estate.how.statuses().contains(status)) {
+      return "whose status is " + status + " (see --status)";
+    }
+    String platform = cell(row, "platform").orElse("");
+    return platform(platform).isPresent()
+        ? null
+        : (platform.isEmpty() ? "with no platform" : "of the unknown platform " + slug(platform))
+            + " (see --platform)";
+  }
+
+  private String deviceName(String text) {
+    return !exported || DEVICE_NAME.matcher(text).matches() ? text : Slugs.of(text);
+  }
+
+  /** An exported row with no region is in the place that its site is. */
+  private Optional<String> region(List<String> row) {
+    String site = cell(row, "site").map(this::slug).orElse("");
+    String place = cell(row, "region").map(this::slug).orElse(exported ? site : "");
+    if (exported) {
+      estate.places.add(place);
+    }
+    return Optional.of(estate.how.regionOf(site, place)).filter(it -> !it.isEmpty());
   }
 
   private Optional<String> address(List<String> row) {
@@ -100,19 +148,18 @@ final class Columns {
 
   private Optional<String> cell(List<String> row, String column) {
     int at = names.indexOf(column);
-    return at < 0 || at >= row.size() || row.get(at).isEmpty()
+    return at < 0 || at >= row.size() || row.get(at).isEmpty() || isDash(column, row.get(at))
         ? Optional.empty()
         : Optional.of(row.get(at));
   }
 
-  private static String platform(String text) {
-    String name = VENDOR.matcher(squeezed(text)).replaceFirst("");
-    return switch (name) {
-      case "iosxe", "xe" -> "ios";
-      case "xr" -> "iosxr";
-      case "sonic" -> "linux";
-      default -> name.isEmpty() ? text : name;
-    };
+  /** NetBox's tables show a dash for a value that is not set. */
+  private boolean isDash(String column, String text) {
+    return exported && text.equals("—") && !VERBATIM.containsKey(column);
+  }
+
+  private Optional<String> platform(String text) {
+    return platforms.computeIfAbsent(text, estate.how::platformOf);
   }
 
   private static String truth(String text) {
@@ -123,13 +170,8 @@ final class Columns {
     };
   }
 
-  private static String slug(String text) {
-    String plain = ACCENTS.matcher(Normalizer.normalize(text, Normalizer.Form.NFKD)).replaceAll("");
-    return NOT_IN_GROUPS
-        .matcher(plain.toLowerCase(Locale.ROOT))
-        .replaceAll(" ")
-        .strip()
-        .replace(' ', '-');
+  private String slug(String text) {
+    return slugs.computeIfAbsent(text, Slugs::of);
   }
 
   private static String squeezed(String text) {

@@ -18,11 +18,13 @@ import tools.jackson.dataformat.csv.CsvSchema;
 final class CsvInventory {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final int HEADER_WITHIN_LINES = 20;
+  private static final int ROWS_BETWEEN_REPORTS = 50_000;
 
   private final Path file;
   private final EstateFiles estate;
   private @Nullable Columns columns;
   private int line = 1;
+  private int rowsRead;
 
   private CsvInventory(Path file, EstateFiles estate) {
     this.file = file;
@@ -72,7 +74,7 @@ final class CsvInventory {
   private void row(List<String> cells) {
     var origin = new Origin(file, line);
     if (columns == null) {
-      columns = Columns.in(cells);
+      columns = Columns.in(cells, estate);
       if (columns != null) {
         columns.faults().forEach(fault -> estate.error(origin, fault));
       }
@@ -81,7 +83,10 @@ final class CsvInventory {
           origin,
           "This row has more cells than the header. Quote a cell that holds the separator.");
     } else if (!cells.stream().allMatch(String::isEmpty)) {
-      estate.add(RecordKind.DEVICE, columns.device(cells), origin);
+      columns.device(cells).ifPresent(device -> estate.add(RecordKind.DEVICE, device, origin));
+      if (++rowsRead % ROWS_BETWEEN_REPORTS == 0) {
+        estate.how.progress().accept(rowsRead);
+      }
     }
   }
 }

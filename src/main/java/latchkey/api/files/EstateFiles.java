@@ -1,12 +1,17 @@
 package latchkey.api.files;
 
+import static java.util.Comparator.reverseOrder;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.api.ChangesRequest;
@@ -31,19 +36,29 @@ import tools.jackson.databind.node.ObjectNode;
 public final class EstateFiles {
   private static final Pattern POINTER = Pattern.compile("(/[a-z/]+)/([0-9]+)");
 
-  private final @Nullable String defaultDeviceSecret;
+  private static final int REASONS_SHOWN = 20;
+
+  final Import how;
+
+  /** The regions of exported rows, which may be places and not the cluster's regions. */
+  final Set<String> places = new HashSet<>();
+
   private final Map<String, List<Object>> records = new HashMap<>();
   private final Map<String, List<Origin>> origins = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
 
-  private EstateFiles(@Nullable String defaultDeviceSecret) {
-    this.defaultDeviceSecret = defaultDeviceSecret;
+  /** How many rows were skipped for each reason, and the names that they had. */
+  private final Map<String, Integer> skips = new LinkedHashMap<>();
+
+  private final List<String> skippedNames = new ArrayList<>();
+
+  private EstateFiles(Import how) {
+    this.how = how;
   }
 
-  /** Reads each file as its name says. Devices that have no secret get the default, if any. */
-  public static EstateFiles read(List<Path> files, @Nullable String defaultDeviceSecret)
-      throws IOException {
-    var estate = new EstateFiles(defaultDeviceSecret);
+  /** Reads each file as its name says. */
+  public static EstateFiles read(List<Path> files, Import how) throws IOException {
+    var estate = new EstateFiles(how);
     for (Path file : files) {
       int findingsBefore = estate.findings();
       String name = file.toString().toLowerCase(Locale.ROOT);
@@ -65,7 +80,35 @@ public final class EstateFiles {
     return List.copyOf(errors);
   }
 
-  public ChangesRequest request(String requestId, boolean dryRun, List<String> prune) {
+  /** A sentence for each reason that rows were skipped for, the commonest first. */
+  public List<String> skips() {
+    var lines = new ArrayList<String>();
+    int rest = 0;
+    for (var skip :
+        skips.entrySet().stream().sorted(Map.Entry.comparingByValue(reverseOrder())).toList()) {
+      if (lines.size() < REASONS_SHOWN) {
+        lines.add("Skipped %s %s.".formatted(rows(skip.getValue()), skip.getKey()));
+      } else {
+        rest += skip.getValue();
+      }
+    }
+    if (rest > 0) {
+      lines.add("Skipped %s for other reasons.".formatted(rows(rest)));
+    }
+    return lines;
+  }
+
+  private static String rows(int count) {
+    return count + (count == 1 ? " row" : " rows");
+  }
+
+  /** What was not asked for is left out, so that a server of an earlier release takes the rest. */
+  public ChangesRequest request(
+      String requestId,
+      boolean dryRun,
+      List<String> prune,
+      boolean confirmPrune,
+      @Nullable String newDeviceSecret) {
     return new ChangesRequest(
         requestId,
         dryRun,
@@ -78,15 +121,31 @@ public final class EstateFiles {
             list("/remove/devices", String.class),
             list("/remove/roles", String.class),
             list("/remove/grants", String.class)),
-        prune);
+        prune,
+        confirmPrune ? true : null,
+        prune.isEmpty() || skippedNames.isEmpty() ? null : skippedNames,
+        newDeviceSecret);
   }
 
   /** The flaw as {@code FILE:LINE: what is wrong}. */
   public String locate(Flaw flaw) {
     return POINTER
-        .matcher(flaw.pointer() + ": " + flaw.detail())
+        .matcher(flaw.pointer() + ": " + flaw.detail() + hintFor(flaw))
         .replaceAll(
             pointer -> Matcher.quoteReplacement(originOf(pointer.group(1), pointer.group(2))));
+  }
+
+  /** Only the server knows the regions, and it does not repeat what it was sent. */
+  private String hintFor(Flaw flaw) {
+    Matcher pointer = POINTER.matcher(flaw.pointer());
+    List<Object> devices = records.get("/devices");
+    if (devices == null || !flaw.detail().startsWith("A region is") || !pointer.matches()) {
+      return "";
+    }
+    var device = (DeviceSpec) devices.get(Integer.parseInt(pointer.group(2)));
+    return places.contains(device.region())
+        ? " Say which one %1$s is in with --region %1$s=REGION.".formatted(device.region())
+        : "";
   }
 
   private String originOf(String list, String position) {
@@ -98,9 +157,6 @@ public final class EstateFiles {
     if (!(fields instanceof ObjectNode record)) {
       error(origin, "A " + kind.word() + " is a set of named fields, such as 'name: ...'.");
       return;
-    }
-    if (kind == RecordKind.DEVICE && defaultDeviceSecret != null && !record.hasNonNull("secret")) {
-      record.put("secret", defaultDeviceSecret);
     }
     Class<?> shape =
         switch (kind) {
@@ -121,6 +177,14 @@ public final class EstateFiles {
       append("/remove/" + kind.plural(), name.stringValue(), origin);
     } else {
       error(origin, "Under 'remove', give only names.");
+    }
+  }
+
+  /** The reason goes on from "Skipped 2 rows". The name may be empty. */
+  void skip(String name, String reason) {
+    skips.merge(reason, 1, Integer::sum);
+    if (!name.isEmpty()) {
+      skippedNames.add(name);
     }
   }
 

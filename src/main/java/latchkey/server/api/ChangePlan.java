@@ -1,6 +1,8 @@
 package latchkey.server.api;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -10,8 +12,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
+import latchkey.api.DeviceSpec;
 import latchkey.api.Diff;
 import latchkey.api.RecordKind;
 import latchkey.api.Removals;
@@ -30,6 +34,7 @@ import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Subject;
+import latchkey.wire.Bytes;
 
 /** The edits that a request asks for, checked against an estate, and the difference they make. */
 final class ChangePlan {
@@ -37,6 +42,11 @@ final class ChangePlan {
 
   /** Compiled, these take a few hundred megabytes of a server. */
   private static final long MAX_POLICY_STEPS = 5_000_000;
+
+  /** A prune of more than this many records, and this share of them, may be a broken export. */
+  private static final int FEW_RECORDS = 10;
+
+  private static final double SMALL_SHARE = 0.1;
 
   private final Estate before;
   private final List<Edit> edits = new ArrayList<>();
@@ -47,6 +57,7 @@ final class ChangePlan {
 
   private final Map<Prefix, String> addresses = new HashMap<>();
   private final SecretWarnings warnings;
+  private final List<String> pruneWarnings = new ArrayList<>();
   private final Estate after;
   private final Differences differences;
   private long givenSteps;
@@ -70,7 +81,9 @@ final class ChangePlan {
     put(request, specs);
     remove(removals);
     flaws.rejectIfAny();
-    Specs.listed(request.prune(), "prune").stream().distinct().forEach(this::prune);
+    Specs.listed(request.prune(), "prune").stream()
+        .distinct()
+        .forEach(list -> prune(list, request));
 
     checkCount(named.values().stream().mapToLong(Map::size).sum());
     edits.removeIf(edit -> !before.differs(edit));
@@ -102,6 +115,10 @@ final class ChangePlan {
     List<String> dead = given.stream().filter(marks::isRevokedForGood).map(Subject::id).toList();
     var all = new ArrayList<>(warnings.in(after, dead));
     all.addAll(NameWarnings.in(after, edits));
+    all.addAll(
+        PolicyWarnings.in(
+            before, after, names(RecordKind.ROLE).keySet(), names(RecordKind.GRANT).keySet()));
+    all.addAll(pruneWarnings);
     return differences.diff(all);
   }
 
@@ -125,11 +142,17 @@ final class ChangePlan {
           edits.addAll(specs.principal(spec));
           claim(RecordKind.PRINCIPAL, Names.fold(spec.name()), at);
         });
+    Set<String> given =
+        Stream.ofNullable(request.devices())
+            .flatMap(List::stream)
+            .filter(spec -> spec != null && spec.name() != null)
+            .map(spec -> Names.fold(spec.name()))
+            .collect(toSet());
     flaws.each(
         "/devices",
         request.devices(),
         (spec, at) -> {
-          Device device = specs.device(spec);
+          Device device = specs.device(spec, storedSecrets(spec, given), request.newDeviceSecret());
           put(device, at);
           warnings.note(device, spec.changeSecretBy());
         });
@@ -142,6 +165,19 @@ final class ChangePlan {
           put(Specs.role(spec));
         });
     flaws.each("/grants", request.grants(), (spec, at) -> put(Specs.grant(spec), at));
+  }
+
+  /** A new name at the address of a device that the request no longer names is a rename. */
+  private List<Bytes> storedSecrets(DeviceSpec spec, Set<String> given) {
+    Device stored = before.devices().get(Names.fold(Specs.required(spec.name(), "name")));
+    if (stored != null) {
+      return stored.sealedSecrets();
+    }
+    Prefix prefix = Specs.prefix(Specs.required(spec.address(), "address"));
+    Device there = before.deviceAt(prefix);
+    return there != null && there.prefix().equals(prefix) && !given.contains(there.name())
+        ? there.sealedSecrets()
+        : List.of();
   }
 
   private void put(Role role) {
@@ -242,7 +278,7 @@ final class ChangePlan {
         });
   }
 
-  private void prune(String list) {
+  private void prune(String list, ChangesRequest request) {
     RecordKind kind =
         RecordKind.ofPlural(list)
             .orElseThrow(
@@ -252,17 +288,40 @@ final class ChangePlan {
     if (names(kind).values().stream().allMatch(at -> at.startsWith("/remove"))) {
       throw Refused.invalid("No " + list + " are given, so pruning would remove them all.");
     }
-    Stream<String> present =
+    Stream<String> stored =
         switch (kind) {
           case PRINCIPAL -> before.accounts().values().map(account -> account.principal().name());
           case DEVICE -> before.devices().values().map(Device::name);
           case ROLE -> before.policy().roles().keySet().stream();
           case GRANT -> before.policy().grants().keySet().stream();
         };
-    present
-        .filter(name -> !names(kind).containsKey(name))
-        .sorted()
-        .forEach(name -> remove(kind, name, "/prune"));
+    List<String> present = stored.sorted().toList();
+    Set<String> skipped =
+        kind != RecordKind.DEVICE
+            ? Set.of()
+            : Specs.listed(request.skippedDevices(), "skipped_devices").stream()
+                .map(Names::fold)
+                .collect(toSet());
+    Map<Boolean, List<String>> bySkipped =
+        present.stream()
+            .filter(name -> !names(kind).containsKey(name))
+            .collect(partitioningBy(skipped::contains));
+    SecretWarnings.warning(
+            "Devices that are not pruned, because their rows were skipped. Remove them by name",
+            bySkipped.getOrDefault(true, List.of()))
+        .forEach(pruneWarnings::add);
+    List<String> pruned = bySkipped.getOrDefault(false, List.of());
+    if (pruned.size() > Math.max(FEW_RECORDS, SMALL_SHARE * present.size())
+        && !Boolean.TRUE.equals(request.confirmPrune())) {
+      String doubt =
+          "Pruning removes %d of the %d %s. If that is meant, add --confirm-prune (in the API, confirm_prune)."
+              .formatted(pruned.size(), present.size(), list);
+      if (!request.dryRun()) {
+        throw Refused.invalid(doubt + " Nothing was changed.");
+      }
+      pruneWarnings.add(doubt);
+    }
+    pruned.forEach(name -> remove(kind, name, "/prune"));
   }
 
   private void claim(RecordKind kind, String name, String at) {

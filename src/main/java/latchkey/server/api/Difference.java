@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import latchkey.api.Diff;
 import latchkey.api.Json;
 import latchkey.model.Account;
@@ -22,7 +23,34 @@ record Difference<T>(Shape<T> shape, String name, @Nullable T before, @Nullable 
   }
 
   Diff.Entry entry() {
-    return new Diff.Entry(action(), shape.kind().word(), name, changedFields());
+    List<String> changed = changedFields();
+    return new Diff.Entry(
+        action(),
+        shape.kind().word(),
+        name,
+        changed,
+        values(before, changed),
+        values(after, changed));
+  }
+
+  /** With no changed fields, all of them. */
+  private @Nullable Map<String, Object> values(@Nullable T record, List<String> changed) {
+    if (record == null) {
+      return null;
+    }
+    var values = new LinkedHashMap<String, Object>();
+    for (Shape.Field<T> field : shape.fields()) {
+      Object value = field.value().apply(record);
+      if ((changed.isEmpty() || changed.contains(field.name()))
+          && !(field instanceof Shape.Secret && value.equals(List.of()))) {
+        values.put(
+            field.name(),
+            field instanceof Shape.Shown
+                ? value
+                : field.name().equals("keys") ? List.of(keyIds(record).split(" ")) : "[withheld]");
+      }
+    }
+    return values;
   }
 
   /** The fields of its audit record, or of several if its values are long. */

@@ -1,5 +1,6 @@
 package latchkey.server.api;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How the named records of two estates differ. */
 final class Differences {
-  private static final int MOST_LISTED_PER_ACTION = 1000;
-
   private final Function<RecordKind, Set<String>> names;
   private final List<Difference<?>> all = new ArrayList<>();
   private int unchanged;
@@ -29,15 +28,22 @@ final class Differences {
     compare(Shape.DEVICE, before.devices()::get, after.devices()::get);
   }
 
-  /** For the caller: the counts, and the first few of each action. */
+  /** For the caller. There may be a million entries, so each is made only as it is written. */
   Diff diff(List<String> warnings) {
     var counts = new HashMap<String, Integer>();
-    var entries = new ArrayList<Diff.Entry>();
-    for (Difference<?> each : all) {
-      if (counts.merge(each.action(), 1, Integer::sum) <= MOST_LISTED_PER_ACTION) {
-        entries.add(each.entry());
-      }
-    }
+    all.forEach(each -> counts.merge(each.action(), 1, Integer::sum));
+    var entries =
+        new AbstractList<Diff.Entry>() {
+          @Override
+          public Diff.Entry get(int index) {
+            return all.get(index).entry();
+          }
+
+          @Override
+          public int size() {
+            return all.size();
+          }
+        };
     return new Diff(
         counts.getOrDefault("add", 0),
         counts.getOrDefault("change", 0),

@@ -1,23 +1,20 @@
 package latchkey.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import latchkey.api.DeviceSpec;
 import latchkey.api.GrantSpec;
 import latchkey.api.MarkSpec;
 import latchkey.api.PrincipalSpec;
 import latchkey.api.RoleSpec;
+import latchkey.api.Slugs;
 import latchkey.api.SubjectKind;
 import latchkey.feed.View;
 import latchkey.model.CodeSecrets;
@@ -28,7 +25,6 @@ import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.JobKey;
 import latchkey.model.Keyring;
-import latchkey.model.Keyring.Purpose;
 import latchkey.model.Layout;
 import latchkey.model.Mark;
 import latchkey.model.Names;
@@ -49,19 +45,17 @@ import org.jspecify.annotations.Nullable;
  * field, so nothing here trusts one to be present. What is not valid throws {@link Refused}.
  */
 final class Specs {
-  private static final int MAX_SECRET_BYTES = 255;
   private static final int MAX_REQUEST_ID_LENGTH = 200;
   private static final int MAX_REASON_LENGTH = 1000;
 
   private final Keyring keyring;
   private final Layout layout;
-  private final int shortestSecret;
   private final int level;
-  private final Map<String, Bytes> sealedSecrets = new HashMap<>();
+  private final DeviceSecrets deviceSecrets;
 
   Specs(Keyring keyring, Layout layout, int shortestSecret, int level) {
     this.level = level;
-    this.shortestSecret = shortestSecret;
+    deviceSecrets = new DeviceSecrets(keyring, shortestSecret);
     this.keyring = keyring;
     this.layout = layout;
   }
@@ -78,6 +72,10 @@ final class Specs {
       throw Refused.invalid("'" + field + "' has an empty item.");
     }
     return requireNonNullElse(values, List.of());
+  }
+
+  private static List<String> groups(@Nullable List<String> names, String field) {
+    return listed(names, field).stream().map(Slugs::group).toList();
   }
 
   static String requestId(@Nullable String id) {
@@ -130,7 +128,7 @@ final class Specs {
         new Principal(
             required(spec.name(), "name"),
             choice(Principal.Kind.values(), spec.kind()),
-            listed(spec.groups(), "groups"),
+            groups(spec.groups(), "groups"),
             requireNonNullElse(spec.admin(), false));
     boolean enrols = spec.passwordHash() != null || spec.totpSecret() != null;
     if (principal.kind() == Principal.Kind.JOB ? enrols : spec.keys() != null) {
@@ -167,19 +165,14 @@ final class Specs {
     return new JobKey.Stored(key.serial(), new Bytes(HexFormat.of().parseHex(spec.hash())));
   }
 
-  Device device(DeviceSpec spec) {
+  /** The last two are as {@link DeviceSecrets#of} takes them. */
+  Device device(DeviceSpec spec, List<Bytes> storedSecrets, @Nullable String secretForNew) {
     String region = Names.fold(required(spec.region(), "region"));
     if (layout.indexOf(region) < 0) {
       throw Refused.invalid(
           "A region is one of "
               + layout.regions().stream().map(Layout.Region::name).collect(Collectors.joining(", "))
               + ".");
-    }
-    // The second secret is exempt, so that a short one can be rotated out.
-    String first = required(spec.secret(), "secret");
-    if (!first.isEmpty() && first.length() < shortestSecret) {
-      throw Refused.invalid(
-          "This cluster takes no secret of under " + shortestSecret + " characters.");
     }
     boolean noFallback = requireNonNullElse(spec.noFallback(), false);
     if (noFallback && !Feature.NO_FALLBACK.isOnAt(level)) {
@@ -190,17 +183,15 @@ final class Specs {
         prefix(required(spec.address(), "address")),
         Platform.parse(required(spec.platform(), "platform")),
         region,
-        listed(spec.groups(), "groups"),
-        Stream.concat(Stream.of(first), Stream.ofNullable(spec.secondSecret()))
-            .map(secret -> sealedSecrets.computeIfAbsent(secret, this::seal))
-            .toList(),
+        groups(spec.groups(), "groups"),
+        deviceSecrets.of(spec, storedSecrets, secretForNew),
         requireNonNullElse(spec.requireMessageAuthenticator(), true),
         requireNonNullElse(spec.disconnectPort(), 0),
         noFallback);
   }
 
   /** An interface's address with its mask would make every neighbour pass for this device. */
-  private static Prefix prefix(String address) {
+  static Prefix prefix(String address) {
     Prefix prefix = Prefix.parse(address);
     String host = address.split("/", 2)[0];
     if (!Prefix.parse(host).equals(prefix.shortenedTo(Prefix.MAX_LENGTH))) {
@@ -208,14 +199,6 @@ final class Specs {
           "Write %s for this device alone, or %s for its whole network.".formatted(host, prefix));
     }
     return prefix;
-  }
-
-  private Bytes seal(String secret) {
-    byte[] bytes = secret.getBytes(UTF_8);
-    if (bytes.length == 0 || bytes.length > MAX_SECRET_BYTES) {
-      throw Refused.invalid("A secret has 1 to " + MAX_SECRET_BYTES + " bytes.");
-    }
-    return keyring.seal(Purpose.DEVICE_SECRET, bytes);
   }
 
   static Role role(RoleSpec spec) {
@@ -235,8 +218,8 @@ final class Specs {
   static Grant grant(GrantSpec spec) {
     return new Grant(
         required(spec.name(), "name"),
-        listed(required(spec.principalGroups(), "principal_groups"), "principal_groups"),
-        listed(required(spec.deviceGroups(), "device_groups"), "device_groups"),
+        groups(required(spec.principalGroups(), "principal_groups"), "principal_groups"),
+        groups(required(spec.deviceGroups(), "device_groups"), "device_groups"),
         required(spec.role(), "role"));
   }
 

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a device is told about a shell that may open. */
 record Shell(int privilege, @Nullable Rights rights, Duration lifetime) {
-  private static final int FULL_PRIVILEGE = 15;
-
   /** A receipt still answers yes after the last grant is gone. That shell may run nothing. */
   private static final Role NO_ROLE = new Role("no-role", 0, List.of());
 
@@ -24,6 +22,6 @@ record Shell(int privilege, @Nullable Rights rights, Duration lifetime) {
   }
 
   boolean hasFullPrivilege() {
-    return privilege == FULL_PRIVILEGE;
+    return privilege == Role.FULL_PRIVILEGE;
   }
 }

@@ -9,14 +9,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
 import latchkey.api.GrantSpec;
 import latchkey.api.Problem.Flaw;
 import latchkey.api.RoleSpec;
+import latchkey.api.Slugs;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EstateFilesTest {
@@ -29,6 +35,7 @@ class EstateFilesTest {
       DeviceSpec.of("r1", "192.0.2.1", "ios", "west", List.of("core", "edge"), "0123");
 
   @TempDir Path dir;
+  private Import how = Import.PLAIN;
 
   @Test
   void yamlGivesEveryList() throws IOException {
@@ -161,7 +168,10 @@ class EstateFilesTest {
                 .replace("core edge", "\"core, edge\""))) {
       assertThat(request("a.csv", text).devices()).as(text).containsExactly(R1);
     }
-    assertThat(read("a.csv", CSV.getBytes(UTF_16)).request("id", false, List.of()).devices())
+    assertThat(
+            read("a.csv", CSV.getBytes(UTF_16))
+                .request("id", false, List.of("devices"), false, null)
+                .devices())
         .containsExactly(R1);
   }
 
@@ -193,7 +203,86 @@ class EstateFilesTest {
                 "ios",
                 "west",
                 List.of("pci-scope", "gold", "role-core-router", "site-sao-paulo-1"),
-                "default"));
+                null));
+  }
+
+  @Test
+  void exportedRowsThatAreNoManagedDeviceAreSkippedCountedAndSpared() throws IOException {
+    String export =
+        """
+        Name,Status,Site,Platform,Region,IP Address
+        Core 1/a,Active,Hall A,Cisco IOS 15.2,West,192.0.2.1/24
+        panel-1,Active,Hall A,,West,
+        panel-2,Active,Hall A,—,West,—
+        ,Active,Hall A,,West,
+        r2,Planned,Hall A,Junos OS,West,192.0.2.2/24
+        fw1,Active,Hall A,PAN-OS,West,192.0.2.3/24
+        """;
+
+    ChangesRequest request = request("a.csv", export);
+
+    assertThat(request.devices()).extracting(DeviceSpec::name).containsExactly("core-1-a");
+    assertThat(request.skippedDevices()).containsExactly("panel-1", "panel-2", "r2", "fw1");
+    assertThat(read("a.csv", export.getBytes(UTF_8)).skips())
+        .containsExactly(
+            "Skipped 2 rows with no address.",
+            "Skipped 1 row with no name.",
+            "Skipped 1 row whose status is planned (see --status).",
+            "Skipped 1 row of the unknown platform pan-os (see --platform).");
+
+    how = new Import(Map.of(), Map.of("pan-os", "linux"), Set.of("Active", "Planned"), _ -> {});
+    assertThat(request("a.csv", export).devices())
+        .extracting(DeviceSpec::platform)
+        .containsExactly("ios", "junos", "linux");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cisco.ios.ios, ios",
+    "Cisco IOS-XE 17.9, ios",
+    "IOS15, ios",
+    "Cisco IOS XR 7, iosxr",
+    "cisco_xr, iosxr",
+    "CiscoIOSXR, iosxr",
+    "Nexus, nxos",
+    "cisco_nxos, nxos",
+    "Cisco NX-OS, nxos",
+    "Arista vEOS, eos",
+    "Juniper Junos OS Evolved, junos",
+    "Ubuntu Linux 20.04, linux",
+    "Enterprise SONiC, linux",
+    "SonicWall SonicOS,",
+    "FortiOS,",
+    "Apple iOS,",
+    "Juniper ScreenOS,"
+  })
+  void aPlatformIsKnownByItsUsualNames(String name, @Nullable String platform) {
+    assertThat(Import.PLAIN.platformOf(name)).isEqualTo(Optional.ofNullable(platform));
+  }
+
+  @Test
+  void placesInAnyScriptMapToRegionsAndMakeDistinctGroups() throws IOException {
+    String export =
+        """
+        Name,Site,Platform,Region,IP Address
+        r1,Łódź,ios,Springfield,192.0.2.1/24
+        r2,東京1,ios,Springfield,192.0.2.2/24
+        r3,大阪1,ios,Kansai,192.0.2.3/24
+        """;
+    assertThat(
+            read("a.csv", export.getBytes(UTF_8))
+                .locate(new Flaw("/devices/0", "A region is one of west.")))
+        .endsWith("--region springfield=REGION.");
+
+    var regions = Map.of("Springfield", "west", "東京1", "east", "*", "central");
+    how = new Import(regions, Map.of(), Set.of(), _ -> {});
+    List<DeviceSpec> devices = request("a.csv", export).devices();
+
+    assertThat(devices).extracting(DeviceSpec::region).containsExactly("west", "east", "central");
+    assertThat(devices.stream().map(it -> it.groups().getFirst()))
+        .startsWith("site-lodz", Slugs.group("site-東京1"))
+        .allMatch(group -> group.matches("site-[a-z0-9-]+"))
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -235,7 +324,7 @@ class EstateFilesTest {
   private ChangesRequest request(String name, String text) throws IOException {
     EstateFiles files = read(name, text.getBytes(UTF_8));
     assertThat(files.errors()).as(text).isEmpty();
-    return files.request("id", false, List.of());
+    return files.request("id", false, List.of("devices"), false, null);
   }
 
   private List<String> errors(String name, String text) throws IOException {
@@ -245,6 +334,6 @@ class EstateFilesTest {
   }
 
   private EstateFiles read(String name, byte[] bytes) throws IOException {
-    return EstateFiles.read(List.of(Files.write(dir.resolve(name), bytes)), "default");
+    return EstateFiles.read(List.of(Files.write(dir.resolve(name), bytes)), how);
   }
 }

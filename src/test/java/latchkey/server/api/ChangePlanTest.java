@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.ByteArrayInputStream;
 import java.time.LocalDate;
@@ -23,6 +24,7 @@ import latchkey.api.Diff;
 import latchkey.api.Json;
 import latchkey.api.Problem.Flaw;
 import latchkey.api.RecordKind;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Keyring;
@@ -30,6 +32,7 @@ import latchkey.model.Layout;
 import latchkey.model.Marks;
 import latchkey.model.Passwords;
 import latchkey.server.api.http.Rejection;
+import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -58,15 +61,29 @@ class ChangePlanTest {
     level = Level.NEWEST;
 
     assertThat(apply("'devices': [%s]", flagged).entries())
-        .containsExactly(new Diff.Entry("change", "device", "r1", List.of("no_fallback")));
+        .containsExactly(
+            new Diff.Entry(
+                "change",
+                "device",
+                "r1",
+                List.of("no_fallback"),
+                Map.of("no_fallback", false),
+                Map.of("no_fallback", true)));
   }
 
   @Test
-  void aSecretUnderTheLeastLengthCanOnlyBeRotatedOut() {
+  void aSecretUnderTheLeastLengthIsTakenOnlyFromADeviceThatHasIt() {
+    apply("'devices': [%s]", R1);
     shortestSecret = 4;
+    keyring = Keyring.parse(Keyring.generate(new Random(1)).format() + keyring.format());
 
-    assertThatExceptionOfType(Rejection.class).isThrownBy(() -> apply("'devices': [%s]", R1));
-    assertThat(apply("'devices': [%s]", R1.replace("'s'", "'four', 'second_secret': 's'")).added())
+    for (String device :
+        List.of(R2, R1.replace("'s'", "'t'"), R1.replace("'s'", "'four', 'second_secret': 't'"))) {
+      assertThatExceptionOfType(Rejection.class).isThrownBy(() -> apply("'devices': [%s]", device));
+    }
+    assertThat(apply("'devices': [%s]", R1.replace("ios", "eos")).changed()).isOne();
+    assertThat(
+            apply("'devices': [%s]", R1.replace("'s'", "'four', 'second_secret': 's'")).changed())
         .isOne();
   }
 
@@ -95,7 +112,7 @@ class ChangePlanTest {
   }
 
   @Test
-  void theDiffNamesRecordsAndFieldsButNoValues() {
+  void theDiffShowsEveryValueButNoSecret() {
     apply("'devices': [%s, %s, %s]", R1, R2, device("r3", "192.0.2.3"));
 
     Diff diff =
@@ -105,18 +122,79 @@ class ChangePlanTest {
             R2.replace("'s'", "'rotated'").replace("ios", "eos"),
             device("r4", "2001:db8::/64"));
 
-    assertThat(diff)
-        .isEqualTo(
-            new Diff(
-                1,
-                1,
-                1,
-                2,
-                List.of(
-                    new Diff.Entry("change", "device", "r2", List.of("platform", "secret")),
-                    new Diff.Entry("add", "device", "r4", List.of()),
-                    new Diff.Entry("remove", "device", "r3", List.of())),
-                List.of("Devices whose secret another device has too: r1, r4.")));
+    assertThat(List.of(diff.added(), diff.changed(), diff.removed(), diff.unchanged()))
+        .containsExactly(1, 1, 1, 2);
+    assertThat(diff.entries())
+        .extracting(Diff.Entry::action, Diff.Entry::name, Diff.Entry::fields)
+        .containsExactly(
+            tuple("change", "r2", List.of("platform", "secret")),
+            tuple("add", "r4", List.of()),
+            tuple("remove", "r3", List.of()));
+    assertThat(diff.entries().get(0).before())
+        .isEqualTo(Map.of("platform", "ios", "secret", "[withheld]"));
+    assertThat(diff.entries().get(0).after())
+        .isEqualTo(Map.of("platform", "eos", "secret", "[withheld]"));
+    assertThat(diff.entries().get(1).after()).containsEntry("address", "2001:db8:0:0:0:0:0:0/64");
+    assertThat(diff.entries().get(2).before()).containsEntry("address", "192.0.2.3");
+    assertThat(diff.warnings())
+        .containsExactly("Devices whose secret another device has too: r1, r4.");
+  }
+
+  @Test
+  void aLargePruneIsListedWholeAndNeedsConfirming() {
+    apply(
+        "'devices': %s",
+        IntStream.range(0, 1500).mapToObj(n -> device("d" + n, "2001:db8::" + n)).toList());
+    String prune = "'devices': [%s], 'prune': ['devices'], 'skipped_devices': ['D7', 'panel']%s";
+
+    assertThatThrownBy(() -> apply(prune, R1, "")).hasMessageContaining("1499 of the 1500 devices");
+    Diff diff = apply(prune, R1, ", 'confirm_prune': true");
+
+    assertThat(diff.entries()).hasSize(1500);
+    assertThat(diff.warnings()).anyMatch(it -> it.matches("Devices that are not pruned.*: d7."));
+    assertThat(estate.devices().values().map(Device::name)).containsOnly("r1", "d7");
+  }
+
+  @Test
+  void aDeviceKeepsSecretsThatAreLeftOutThroughARenameToo() {
+    apply("'devices': [%s]", R1.replace("'s'", "'own', 'second_secret': 'next'"));
+    List<Bytes> own = estate.devices().get("r1").sealedSecrets();
+    String bare = R1.replace(", 'secret': 's'", "");
+
+    assertThat(apply("'devices': [%s]", bare).unchanged()).isOne();
+    apply(
+        "'devices': [%s, %s], 'prune': ['devices'], 'new_device_secret': 'common'",
+        bare.replace("r1", "renamed"), bare.replace("r1", "new").replace(".1'", ".9'"));
+
+    assertThat(estate.devices().get("renamed").sealedSecrets()).isEqualTo(own);
+    assertThat(estate.devices().get("new").sealedSecrets())
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(own);
+    assertThatThrownBy(() -> apply("'devices': [%s]", bare.replace(".1'", ".8'")))
+        .hasMessageContaining("A new device needs a 'secret'");
+  }
+
+  @Test
+  void rolesAndGrantsThatWillNotDoWhatTheySayArePointedOut() {
+    String policy =
+        """
+        'principals': [{'name': 'j', 'kind': 'job', 'groups': ['noc']}],
+        'roles': [{'name': 'look', 'privilege': 15, 'rules': [{'deny': 'show log'}, {'permit': 'show [a-z]+'}]},
+                  {'name': 'all', 'privilege': 15, 'rules': [{'permit': '.*'}]}],
+        'grants': [{'name': 'look', 'principal_groups': ['noc'], 'device_groups': ['*'], 'role': 'look'},
+                   {'name': 'typo', 'principal_groups': ['nco'], 'device_groups': ['*'], 'role': 'all'}],
+        'devices': [%s]
+        """;
+
+    assertThat(apply(policy, R1).warnings())
+        .satisfiesExactly(
+            it -> assertThat(it).contains("NETCONF").endsWith(": look."),
+            it -> assertThat(it).isEqualTo("Grants that match no principal or no device: typo."));
+    assertThat(
+            apply("'devices': [%s]", R2.replace("ios", "junos").replace("'s'", "'t'")).warnings())
+        .singleElement()
+        .asString()
+        .contains("Junos", "role look", "rule 2");
   }
 
   @Test
@@ -178,7 +256,14 @@ class ChangePlanTest {
     Diff diff = apply("'principals': [{'name': 'Alice', 'kind': 'engineer', 'groups': ['noc']}]");
 
     assertThat(diff.entries())
-        .containsExactly(new Diff.Entry("change", "principal", "alice", List.of("groups")));
+        .containsExactly(
+            new Diff.Entry(
+                "change",
+                "principal",
+                "alice",
+                List.of("groups"),
+                Map.of("groups", List.of()),
+                Map.of("groups", List.of("noc"))));
     assertThat(estate.accounts().get("alice").enrolment()).isPresent();
   }
 
@@ -187,7 +272,8 @@ class ChangePlanTest {
     apply("'devices': [%s, %s], 'roles': [{'name': 'viewer', 'privilege': 1}]", R1, R2);
 
     assertThat(apply("'devices': [%s], 'prune': ['devices']", R1).entries())
-        .containsExactly(new Diff.Entry("remove", "device", "r2", List.of()));
+        .extracting(Diff.Entry::action, Diff.Entry::name)
+        .containsExactly(tuple("remove", "r2"));
     assertThatThrownBy(() -> apply("'devices': [%s], 'prune': ['roles']", R1))
         .hasMessageContaining("would remove them all");
   }

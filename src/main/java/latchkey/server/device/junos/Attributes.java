@@ -2,7 +2,9 @@ package latchkey.server.device.junos;
 
 import com.google.re2j.Pattern;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The values of one attribute, which Junos takes as alternatives. It searches for each. */
 final class Attributes {
@@ -13,6 +15,7 @@ final class Attributes {
   private final String after;
   private final int maxValues;
   private final List<String> choices = new ArrayList<>();
+  private final Set<String> added = new HashSet<>();
 
   /** Each value is some alternatives between these two. */
   Attributes(String before, String after, int maxValues) {
@@ -24,13 +27,17 @@ final class Attributes {
   /** False if there is no room for it. An empty command needs none. */
   boolean add(String choice) {
     int room = MAX_LENGTH - before.length() - after.length();
-    if (choice.isEmpty() || choices.stream().anyMatch(choice::equals)) {
+    if (choice.isEmpty() || added.contains(choice)) {
       return true;
     }
     if (!choices.isEmpty() && choices.getLast().length() + 1 + choice.length() <= room) {
-      return choices.add(choices.removeLast() + "|" + choice);
+      choices.add(choices.removeLast() + "|" + choice);
+    } else if (choice.length() <= room && choices.size() < maxValues) {
+      choices.add(choice);
+    } else {
+      return false;
     }
-    return choice.length() <= room && choices.size() < maxValues && choices.add(choice);
+    return added.add(choice);
   }
 
   List<String> values() {

@@ -17,7 +17,7 @@ import latchkey.model.Role;
  * else, and the earlier denies are sent beside it.
  */
 final class Translation {
-  private record Numbered(int rule, Branch branch) {}
+  private record Numbered(int rule, Term whole, Branch branch) {}
 
   /** A quoted pattern may hold a bar, but then no space, which a file's name would need. */
   private static final String FILTERS =
@@ -32,9 +32,9 @@ final class Translation {
 
   private static final List<String> EVERYTHING = List.of(".*");
 
-  // With at most 14 values in all, an Access-Accept stays under 4,096 bytes.
+  // With at most 15 values in all, an Access-Accept stays under 4,096 bytes.
   private final Attributes allow = new Attributes("^", FILTERS, 6);
-  private final Attributes deny = new Attributes("(^|\\| *)", " *(\\||$)", 3);
+  private final Attributes deny = new Attributes("(^|\\| *)", " *(\\||$)", 4);
   private final Attributes denyOutsideHoles = new Attributes("^", "", 2);
   private final Attributes allowConfiguration = new Attributes("^", "$", 1);
   private final Attributes denyConfiguration = new Attributes("^", "", 1);
@@ -68,7 +68,7 @@ final class Translation {
       Term term = sound ? TermReader.read(rule.pattern()) : new Term.Unknown();
       int ruleNumber = number;
       List<Numbered> branches =
-          Branch.allOf(term).stream().map(it -> new Numbered(ruleNumber, it)).toList();
+          Branch.allOf(term).stream().map(it -> new Numbered(ruleNumber, term, it)).toList();
       if (rule.permit()) {
         permit(term, branches);
       } else {
@@ -130,7 +130,9 @@ final class Translation {
     boolean fits = permitsTheRest() || outsideHoles().stream().allMatch(denyOutsideHoles::add);
     for (Numbered each : denies) {
       if (holes.stream().anyMatch(hole -> each.rule() < hole.rule() && overlap(each, hole))) {
-        fits &= add(deny, each, each.branch());
+        fits &=
+            (each.whole().isExact() && deny.add(each.whole().posix("")))
+                || add(deny, each, each.branch());
         holes.stream()
             .filter(hole -> hole.rule() < each.rule() && overlap(each, hole))
             .forEach(hole -> unsent.add(hole.rule()));

@@ -1,0 +1,51 @@
+package latchkey.api.files;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import latchkey.api.Slugs;
+
+/**
+ * How to read an inventory that another system wrote. Names are compared as slugs.
+ *
+ * @param regions by site or region, or by {@code *} for every other row
+ * @param platforms by the inventory's name, or by {@code *} for every name that is not known
+ * @param statuses those of the rows that are devices to manage
+ * @param progress is told the number of rows read, now and then
+ */
+public record Import(
+    Map<String, String> regions,
+    Map<String, String> platforms,
+    Set<String> statuses,
+    IntConsumer progress) {
+  public static final Import PLAIN = new Import(Map.of(), Map.of(), Set.of("active"), _ -> {});
+
+  private static final String OTHERS = "*";
+
+  public Import {
+    regions = bySlug(regions);
+    platforms = bySlug(platforms);
+    statuses = statuses.stream().map(Slugs::of).collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Both are slugs, or empty. */
+  String regionOf(String site, String region) {
+    return regions.getOrDefault(
+        site, regions.getOrDefault(region, regions.getOrDefault(OTHERS, region)));
+  }
+
+  Optional<String> platformOf(String name) {
+    return Optional.ofNullable(platforms.get(Slugs.of(name)))
+        .or(() -> PlatformNames.platformOf(name))
+        .or(() -> Optional.ofNullable(platforms.get(OTHERS)));
+  }
+
+  private static Map<String, String> bySlug(Map<String, String> given) {
+    var map = new HashMap<String, String>();
+    given.forEach((name, value) -> map.put(name.equals(OTHERS) ? name : Slugs.of(name), value));
+    return Map.copyOf(map);
+  }
+}

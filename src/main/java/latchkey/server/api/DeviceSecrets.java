@@ -1,0 +1,71 @@
+package latchkey.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import latchkey.api.DeviceSpec;
+import latchkey.model.Keyring;
+import latchkey.model.Keyring.Purpose;
+import latchkey.model.Refused;
+import latchkey.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which secrets a device's record has, and seals them. */
+final class DeviceSecrets {
+  private static final int MAX_BYTES = 255;
+
+  private final Keyring keyring;
+  private final int shortest;
+  private final Map<String, Bytes> sealed = new HashMap<>();
+
+  DeviceSecrets(Keyring keyring, int shortest) {
+    this.keyring = keyring;
+    this.shortest = shortest;
+  }
+
+  /**
+   * Secrets that are left out stay, except that a {@code secret} alone ends a rotation.
+   *
+   * @param stored the device's secrets so far; empty for a new one
+   * @param forNew what a new device gets if it is given none
+   */
+  List<Bytes> of(DeviceSpec spec, List<Bytes> stored, @Nullable String forNew) {
+    String first = spec.secret() == null && stored.isEmpty() ? forNew : spec.secret();
+    if (first == null && stored.isEmpty()) {
+      throw Refused.invalid(
+          "A new device needs a 'secret'. Give it one, or use --device-secret-file.");
+    }
+    if (first == null && spec.secondSecret() == null) {
+      return stored;
+    }
+    var secrets = new ArrayList<>(List.of(first == null ? stored.getFirst() : seal(first, stored)));
+    if (spec.secondSecret() != null) {
+      secrets.add(seal(spec.secondSecret(), stored));
+    }
+    return secrets;
+  }
+
+  private Bytes seal(String secret, List<Bytes> stored) {
+    byte[] bytes = secret.getBytes(UTF_8);
+    if (bytes.length == 0 || bytes.length > MAX_BYTES) {
+      throw Refused.invalid("A secret has 1 to " + MAX_BYTES + " bytes.");
+    }
+    if (secret.codePointCount(0, secret.length()) < shortest && !isAmong(stored, bytes)) {
+      throw Refused.invalid(
+          "A new or changed secret has at least %d characters. The setting shortest_device_secret can lower that."
+              .formatted(shortest));
+    }
+    return sealed.computeIfAbsent(secret, _ -> keyring.seal(Purpose.DEVICE_SECRET, bytes));
+  }
+
+  /** They may be sealed with an older key. */
+  private boolean isAmong(List<Bytes> stored, byte[] secret) {
+    return stored.stream()
+        .flatMap(each -> keyring.open(Purpose.DEVICE_SECRET, each).stream())
+        .anyMatch(each -> MessageDigest.isEqual(each, secret));
+  }
+}

@@ -1,0 +1,73 @@
+package latchkey.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import latchkey.api.files.EstateFiles;
+import latchkey.api.files.Import;
+import latchkey.model.Platform;
+import latchkey.model.Rights;
+import latchkey.model.Role;
+import latchkey.server.device.junos.JunosPatterns;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExampleRolesTest {
+  /** Each role may do all that the one before it may. */
+  private static final List<String> ROLES = List.of("viewer", "backup", "maintainer", "nobody");
+
+  @ParameterizedTest
+  @CsvSource({
+    "IOS,   viewer,     show logging | in BGP",
+    "IOS,   viewer,     terminal length 0",
+    "IOS,   backup,     show running-config view full",
+    "IOS,   backup,     show startup-config",
+    "IOS,   maintainer, terminal shell",
+    "IOS,   maintainer, shutdown",
+    "IOS,   nobody,     do write erase",
+    "IOSXR, viewer,     show version | utility head -n 20",
+    "IOSXR, backup,     show configuration commit changes all",
+    "IOSXR, nobody,     admin reload location all",
+    "NXOS,  viewer,     show vlan | json-pretty",
+    "NXOS,  backup,     show tech-support",
+    "NXOS,  maintainer, show version > bootflash:x",
+    "EOS,   viewer,     traceroute 192.0.2.1",
+    "EOS,   nobody,     reload now",
+    "JUNOS, viewer,     show version | match junos",
+    "JUNOS, viewer,     ping 192.0.2.1",
+    "JUNOS, viewer,     set cli screen-width 511",
+    "JUNOS, backup,     show configuration | display set",
+    "JUNOS, maintainer, show version | save /var/tmp/x",
+    "JUNOS, maintainer, configure",
+    "JUNOS, maintainer, set interfaces lo0 description a",
+    "JUNOS, nobody,     request system reboot",
+    "JUNOS, nobody,     junoscript",
+    "LINUX, viewer,     /usr/local/bin/show interfaces status",
+    "LINUX, viewer,     /usr/bin/traceroute.db 192.0.2.1",
+    "LINUX, backup,     /usr/local/bin/show runningconfiguration all",
+    "LINUX, maintainer, /usr/bin/grep a /etc/passwd",
+    "LINUX, maintainer, /usr/bin/sudo config save",
+    "LINUX, nobody,     /usr/bin/sudo /sbin/reboot",
+    "LINUX, nobody,     /usr/bin/sudo -n config reload -y"
+  })
+  void eachDoesWhatItsNameSays(Platform platform, String least, String command) throws IOException {
+    var files = EstateFiles.read(List.of(Path.of("examples/estate.yaml")), Import.PLAIN);
+    List<Role> roles =
+        files.request("id", true, List.of(), false, null).roles().stream()
+            .map(Specs::role)
+            .toList();
+    assertThat(roles).hasSize(3);
+    for (Role role : roles) {
+      JunosPatterns junos = JunosPatterns.of(List.of(role));
+      assertThat(junos.unsentRules()).as(role.name()).isEmpty();
+      assertThat(
+              platform == Platform.JUNOS
+                  ? junos.lets(command)
+                  : Rights.of(role, platform).permits(command))
+          .as(role.name())
+          .isEqualTo(ROLES.indexOf(role.name()) >= ROLES.indexOf(least));
+    }
+  }
+}
