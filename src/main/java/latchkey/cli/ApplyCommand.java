@@ -49,7 +49,7 @@ final class ApplyCommand implements Callable<Integer> {
   private boolean confirmPrune;
 
   @Option(
-      names = "--region",
+      names = "--place",
       paramLabel = "PLACE=REGION",
       description =
           "The region of a CSV file's rows with this site or region. * is every other row.")

@@ -144,7 +144,7 @@ public final class EstateFiles {
     }
     var device = (DeviceSpec) devices.get(Integer.parseInt(pointer.group(2)));
     return places.contains(device.region())
-        ? " Say which one %1$s is in with --region %1$s=REGION.".formatted(device.region())
+        ? " Say which one %1$s is in with --place %1$s=REGION.".formatted(device.region())
         : "";
   }
 

@@ -143,8 +143,7 @@ final class ChangePlan {
           claim(RecordKind.PRINCIPAL, Names.fold(spec.name()), at);
         });
     Set<String> given =
-        Stream.ofNullable(request.devices())
-            .flatMap(List::stream)
+        requireNonNullElse(request.devices(), List.<DeviceSpec>of()).stream()
             .filter(spec -> spec != null && spec.name() != null)
             .map(spec -> Names.fold(spec.name()))
             .collect(toSet());

@@ -272,7 +272,7 @@ class EstateFilesTest {
     assertThat(
             read("a.csv", export.getBytes(UTF_8))
                 .locate(new Flaw("/devices/0", "A region is one of west.")))
-        .endsWith("--region springfield=REGION.");
+        .endsWith("--place springfield=REGION.");
 
     var regions = Map.of("Springfield", "west", "東京1", "east", "*", "central");
     how = new Import(regions, Map.of(), Set.of(), _ -> {});
