@@ -440,8 +440,23 @@ components:
         kind: {type: string, enum: [principal, device, role, grant]}
         name: {type: string}
         fields: {type: array, items: {type: string}}
-        before: {type: object, additionalProperties: true, description: "The values of the changed fields, or for a removal of all. Secrets are withheld."}
-        after: {type: object, additionalProperties: true, description: "The same, and for an addition all."}
+        before: {$ref: "#/components/schemas/Values"}
+        after: {$ref: "#/components/schemas/Values"}
+    Values:
+      type: object
+      description: A record's changed fields, or all of them if it is added or removed. Any other field is text, and a secret reads [withheld].
+      properties:
+        admin: {type: boolean}
+        groups: {type: array, items: {type: string}}
+        keys: {type: array, items: {type: string}, description: Their ids.}
+        require_message_authenticator: {type: boolean}
+        disconnect_port: {type: integer}
+        no_fallback: {type: boolean}
+        privilege: {type: integer}
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        principal_groups: {type: array, items: {type: string}}
+        device_groups: {type: array, items: {type: string}}
+      additionalProperties: {type: string}
     LocksReply:
       type: object
       required: [locks]

@@ -58,6 +58,9 @@ final class PolicyWarnings {
           && writesByNetconf(role)) {
         writers.add(role.name());
       }
+      if (named && role.privilege() == 0 && is.mayReach(role, Platform.LINUX)) {
+        warnings.add("SONiC refuses a login at privilege 0, which role " + role.name() + " has.");
+      }
       if (is.mayReach(role, Platform.JUNOS) && (named || !was.mayReach(role, Platform.JUNOS))) {
         unsentToJunos(role).forEach(warnings::add);
       }
