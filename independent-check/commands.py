@@ -1,6 +1,6 @@
 """The commands that the load types, and which of the lab's roles may run each."""
 
-BOTH, OPERATOR, NOBODY = {"read-only", "operator"}, {"operator"}, set()
+BOTH, OPERATOR, NOBODY = {"read-only", "operator"}, {"operator"}, set[str]()
 ROLES_THAT_MAY = {
     "show version": BOTH,
     "SHOW ip route": BOTH,

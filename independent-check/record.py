@@ -63,7 +63,8 @@ class Fault:
     in_force: float
     undoing: float
     undone: float
-    recovered: float = None  # when its processes were back at work; by default, as the load saw it
+    # When its processes were back at work; by default, as the load saw it.
+    recovered: float | None = None
 
     @property
     def restarts(self):
@@ -87,6 +88,7 @@ class Run:
     token_lifetime_s: float = 60
     login_lifetime_s: float = 8 * 3600
     shared: tuple = ()  # the devices on which a user's shells from one address share a line
+    by_name: tuple = ()  # those of them on which the address makes no difference
     no_fallback: tuple = ()  # the devices that take ERROR as a reason to ask the next server
     seed: int = 0
 
@@ -96,7 +98,7 @@ class Record:
     run: Run
     calls: list = field(default_factory=list)
     faults: list = field(default_factory=list)
-    audited: set = None  # (server, op, request) of each accounting record in the audit logs
+    audited: set | None = None  # (server, op, request) of each accounting record in the audit logs
 
 
 def to_json(entry):

@@ -1,6 +1,6 @@
 """What a device is promised about commands and replies."""
 
-from checker.entitled import COMMANDS, EXPIRY_SLACK_S, role_permits
+from checker.entitled import COMMANDS, EXPIRY_SLACK_S, may_borrow_rights, role_permits
 from checker.tally import Tally
 from record import GARBLED, NO, UNDECIDED, UNSENT, YES
 
@@ -21,7 +21,8 @@ def commands(history):
         # An exec request that was sent again may have opened a second shell.
         one_shell = len(history.copies("exec").get(call.request, ())) < 2
         closed = stops and one_shell and call.sent > stops[0].got + LINE_CACHE_S
-        if closed or all(copy.answer in (NO, UNSENT) for copy in redemptions):
+        dead = closed or all(copy.answer in (NO, UNSENT) for copy in redemptions)
+        if dead and not may_borrow_rights(history, call):
             lines.case(call.answer == NO, "permitted on a dead line", *redemptions, *stops, call)
     yield from (rules, lines)
 
@@ -37,7 +38,8 @@ def lifetimes(history):
             known = decided and all(each.answer in (YES, NO, UNSENT) for each in logins)
             if known and (call.answer == YES or call.is_verdict):
                 joined = [each.got for each in logins if each.joins and each.answer == YES]
-                if call.sent > max([min(decided), *joined]) + lifetime_s:
+                expired = call.sent > max([min(decided), *joined]) + lifetime_s
+                if expired and not may_borrow_rights(history, call):
                     tally.case(call.answer == NO, "permitted after its expiry", *logins, call)
         yield tally
 

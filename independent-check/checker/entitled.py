@@ -9,7 +9,6 @@ EXPIRY_SLACK_S = 1
 WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
 OVERTAKINGS = 5
-LATE_S = 0.3  # A request that was answered sooner cannot have been held up.
 COMMANDS = ("exec", "command")
 
 
@@ -82,6 +81,12 @@ def may_have_expired(history, call) -> bool:
     return call.got > first.sent + history.run.login_lifetime_s - EXPIRY_SLACK_S
 
 
+def may_borrow_rights(history, call) -> bool:
+    """Whether another login of its name may be live, where a line is a name alone."""
+    oldest = call.sent - history.run.login_lifetime_s - EXPIRY_SLACK_S
+    return any(each.got > oldest or each.answer != YES for each in history.namesakes(call))
+
+
 def role_permits(history, call):
     return call.op == "exec" or history.run.roles[call.user] in ROLES_THAT_MAY[call.text]
 
@@ -143,13 +148,15 @@ def _authorize(history, call):
 
 
 def _change(history, call):
-    """An edit of the estate may get `conflict` if it is overtaken five times, or once when late."""
-    limit = 1 if call.got - call.sent > LATE_S else OVERTAKINGS
-    return call.reason != "conflict" or history.marks.overtakings(call) < limit
+    """An edit of the estate that others overtake five times may fail with `conflict`."""
+    return call.reason != "conflict" or history.marks.overtakings(call) < OVERTAKINGS
 
 
 def _may_be_stopped(history, call):
-    return history.marks.may_have_killed(call) or history.marks.may_be_blocked(call)
+    marks = history.marks
+    if marks.may_have_killed(call) or marks.may_be_blocked(call):
+        return True
+    return call.op != "mint" and marks.may_be_barred(call)
 
 
 def _always(*_):

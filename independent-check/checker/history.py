@@ -6,7 +6,7 @@ import functools
 from checker.marks import Marks
 from checker.recovery import with_recoveries
 from checker.timeline import Timeline
-from record import YES
+from record import NO, UNSENT, YES, Call
 
 
 def grouped(calls, key):
@@ -14,6 +14,10 @@ def grouped(calls, key):
     for call in calls:
         groups[key(call)].append(call)
     return dict(groups)
+
+
+def _login_name(call: Call) -> tuple[str, str]:
+    return call.device, call.name or call.user
 
 
 class History:
@@ -30,6 +34,10 @@ class History:
         self.mints = {call.token: call for call in self.of("mint") if call.answer == YES}
         self.showings = grouped(self.of("redeem"), lambda call: call.token)
         self.joiners = grouped(self.of("redeem"), lambda call: call.joins)
+        by_name = set(record.run.by_name)
+        unrefused = (call for call in self.of("redeem") if call.answer not in (NO, UNSENT))
+        pooled = (call for call in unrefused if call.device in by_name and not call.radius)
+        self._namesakes = grouped(pooled, _login_name)
         self.codes = grouped(self.of("code_sign_in"), lambda call: call.user)
         self.marks = Marks(self)
 
@@ -46,6 +54,11 @@ class History:
     def redemptions(self, call):
         """Every copy of a redemption, or of the one on a command's line."""
         return self.copies("redeem").get(call.request, [])
+
+    def namesakes(self, call: Call) -> list[Call]:
+        """The other logins that may be on its line by then, where a line is a name alone."""
+        others = () if call.radius else self._namesakes.get(_login_name(call), ())
+        return [each for each in others if each.request != call.request and each.sent < call.got]
 
     def asked_at(self, call):
         """A retransmit is judged as of its first copy."""

@@ -1,9 +1,10 @@
 """Which changes were saved, and which calls each one surely or possibly killed."""
 
 import collections
+import dataclasses
 import math
 
-from record import NO, UNSENT, YES
+from record import NO, UNSENT, YES, Call
 
 # What stops each request while it stands: (kind, subject type), and the kind that releases it.
 NO_ROLE = ("withdraw", "principal", "grant")
@@ -14,7 +15,8 @@ BLOCKS = {
     "exec": [NO_ROLE],
     "command": [NO_ROLE],
 }
-MARK_KINDS = ("revoke", "lock", "unlock")
+KILLING_KINDS = ("revoke", "lock", "logout")
+MARK_KINDS = (*KILLING_KINDS, "unlock")
 
 
 class Change:
@@ -28,6 +30,7 @@ class Change:
         self.saved = min((call.got for call in self.saves), default=math.inf)
         self.refused = all(call.answer in (NO, UNSENT) for call in attempts)
         self.ended = self.saved if self.saves else max(call.got for call in attempts)
+        self.bars = all(kind != "logout" for kind, _, _ in self.marks)
         self.edits_estate = not any(kind in MARK_KINDS for kind, _, _ in self.marks)
 
 
@@ -53,7 +56,7 @@ class Marks:
         if mint:
             subjects += [("token", call.token, None), ("device", call.device, mint)]
         for field, name, issued in subjects:
-            for kind in ("revoke", "lock"):
+            for kind in KILLING_KINDS:
                 for change in self._by_mark.get((kind, field, name), ()):
                     yield change, issued
 
@@ -67,13 +70,25 @@ class Marks:
         return min(sure, key=lambda change: change.saved, default=None)
 
     def may_have_killed(self, call):
-        """A server that lags a mark may still issue something that the mark then kills."""
+        return bool(self._possible_killers(call))
+
+    def may_be_barred(self, call: Call) -> bool:
+        """Whether a mark may have hit another login on its line."""
         return any(
-            not change.refused
+            change.bars
+            for other in self._history.namesakes(call)
+            for change in self._possible_killers(dataclasses.replace(other, got=call.got))
+        )
+
+    def _possible_killers(self, call: Call) -> list[Change]:
+        """A server that lags a mark may still issue something that the mark then kills."""
+        return [
+            change
+            for change, issued in self.naming(call)
+            if not change.refused
             and change.sent < call.got
             and (issued is None or issued.sent < self._known_by(issued, change.saved))
-            for change, issued in self.naming(call)
-        )
+        ]
 
     def blocks(self, call):
         """Each change that stops such a call while it stands, with its release or None."""

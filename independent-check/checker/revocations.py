@@ -98,7 +98,11 @@ def bars(history):
     for call in history.of("redeem"):
         if call.joins and call.answer in (YES, NO):
             change = history.marks.killer(history.copies("redeem")[call.joins][0])
-            if change and call.sent > history.timeline.deadline(history.region(call), change.saved):
+            if (
+                change
+                and change.bars
+                and call.sent > history.timeline.deadline(history.region(call), change.saved)
+            ):
                 tally.case(call.answer == NO, "a new login joined it", change.saves[0], call)
     yield tally
 
@@ -109,7 +113,7 @@ def names(history):
     for call in history.of("redeem"):
         shared = call.answer == YES and call.device in history.run.shared and not call.radius
         if shared and call.request not in history.copies("stop"):
-            if change := history.marks.killer(call):
+            if (change := history.marks.killer(call)) and change.bars:
                 since = max(call.got, history.timeline.deadline(history.home(call), change.saved))
                 earliest = barred[call.user, call.device].setdefault(call.name, (since, call))
                 if since < earliest[0]:

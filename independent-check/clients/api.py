@@ -4,7 +4,7 @@ import re
 import secrets
 from collections import namedtuple
 
-from clients import totp
+from clients import names, totp
 from clients.errors import Garbled
 from clients.https import Https
 from clients.recording import recorded
@@ -14,7 +14,6 @@ ANSWERS = {200: YES, 401: NO, 403: NO, 429: UNDECIDED, 503: UNDECIDED}
 OUTCOMES = {(200, "saved"): YES, (503, "refused"): NO, (504, "unknown"): UNDECIDED, (409, None): NO}
 MEMBER_AT_WORK = ("leader", "follower")
 TOKEN_SHAPE = re.compile("[A-Za-z][A-Za-z0-9]{0,24}")
-NAME_NUMBER = r"(\+[1-9][0-9]*)?"
 
 SignIn = namedtuple("SignIn", "id user credential")
 Token = namedtuple("Token", "id user name device password")
@@ -31,8 +30,8 @@ def is_at_work(report):
 class Api:
     """A method that can yield a credential returns its Call, and the credential or None."""
 
-    def __init__(self, ca_file, writer):
-        self._https = Https(ca_file)
+    def __init__(self, ca_file, writer, source=None):
+        self._https = Https(ca_file, source)
         self._writer = writer
 
     def key_sign_in(self, server, job):
@@ -57,9 +56,9 @@ class Api:
             reply = self._ask(call, server, "/v1/tokens", {"device": device.name}, sign_in)
             if call.answer == YES:
                 name = reply["user"]
-                is_theirs = re.fullmatch(re.escape(sign_in.user) + NAME_NUMBER, name)
+                is_theirs = names.may_be_given(name, sign_in.user, device.platform)
                 if not TOKEN_SHAPE.fullmatch(reply["token"]) or not is_theirs:
-                    raise Garbled("a token of the wrong shape, or for another user")
+                    raise Garbled("a token of the wrong shape, or a name that is not the user's")
                 call.token, call.name = reply["id"], "" if name == sign_in.user else name
                 token = Token(reply["id"], sign_in.user, name, device, reply["token"])
         return call, token

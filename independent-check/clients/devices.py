@@ -33,10 +33,16 @@ def shares_lines(platform: str) -> bool:
     return DIALECTS[platform].asks_per_command and platform != "ios"
 
 
+def ignores_address(platform: str) -> bool:
+    """Whether all of a name's shells share one line, wherever they come from."""
+    return platform == "linux"
+
+
 class Use:
     """One showing of a token: a request, and the login if it passes.
 
-    It has a line of its own unless one is given, so a command belongs to exactly one login.
+    It has a line of its own unless one is given, so a command belongs to exactly one login,
+    except on a platform that `ignores_address`.
     It logs in under the name that the mint gave, unless given another name or another user.
     """
 
@@ -105,7 +111,9 @@ class Devices:
 
     def command(self, server, use, text="show version"):
         first, *rest = text.split()
-        path = "/usr/bin/" if use.device.platform == "linux" and first != "do" else ""
+        # A Linux switch names one program by its path, and its shell has dealt with any operator.
+        is_one_program = first != "do" and not {";", ">", "|"} & set(rest)
+        path = "/usr/bin/" if use.device.platform == "linux" and is_one_program else ""
         words = [f"cmd={path}{first}", *(f"cmd-arg={word}" for word in [*rest, "<cr>"])]
         return self._authorize(server, use, "command", ["service=shell", *words], text=text)
 
@@ -119,7 +127,12 @@ class Devices:
                 _note(call, {radius.ACCOUNTING_RESPONSE: YES}, code, "")
             else:
                 flag = tacacs.START if op == "start" else tacacs.STOP
-                self._keep(call, server, use.device, use.who(), flag, _shell_record(use, op))
+                who, words = use.who(), _shell_record(use, op)
+                # Accounts of NX-OS's stop record differ, so half of its callers get each form.
+                if op == "stop" and use.device.platform == "nxos" and use.line % 2:
+                    who = who._replace(remote_address=f"{who.remote_address}@pts/{use.terminal}")
+                    words.append("cmd=shell terminated gracefully")
+                self._keep(call, server, use.device, who, flag, words)
         return call
 
     def account_command(self, server, use: Use) -> Call:

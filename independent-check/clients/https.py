@@ -13,10 +13,12 @@ from clients.errors import Garbled, Unsent
 TIMEOUT_S = 15
 # A machine that loses power closes nothing, so an old connection could outlive its fault.
 MAX_IDLE_S = 3
+PUSHING_BACK = ("overloaded", "throttled")
 
 
 class Https:
-    def __init__(self, ca_file):
+    def __init__(self, ca_file, source=None):
+        self._source = source and (source, 0)
         self._tls = ssl.create_default_context(cafile=ca_file)
         self._idle = collections.defaultdict(collections.deque)
 
@@ -39,9 +41,15 @@ class Https:
         if not response.will_close:
             self._idle[base_url].append((connection, time.monotonic()))
         try:
-            return response.status, json.loads(content)
+            reply = json.loads(content)
         except ValueError as error:
             raise Garbled(f"{response.status} without JSON") from error
+        if (
+            reply.get("code") in PUSHING_BACK
+            and not response.getheader("Retry-After", "").isdigit()
+        ):
+            raise Garbled(f"{reply['code']} without Retry-After")
+        return response.status, reply
 
     def _kept(self, base_url):
         while True:
@@ -57,7 +65,9 @@ class Https:
 
     def connect(self, base_url):
         host = urllib.parse.urlsplit(base_url).netloc
-        connection = http.client.HTTPSConnection(host, timeout=TIMEOUT_S, context=self._tls)
+        connection = http.client.HTTPSConnection(
+            host, timeout=TIMEOUT_S, source_address=self._source, context=self._tls
+        )
         try:
             connection.connect()
         except OSError as error:

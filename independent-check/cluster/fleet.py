@@ -5,7 +5,7 @@ import socket
 from dataclasses import asdict, dataclass, fields, replace
 from pathlib import Path
 
-from clients.devices import shares_lines
+from clients.devices import ignores_address, shares_lines
 from record import Run
 
 
@@ -104,6 +104,7 @@ class Fleet:
             ceiling_s=plan.ceiling_s,
             login_lifetime_s=plan.login_lifetime_s,
             shared=[device.name for device in self.devices if shares_lines(device.platform)],
+            by_name=[device.name for device in self.devices if ignores_address(device.platform)],
             no_fallback=[device.name for device in self.devices if device.no_fallback],
             seed=plan.seed,
         )

@@ -9,7 +9,7 @@ from pathlib import Path
 from cluster.fleet import Fleet
 
 CHECKOUT_LAUNCHER = Path(__file__).resolve().parents[2] / "latchkey"
-LAUNCHER = shlex.split(os.environ.get("LATCHKEY_COMMAND", "")) or [CHECKOUT_LAUNCHER]
+LAUNCHER = shlex.split(os.environ.get("LATCHKEY_COMMAND", "")) or [str(CHECKOUT_LAUNCHER)]
 COMMAND_TIMEOUT_S = 300
 
 # Starting a lab takes every core, so labs start in turn.

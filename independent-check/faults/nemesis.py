@@ -18,14 +18,14 @@ from cluster import disks
 from cluster.users import at_once, poll
 from record import Fault
 
-WARM_UP_S, FIRST_CUT_S, QUIET_S = 12, 18, 8
+WARM_UP_S, FIRST_CUT_S, QUIET_S = 6, 18, 8
 LONGEST_CEILING_TO_OUTLAST_S = 60
 HANDICAPS = {
     "slow_disk": [["--sync-ms", "450"], ["--sync-ms=-1"]],
     "isolate": [
-        ["--from", whom, *way]
+        ["--from", whom] + ["--one-way"] * one_way
         for whom in ("servers", "peers", "all")
-        for way in ([], ["--one-way"])
+        for one_way in (False, True)
     ],
     "starve": [["--cpu-share", "0.05"]],
 }

@@ -14,6 +14,7 @@ from load.stage import Stage
 ARRIVALS_PER_S = {
     revocations.revoke_a_pair: 0.6,
     revocations.revoke_an_expired_shell: 0.3,
+    revocations.log_a_job_out: 0.3,
     revocations.revisit: 30,
 }
 

@@ -1,11 +1,13 @@
 """Stories that mark live logins, and then keep asking about them."""
 
 import concurrent.futures
+import random
 import time
 
 from clients.api import new_request_id
-from clients.devices import Use
+from clients.devices import Use, ignores_address
 from cluster.users import at_once, poll
+from load.stage import Stage
 from record import NO, UNSENT, YES
 
 PROBE_GAP_S = 0.1
@@ -53,6 +55,21 @@ def revoke_an_expired_shell(stage, rng) -> None:
             stage.watched.append(opened)
             if stage.sleep(rng.uniform(2, 10)):
                 _join_the_line(stage, rng, login)
+
+
+def log_a_job_out(stage: Stage, rng: random.Random) -> None:
+    """Its login is alone on its line, so it must be denied as soon as a revoked one would be."""
+    device = rng.choice(
+        [each for each in stage.asking_devices if not ignores_address(each.platform)]
+    )
+    if opened := stage.job_login(rng.choice(stage.jobs), device, rng):
+        sign_in, login = opened
+        _fill_caches(stage, rng, login)
+        server = rng.choice(stage.fleet.servers_in(device.region))
+        logout = stage.api.mark(server, sign_in, [("logout", "sign_in", sign_in.id)])
+        stage.watched.append(opened)
+        if logout.answer == YES:
+            _probe_until_denied(stage, [login])
 
 
 def mark_by_name(stage, rng):

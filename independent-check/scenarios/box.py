@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from clients.api import SignIn
 from clients.devices import Use
 from cluster.fleet import Device
 
@@ -19,10 +20,11 @@ class Login:
     """A token that was shown, or is on its way."""
 
     use: Use
-    sign_in: str
+    sign_in: SignIn
     sent: float = 0
     got: float = 0
     revoked: bool = False
+    logged_out: bool = False
 
 
 @dataclass(eq=False)

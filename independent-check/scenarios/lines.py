@@ -4,7 +4,8 @@ import time
 
 from checker.timeline import DENY_S
 from clients.devices import Use
-from scenarios.scene import expect
+from record import YES
+from scenarios.scene import Scene, expect
 
 
 def revoked_login_bars_a_shared_line(scene):
@@ -26,6 +27,45 @@ def revoked_login_bars_a_shared_line(scene):
     expect(again.name == again.user, "the plain name to be back", again.name)
     scene.expect_permitted(again)
     return "barred until both shells had stopped; a numbered name worked meanwhile"
+
+
+def job_logout_bars_nothing(scene: Scene) -> str:
+    """Two runs of one job share a line, and the first has another shell that is alone on its own."""
+    server, job = scene.server("central"), scene.fleet.jobs[2]
+    ended, going = (scene.sign_in("central", job) for _ in range(2))
+    alone, beside = (scene.shell(scene.token("central", "nxos", ended)) for _ in range(2))
+    good = scene.shell(scene.token("central", "nxos", going), line=beside.line)
+    spare = scene.token("central", "nxos", ended)
+    logout = scene.api.mark(server, ended, [("logout", "sign_in", ended.id)])
+    expect(logout.answer == YES, "the logout to be saved", logout)
+    time.sleep(DENY_S)
+    calls = [*scene.commands(alone), scene.devices.redeem(server, Use(spare))]
+    calls.append(scene.api.mint(server, ended, spare.device)[0])
+    expect(all(call.is_verdict for call in calls), "its shell, token and mint to fail", *calls)
+    scene.expect_permitted(good)
+    name = scene.token("central", "nxos", going).name
+    expect(name == job.name, "the plain name", name)
+    scene.mark("central", ("revoke", "sign_in", ended.id))
+    time.sleep(DENY_S)
+    scene.expect_revoked(beside)
+    return "the other run's shell and the plain name went on; a later revocation barred the line"
+
+
+def linux_line_ignores_the_address(scene: Scene) -> str:
+    """A Linux switch may name another address in a command than it did in the login."""
+    shell = scene.redeem(
+        scene.token("central", "linux", scene.sign_in("central", scene.fleet.jobs[3]))
+    )
+    elsewhere = Use(shell.token)
+    scene.expect_permitted(elsewhere)
+    scene.revoke("central", shell)
+    time.sleep(DENY_S)
+    token = scene.token("central", "linux", scene.sign_in("central", scene.fleet.jobs[3]))
+    refusal = scene.devices.redeem(scene.server("central"), Use(token, name=shell.name))
+    expect(refusal.is_verdict, "the name to be barred from every address", refusal)
+    for each in (shell, elsewhere):
+        scene.expect_revoked(each)
+    return "a command from another address had the login's rights, and then its bar"
 
 
 def closing_a_line_lifts_its_bar(scene):

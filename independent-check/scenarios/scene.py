@@ -2,8 +2,9 @@
 
 import time
 
-from clients.api import is_at_work
+from clients.api import SignIn, Token, is_at_work
 from clients.devices import Use
+from cluster.fleet import Device
 from cluster.users import Users, at_once, poll
 from record import YES
 
@@ -41,7 +42,10 @@ class Scene(Users):
         return expect(sign_in, "a job to sign in", call)
 
     def token(self, region, platform="ios", sign_in=None):
-        device = self.fleet.device(region, platform)
+        return self.token_for(self.fleet.device(region, platform), sign_in)
+
+    def token_for(self, device: Device, sign_in: SignIn | None = None) -> Token:
+        region = device.region
         call, token = self.api.mint(self.server(region), sign_in or self.sign_in(region), device)
         return expect(token, "a token", call)
 

@@ -3,6 +3,7 @@
 The test knows which shells are really open, and has no model of how Latchkey counts them.
 """
 
+import math
 import random
 import time
 from dataclasses import replace
@@ -10,7 +11,7 @@ from dataclasses import replace
 from checker.entitled import EXPIRY_SLACK_S
 from checker.timeline import DENY_S
 from clients.api import SignIn, Token
-from clients.devices import DIALECTS, Use
+from clients.devices import DIALECTS, Use, ignores_address
 from cluster.fleet import Device, Server
 from cluster.users import at_once, poll
 from record import NO, YES, Call
@@ -18,7 +19,8 @@ from scenarios.box import TASK_ID_REST_S, Box, Login, Shell
 from scenarios.lifetimes import LIFE_S
 from scenarios.scene import RECOVERY_S, Broken, Scene, expect
 
-SEQUENCES, STEPS, FIRST_JOB = 42, 32, 20
+SEQUENCES, STEPS, FIRST_JOB = 56, 32, 20
+FIRST_WITH_LOGOUTS = 42
 STAGGER_S = 0.25
 # The platforms with shared lines come twice, since that is where a bar can go wrong.
 KINDS = (*DIALECTS, "radius", "ios", "iosxr", "nxos", "eos", "linux", "nxos", "eos")
@@ -26,6 +28,7 @@ CALLERS = (0xC6336409,) * 4 + (0xC633640A,)
 RULES = {
     "revoked": "a revoked shell is denied",
     "expired": "a shell is denied once every login on its line has expired",
+    "logged out": "and so it is if some of them have logged out instead",
     "fresh": "a fresh login works",
     "good": "a good shell goes on working",
     "plain": "the plain name comes back",
@@ -65,7 +68,8 @@ class _Sequence:
         self._logins: list[Login] = []
         self._marks = 0
         self._told = [f"sequence {number} on {self._kind}"]
-        self.cases, self.failures = dict.fromkeys(RULES, 0), {}
+        self.cases = dict.fromkeys(RULES, 0)
+        self.failures: dict[str, str] = {}
 
     def play(self) -> None:
         weights = {
@@ -82,6 +86,8 @@ class _Sequence:
             self._edit_the_device: 1,
             self._restart: 0.5,
         }
+        if self._number >= FIRST_WITH_LOGOUTS:
+            weights[self._log_the_job_out] = 4
         steps = self._rng.choices(list(weights), list(weights.values()), k=STEPS)
         steps.insert(self._rng.randrange(STEPS), self._let_logins_expire)
         time.sleep(self._number * STAGGER_S)
@@ -152,7 +158,7 @@ class _Sequence:
 
     def _revoke(self) -> None:
         target = self._rng.choice([each.login for each in self.box.shells] * 2 + self._logins)
-        subjects = [("token", target.use.token.id), ("sign_in", target.sign_in)] * 2
+        subjects = [("token", target.use.token.id), ("sign_in", target.sign_in.id)] * 2
         subjects += [("principal", self._job.name), ("device", self.box.device.name)]
         field, name = self._rng.choice(subjects)
         self._tell(f"revoke the {field} of", target)
@@ -160,6 +166,18 @@ class _Sequence:
         expect(call.answer == YES, "the mark to be saved", call)
         time.sleep(DENY_S)
         self._end_rights([target] if field in ("token", "sign_in") else self._logins)
+
+    def _log_the_job_out(self) -> None:
+        """It bars nothing, so the shells of the job's other sign-ins stay good."""
+        logins = [each.login for each in self.box.shells] * 2 + self._logins
+        if choices := [each for each in logins if not each.revoked and not each.logged_out]:
+            target = self._rng.choice(choices)
+            self._tell("log out the sign-in of", target)
+            logout = ("logout", "sign_in", target.sign_in.id)
+            call = self._scene.api.mark(self._server(), target.sign_in, [logout])
+            expect(call.answer == YES, "the logout to be saved", call)
+            time.sleep(DENY_S)
+            target.logged_out = True
 
     def _close_lines(self) -> None:
         """An admin looks at the device, and closes the lines that have no shell."""
@@ -235,14 +253,17 @@ class _Sequence:
         if not shell.use.asks_per_command:
             return
         call = self._devices.command(self._server(), self._here(shell.use))
-        line = (shell.use.name, shell.use.line)
-        newest = max(each.got for each in self._logins if (each.use.name, each.use.line) == line)
+        on_its_line = [each for each in self._logins if _line(each.use) == _line(shell.use)]
+        newest = max(each.got for each in on_its_line)
+        newest_kept = max(-math.inf if each.logged_out else each.got for each in on_its_line)
         evidence = (f"task {shell.use.task_id}", call)
         if shell.login.revoked:
             self._judge("revoked", call.answer == NO, *evidence)
         elif call.sent > newest + LIFE_S + EXPIRY_SLACK_S:
             self._judge("expired", call.answer == NO, *evidence)
-        elif call.got < shell.login.sent + LIFE_S - EXPIRY_SLACK_S:
+        elif call.sent > newest_kept + LIFE_S + EXPIRY_SLACK_S:
+            self._judge("logged out", call.answer == NO, *evidence)
+        elif call.got < shell.login.sent + LIFE_S - EXPIRY_SLACK_S and not shell.login.logged_out:
             # A later mark may have barred its line. A stop with no start may be taken for its own.
             if shell.marks_before == self._marks and shell.start_was_prompt:
                 self._judge("good", call.answer == YES, *evidence)
@@ -274,7 +295,7 @@ class _Sequence:
         sign_in, token = self._mint()
         use = Use(token, self._kind == "radius", self._rng.choice(CALLERS), name)
         use.terminal = self.box.free_terminal()
-        self._logins.append(Login(use, sign_in.id))
+        self._logins.append(Login(use, sign_in))
         return self._logins[-1]
 
     def _mint(self) -> tuple[SignIn, Token]:
@@ -330,6 +351,10 @@ class _Sequence:
         if not held and rule not in self.failures:
             story = "; ".join(self._told)
             self.failures[rule] = f"NOT '{RULES[rule]}': {story}: {' '.join(map(str, evidence))}"
+
+
+def _line(use: Use) -> tuple[str, int]:
+    return use.name, 0 if ignores_address(use.device.platform) else use.line
 
 
 def _may_be_on(use: Use, line: dict) -> bool:

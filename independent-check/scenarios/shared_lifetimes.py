@@ -2,12 +2,15 @@
 
 import itertools
 import time
+from dataclasses import replace
 
 from checker.timeline import DENY_S
-from clients.devices import Use
+from clients.devices import Use, ignores_address
+from cluster.fleet import Device
 from cluster.users import at_once
+from record import YES
 from scenarios.lifetimes import LIFE_S, SLACK_S
-from scenarios.scene import Broken, expect
+from scenarios.scene import Broken, Scene, expect
 
 PLATFORMS = ("iosxr", "nxos", "eos", "linux")
 # What ties a stop record to its login: a start record with its task id, or its elapsed time.
@@ -20,22 +23,36 @@ def each_shell_keeps_its_own_lifetime(scene):
     def failure(case):
         story, platform, clues = case
         try:
-            story(scene, lambda beside=None: _Shell(scene, platform, clues, beside))
+            story(scene, lambda beside=None: _Shell(scene, devices[case], clues, beside))
         except Broken as broken:
             return f"{story.__name__} on {platform}, with {' and '.join(clues)}: {broken}"
 
     stories = (_long_beside_short, _late_stop, _late_stop_on_a_new_line, _bar_outlives_its_login)
     cases = list(itertools.product(stories, PLATFORMS, CLUES))
+    devices = dict(zip(cases, _devices(scene, [platform for _, platform, _ in cases])))
     failures = list(filter(None, at_once(failure, cases)))
     expect(not failures, f"{len(cases)} cases to hold, but {len(failures)} failed", *failures)
     return f"{len(cases)} cases: no expiry was inherited, no late stop misplaced, no bar lifted"
 
 
+def _devices(scene: Scene, platforms: list[str]) -> list[Device]:
+    """Cases keep apart by their addresses, or where those are ignored, by their devices."""
+    devices = [scene.fleet.device("west", platform) for platform in platforms]
+    for at, device in enumerate(devices):
+        if ignores_address(device.platform):
+            devices[at] = replace(device, name=f"case-{at}", address=f"127.211.0.{at + 1}")
+    added = [device.as_record() for device in devices if ignores_address(device.platform)]
+    call = scene.api.apply(scene.server("west"), scene.admin, {"devices": added})
+    expect(call.answer == YES, "the devices to be added", call)
+    time.sleep(DENY_S)
+    return devices
+
+
 class _Shell:
-    def __init__(self, scene, platform, clues, beside):
+    def __init__(self, scene, device, clues, beside):
         self._scene, self.has_start = scene, "start" in clues
         same_line = {"line": beside.login.line, "name": beside.login.name} if beside else {}
-        self.login = scene.redeem(scene.token("west", platform), **same_line)
+        self.login = scene.redeem(scene.token_for(device), **same_line)
         self.login.tells_elapsed = "elapsed" in clues
         self.login.note("start")
         if self.has_start:
@@ -106,7 +123,7 @@ def _bar_outlives_its_login(scene, open_shell):
 
 def _expect_barred(scene, revoked: Use) -> None:
     """Its own name is refused, and a login under the mint's name works and revives nothing."""
-    old, new = (scene.token("west", revoked.device.platform) for _ in range(2))
+    old, new = (scene.token_for(revoked.device) for _ in range(2))
     newcomer = Use(old, line=revoked.line, name=revoked.name)
     calls = [scene.devices.redeem(scene.server("west"), newcomer)]
     scene.expect_permitted(scene.redeem(new, line=revoked.line))

@@ -66,7 +66,7 @@ class Service(Story):
         self.redeem(201, "resent", "u", **STALE)
         self.assertTrue(self.tally("S1").violations)
 
-    def test_a_prompt_edit_may_conflict_only_after_five_others(self):
+    def test_an_edit_may_conflict_only_after_five_others(self):
         self.change(10, [], took=0.25, **CONFLICT)
         for index in range(1, 5):
             self.change(10 + index / 30, [], index=index)
@@ -79,11 +79,12 @@ class Service(Story):
         self.change(10.2, [], index=6)
         self.holds("S1")
 
-    def test_an_edit_that_was_held_up_may_conflict_after_one_other(self) -> None:
+    def test_a_slow_edit_may_conflict_after_one_other_only_if_a_fault_held_it_up(self) -> None:
         self.change(10, [], took=1, **CONFLICT)
+        self.change(10.5, [], server="central")
         self.breaks("S1")
-        self.change(10.5, [])
-        self.holds("S1")
+        self.fault("pause", "east-server", 10.1, 10.9)
+        self.assertFalse(self.tally("S1").violations)
 
     def test_edits_that_a_server_may_have_lacked_overtake_once(self):
         self.change(10, [], took=0.25, **CONFLICT)
