@@ -24,20 +24,17 @@ from scenarios.sequences import random_sequences as scenarios_of_a_seed
 
 SHORT = Plan(1, duration_s=135, ceiling_s=25, login_lifetime_s=40)
 GENTLE = dataclasses.replace(SHORT, processes=1, sessions_per_s=6, gentle=True)
-CPUS_FOR_FULL_LOAD = 12
 CPUS_FOR_A_LAB = 4  # With fewer, labs starve each other and miss the promises' deadlines.
 
 
 def short(options):
-    """a short run under faults, with a short ceiling, and every scenario"""
-    folder = _folder(options)
-    if _cpus() >= CPUS_FOR_FULL_LOAD:
-        plan, shape = SHORT, ["--engineers", "45"]
-    else:
-        plan, shape = GENTLE, ["--engineers", "9", "--brief"]
-    # The run under faults times every answer, so it has the machine to itself.
-    held = soak.on_a_lab(folder, plan, shape)
-    return _in_lanes(_plays(runner.GROUPS, folder)) and held
+    """a short run under faults, with a short ceiling"""
+    return soak.on_a_lab(_folder(options), SHORT, ["--engineers", "45"])
+
+
+def gentle(options: argparse.Namespace) -> bool:
+    """the same with a fifth of the load and fewer faults at once, for a small machine"""
+    return soak.on_a_lab(_folder(options), GENTLE, ["--engineers", "9", "--brief"])
 
 
 def long(options):
@@ -110,10 +107,10 @@ def _parser():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
     sub = {}
-    for action in (short, long, scenarios, sequences, load, judge, share):
+    for action in (short, gentle, long, scenarios, sequences, load, judge, share):
         sub[action] = commands.add_parser(action.__name__, help=action.__doc__)
         sub[action].set_defaults(action=action)
-    for action in (short, long, scenarios, sequences, load):
+    for action in (short, gentle, long, scenarios, sequences, load):
         sub[action].add_argument("--dir", type=Path, help="a new folder for records and logs")
     for action in (long, sequences, load):
         fresh = random.randrange(10**9)

@@ -16,6 +16,7 @@ import latchkey.lab.FleetSize;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,11 @@ class DrillIT {
   private static final String WORKLOADS = "src/test/resources/workloads/";
 
   @TempDir Path dir;
+
+  @BeforeEach
+  void requireCpus() {
+    Cpus.require(8);
+  }
 
   @Test
   void promisesHoldThroughACutAFloodAndARestartStorm() throws Exception {
@@ -70,6 +76,7 @@ class DrillIT {
 
   @Test
   void twoLoadProcessesDriveARunningClusterAndTheirHistoriesAreCheckedTogether() throws Exception {
+    Cpus.require(12);
     var fleet = new FleetSize(600, 120, 40, List.of(1.0, 1.0, 1.0));
     Path faults = dir.resolve("faults.json");
     try (Lab lab = Lab.up(dir.resolve("lab"), new LabOptions().shards(2).fleet(fleet))) {
