@@ -15,6 +15,7 @@
     <jackson.version>3.3.0</jackson.version>
     <prometheus.version>1.10.0</prometheus.version>
     <kafka.version>4.4.0</kafka.version>
+    <lane>all</lane>
     <!-- Read by both test plugins. -->
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xss4m</argLine>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF</errorprone.flags>
@@ -199,8 +200,12 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <!-- Each of these tests runs a whole cluster, and two at once make answers late. -->
+          <!-- Each of these tests runs a whole cluster, and two on the same CPUs make answers late. -->
           <forkCount>1</forkCount>
+          <!-- scripts/lanes.py runs this plugin alone, several times at once. -->
+          <classesDirectory>${project.build.directory}/latchkey.jar</classesDirectory>
+          <summaryFile>${project.build.directory}/failsafe-reports/summary-${lane}.xml</summaryFile>
+          <tempDir>failsafe-${lane}</tempDir>
         </configuration>
         <executions>
           <execution>
@@ -317,6 +322,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- Apart from the real build, so that tests can run meanwhile. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -1,0 +1,219 @@
+#!/usr/bin/env python3
+"""Builds Latchkey, then runs the linter and the tests side by side, each on CPUs of its own.
+
+A cluster test times its answers, so it fails if a neighbour takes its CPUs. See docs/testing.md.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+LOGS = ROOT / "target" / "lanes"
+MAVEN = [os.environ.get("MVN", "mvn"), "--batch-mode", "--no-transfer-progress"]
+# The names that Failsafe takes, and Surefire leaves, by default.
+CLUSTER_TESTS = ("IT*.java", "*IT.java", "*ITCase.java")
+TOTALS = re.compile(r"Tests run: (\d+), Failures: (\d+), Errors: (\d+), Skipped: (\d+)$", re.M)
+ONE_CLASS = re.compile(r"^.*Tests run: .* -- in .*$", re.M)
+
+
+@dataclass(frozen=True)
+class Need:
+    cpus: int
+    seconds: int  # As measured. It only orders the jobs, and limits nothing.
+
+
+UNMEASURED = Need(8, 120)
+NEEDS = {
+    "IndependentCheckIT": Need(24, 240),
+    "IndependentScenariosIT": Need(16, 230),
+    "DrillIT": Need(16, 320),
+    "UpgradeIT": Need(8, 470),
+    "unit": Need(8, 260),
+    "MaintenanceIT": Need(8, 210),
+    "OperatorCommandsIT": Need(8, 90),
+    "UserCommandsIT": Need(8, 75),
+    "InteropIT": Need(8, 60),
+    "SshIT": Need(8, 60),
+    "AuditIT": Need(8, 55),
+    "PowerLossIT": Need(8, 55),
+    "ExportIT": Need(8, 45),
+    "LabCommandIT": Need(8, 45),
+    "DemoIT": Need(8, 40),
+    "LateRequestsIT": Need(8, 35),
+    "OperationsIT": Need(8, 35),
+    "ApiIT": Need(8, 25),
+    "DeployingIT": Need(8, 25),
+    "WarmUpIT": Need(8, 25),
+    "ReleasesAgreeIT": Need(4, 70),
+    "PlantedBugsIT": Need(4, 50),
+    "lint": Need(4, 55),
+}
+
+
+@dataclass(frozen=True)
+class Job:
+    name: str
+    goals: Sequence[str]
+    has_tests: bool = True
+
+    @property
+    def need(self) -> Need:
+        return NEEDS.get(self.name, UNMEASURED)
+
+    @property
+    def log(self) -> Path:
+        return LOGS / f"{self.name}.log"
+
+
+@dataclass(frozen=True)
+class Result:
+    job: Job
+    exit_code: int
+    output: str
+    figures: str
+
+    @property
+    def totals(self) -> list[int]:
+        """Tests run, failures, errors and tests skipped, from Maven's last summary."""
+        return [int(count) for count in [(0, 0, 0, 0), *TOTALS.findall(self.output)][-1]]
+
+    @property
+    def passed(self) -> bool:
+        return self.exit_code == 0 and (self.totals[0] > 0 or not self.job.has_tests)
+
+
+# One small test runs here, so that Maven has fetched what runs tests before several want it at once.
+BUILD = Job("build", ["verify", "-Dtest=TerminalTest", "-DskipITs"], has_tests=False)
+
+
+def all_jobs() -> dict[str, Job]:
+    sources = ROOT / "src" / "test" / "java"
+    classes = sorted({path.stem for pattern in CLUSTER_TESTS for path in sources.rglob(pattern)})
+    failsafe = ["failsafe:integration-test", "failsafe:verify"]
+    jobs = [
+        Job("lint", ["-Plint", "spotless:check", "test-compile"], has_tests=False),
+        Job("unit", ["surefire:test"]),
+        *(Job(name, [*failsafe, f"-Dit.test={name}", f"-Dlane={name}"]) for name in classes),
+    ]
+    return {job.name: job for job in jobs}
+
+
+def ticks(cpus: Iterable[int]) -> tuple[int, int, int]:
+    """The time that these CPUs have spent in all, at work, and held back by a hypervisor."""
+    rows = dict(line.split(maxsplit=1) for line in Path("/proc/stat").read_text().splitlines())
+    columns = zip(*(map(int, rows.get(f"cpu{cpu}", "0 " * 8).split()[:8]) for cpu in cpus))
+    user, nice, system, idle, io, irq, soft_irq, stolen = map(sum, columns)
+    busy = user + nice + system + irq + soft_irq
+    return busy + idle + io + stolen, busy, stolen
+
+
+def run(job: Job, cpus: Sequence[int], options: Sequence[str]) -> Result:
+    cpu_list = ",".join(map(str, cpus))
+    environment = dict(os.environ)
+    if len(cpus) < job.need.cpus:
+        # A lab's 18 JVMs would spend these CPUs on optimizing their code. Slower code costs less.
+        environment.setdefault("LATCHKEY_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")
+    began, before = time.monotonic(), ticks(cpus)
+    with job.log.open("w") as log:
+        command = ["taskset", "--cpu-list", cpu_list, *MAVEN, *job.goals, *options]
+        print(*command, file=log, flush=True)
+        exit_code = subprocess.call(
+            command, cwd=ROOT, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
+    total, busy, stolen = (now - then for now, then in zip(ticks(cpus), before))
+    figures = (
+        f"{time.monotonic() - began:.0f} s on {len(cpus)} CPUs,"
+        f" {busy / max(total, 1):.0%} busy, {stolen / max(total, 1):.0%} stolen"
+    )
+    return Result(job, exit_code, job.log.read_text(errors="replace"), figures)
+
+
+def run_in_lanes(jobs: Iterable[Job], cpus: Sequence[int], options: Sequence[str]) -> list[Result]:
+    """The biggest job that fits starts first. One that needs more CPUs than exist gets them all."""
+    waiting = sorted(jobs, key=lambda job: -job.need.cpus * job.need.seconds)
+    running: dict[Future[Result], list[int]] = {}
+    results = []
+    with ThreadPoolExecutor(len(cpus)) as pool:
+        while waiting or running:
+            for job in list(waiting):
+                free = [cpu for cpu in cpus if not any(cpu in lane for lane in running.values())]
+                width = min(job.need.cpus, len(cpus))
+                if width <= len(free):
+                    waiting.remove(job)
+                    print(f"[INFO] Running {job.name}", flush=True)
+                    running[pool.submit(run, job, free[:width], options)] = free[:width]
+            for ended in wait(running, return_when=FIRST_COMPLETED).done:
+                del running[ended]
+                results.append(tell(ended.result()))
+    return results
+
+
+def tell(result: Result) -> Result:
+    if result.passed:
+        for line in ONE_CLASS.findall(result.output):
+            print(line)
+        print(f"[INFO] {result.job.name} passed in {result.figures}", flush=True)
+    else:
+        print(result.output)
+        print(f"[ERROR] {result.job.name} FAILED in {result.figures}", flush=True)
+    return result
+
+
+def close(results: Sequence[Result], seconds: float) -> bool:
+    """Ends as one run of Maven would, with the sums over all jobs."""
+    passed = all(result.passed for result in results)
+    sums = map(sum, zip(*(result.totals for result in results if result.job.has_tests), [0] * 4))
+    level = "[INFO]" if passed else "[ERROR]"
+    rule = "[INFO] " + "-" * 72
+    print("[INFO]", "[INFO] Results:", "[INFO]", sep="\n")
+    for job in (result.job for result in results if not result.passed):
+        print(f"[ERROR] {job.name} failed. Its log is {job.log}")
+    print(level, "Tests run: {}, Failures: {}, Errors: {}, Skipped: {}".format(*sums))
+    print("[INFO]", rule, f"[INFO] BUILD {'SUCCESS' if passed else 'FAILURE'}", rule, sep="\n")
+    print("[INFO] Total time:  {:02}:{:02} min".format(*divmod(round(seconds), 60)), rule, sep="\n")
+    return passed
+
+
+def main() -> bool:
+    jobs = all_jobs()
+    parser = argparse.ArgumentParser(
+        prog="latchkey test",
+        description=__doc__.splitlines()[0],
+        epilog="Other options go to Maven. Each job's log is target/lanes/JOB.log.",
+        allow_abbrev=False,
+    )
+    parser.add_argument("jobs", nargs="*", metavar="JOB", help="only these: " + ", ".join(jobs))
+    parser.add_argument("--built", action="store_true", help="use the last build as it is")
+    arguments, options = parser.parse_known_args()
+    if unknown := set(arguments.jobs) - set(jobs):
+        parser.error("there is no job named " + ", ".join(sorted(unknown)))
+    if any(option.startswith(("-Dit.test=", "-Dskip", "-q", "--quiet")) for option in options):
+        parser.error("to run or print less, name the jobs that you want")
+
+    began, cpus = time.monotonic(), sorted(os.sched_getaffinity(0))
+    LOGS.mkdir(parents=True, exist_ok=True)
+    results = []
+    if not arguments.built:
+        # Classes that an earlier run has compiled would count as up to date, and escape the linter.
+        shutil.rmtree(ROOT / "target" / "lint", ignore_errors=True)
+        # Running processes keep the old jar only if it is unlinked, not overwritten.
+        (ROOT / "target" / "latchkey.jar").unlink(missing_ok=True)
+        print("[INFO] Building", flush=True)
+        results.append(tell(run(BUILD, cpus, options)))
+    if all(result.passed for result in results):
+        chosen = [job for job in jobs.values() if job.name in (arguments.jobs or jobs)]
+        results += run_in_lanes(chosen, cpus, options)
+    return close(results, time.monotonic() - began)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)
