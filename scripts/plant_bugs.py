@@ -248,15 +248,15 @@ def planted(bug: str) -> dict[str, str]:
 def compile_into(scratch: Path, sources: dict[str, str], classpath: str) -> None:
     for file, source in sources.items():
         (scratch / (Path(file).name + ".java")).write_text(source)
-    javac = [JDK / "javac", "-proc:none", "-cp", classpath, "-d", scratch]
+    javac: list[str | Path] = [JDK / "javac", "-proc:none", "-cp", classpath, "-d", scratch]
     subprocess.run([*javac, *scratch.glob("*.java")], check=True)
 
 
 def first_failure(classpath: str, seeds: int, threads: int) -> str | None:
     main = ["latchkey.simulation.random.Seeds", "1", str(seeds), str(threads)]
-    java = [JDK / "java", "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath]
+    java = [str(JDK / "java"), "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath]
     with subprocess.Popen([*java, *main], stdout=subprocess.PIPE, text=True) as run:
-        failure = next((line for line in run.stdout if line.startswith("seed ")), None)
+        failure = next((line for line in run.stdout or () if line.startswith("seed ")), None)
         run.terminate()
     return failure
 
