@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * topic's retention could delete a backlog before anyone had read it.
  */
 final class KafkaSink implements Sink {
+  private static final String NOT_KAFKA =
+      "a broker's port answered in another protocol, such as TLS. Check security.protocol and bootstrap.servers: ";
+
+  private final long refusedBefore = KafkaReplies.refused();
   private final String topic;
   private final Map<String, Object> settings;
   private final AtomicLong unanswered = new AtomicLong();
@@ -79,7 +83,8 @@ final class KafkaSink implements Sink {
 
   private void check() throws IOException {
     if (failure != null) {
-      throw new IOException("topic " + topic, failure);
+      String hint = KafkaReplies.refused() > refusedBefore ? NOT_KAFKA : "";
+      throw new IOException(hint + "topic " + topic, failure);
     }
   }
 }

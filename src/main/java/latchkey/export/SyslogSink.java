@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * collector lived on for a round, and so had time to store what it read.
  */
 final class SyslogSink implements Sink {
+  /** Some collectors count a message's length, and the space after it, against their limit. */
+  private static final int FRAMING_BYTES = 10;
+
   private final Endpoint collector;
+  private final int maxMessageBytes;
   private final SSLContext tls;
 
   /** Open exactly while some record is unconfirmed. */
@@ -35,6 +39,7 @@ final class SyslogSink implements Sink {
 
   SyslogSink(SyslogTlsOptions options) throws IOException {
     collector = options.collector();
+    maxMessageBytes = options.maxMessageBytes();
     try {
       var builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
       options.ca().ifPresent(file -> builder.trustManager(file.toFile()));
@@ -56,8 +61,9 @@ final class SyslogSink implements Sink {
     var frames = new StringBuilder();
     for (Stored record : batch.records()) {
       String header = Syslog.header(record.field("time"), record.server(), record.field("event"));
-      frames.append(header.length() + record.json().length()).append(' ');
-      frames.append(header).append(record.json());
+      for (String text : Pieces.of(record, maxMessageBytes - header.length() - FRAMING_BYTES)) {
+        frames.append(header.length() + text.length()).append(' ').append(header).append(text);
+      }
     }
     connection.write(frames.toString().getBytes(ISO_8859_1));
     thisRound = thisRound.plus(batch.ranges());

@@ -91,7 +91,7 @@ class TopologyTest {
     String sinks =
         """
         kafka: {topic: audit, properties: kafka.properties}
-          syslog_tls: {collector: "logs:6514", ca: /etc/ca.pem, certificate: c.pem, key: c.key}
+          syslog_tls: {collector: "logs:6514", ca: /etc/ca.pem, certificate: c.pem, key: c.key, max_message_bytes: 8192}
           proxy_senders\
         """;
     String text = Files.readString(EXAMPLE).replace("proxy_senders", sinks);
@@ -110,7 +110,8 @@ class TopologyTest {
                 new Endpoint("logs", 6514),
                 Optional.of(Path.of("/etc/ca.pem")),
                 Optional.of(server.resolve("c.pem")),
-                Optional.of(server.resolve("c.key"))));
+                Optional.of(server.resolve("c.key")),
+                8192));
   }
 
   @Test

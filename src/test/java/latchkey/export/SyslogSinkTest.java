@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class SyslogSinkTest {
   private static final String HOST = "127.0.0.1";
@@ -36,6 +39,7 @@ class SyslogSinkTest {
   @AutoClose private ServerSocket collector;
   @AutoClose private SyslogSink sink;
 
+  private int maxMessageBytes = 1_000_000;
   private final List<Socket> accepted = new CopyOnWriteArrayList<>();
   private final BlockingQueue<String> streams = new LinkedBlockingQueue<>();
 
@@ -56,6 +60,35 @@ class SyslogSinkTest {
         "<110>1 1970-01-01T00:00:00.000Z s latchkey - account - " + first.lines().strip();
     assertThat(streams.take()).isEqualTo(message.length() + " " + message);
     assertThat(accepted).as("an idle sink dials nobody").hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2048, SyslogTlsOptions.USUAL_MESSAGE_BYTES})
+  void aRecordThatIsTooLongForTheCollectorGoesInPiecesThatMakeItUp(int limit) throws Exception {
+    maxMessageBytes = limit;
+    start(HOST, true, "TLSv1.3");
+    Batch batch = batch(7, "\\\\".repeat(36_000) + "\\u00e9\\\"".repeat(9000));
+
+    sink.send(batch);
+    sink.confirm();
+
+    var whole = new StringBuilder();
+    var numbers = new ArrayList<String>();
+    for (String rest = streams.take(); !rest.isEmpty(); ) {
+      int space = rest.indexOf(' ');
+      int end = space + 1 + Integer.parseInt(rest.substring(0, space));
+      assertThat(end).isLessThanOrEqualTo(limit);
+      JsonNode piece = JsonMapper.shared().readTree(rest.substring(rest.indexOf('{'), end));
+      assertThat(piece.get("seq").asString()).isEqualTo("7");
+      whole.append(piece.get("text").asString());
+      numbers.add(piece.get("piece").asString());
+      rest = rest.substring(end);
+    }
+    assertThat(whole + "\n").isEqualTo(batch.lines());
+    assertThat(numbers)
+        .startsWith("1/" + numbers.size())
+        .endsWith(numbers.size() + "/" + numbers.size());
+    assertThat(sink.confirm()).isEqualTo(batch.ranges());
   }
 
   @Test
@@ -95,7 +128,12 @@ class SyslogSinkTest {
   void aMissingFileIsNamed() {
     var missing = Optional.of(dir.resolve("absent.pem"));
     var options =
-        new SyslogTlsOptions(new Endpoint(HOST, 1), missing, Optional.empty(), Optional.empty());
+        new SyslogTlsOptions(
+            new Endpoint(HOST, 1),
+            missing,
+            Optional.empty(),
+            Optional.empty(),
+            SyslogTlsOptions.USUAL_MESSAGE_BYTES);
 
     assertThatThrownBy(() -> new SyslogSink(options)).hasMessageContaining("absent.pem");
   }
@@ -120,7 +158,8 @@ class SyslogSinkTest {
                 new Endpoint(HOST, collector.getLocalPort()),
                 Optional.of(files.ca()),
                 Optional.of(files.client()).filter(_ -> withCertificate),
-                Optional.of(files.clientKey()).filter(_ -> withCertificate)));
+                Optional.of(files.clientKey()).filter(_ -> withCertificate),
+                maxMessageBytes));
   }
 
   /** Each connection's thread leaves another to accept the next. */

@@ -124,7 +124,8 @@ final class ExportBenchmark {
                   Endpoint.parse(sink.address()),
                   Optional.of(files.ca()),
                   Optional.of(files.client()),
-                  Optional.of(files.clientKey())));
+                  Optional.of(files.clientKey()),
+                  SyslogTlsOptions.USUAL_MESSAGE_BYTES));
     }
     return new ServerOptions(List.of(), 0, 128, 0, Optional.empty(), kafka, syslog);
   }
