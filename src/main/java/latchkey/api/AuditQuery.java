@@ -1,6 +1,7 @@
 package latchkey.api;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +17,26 @@ public record AuditQuery(
     @Nullable Instant since,
     @Nullable Instant until) {
   public static final int MAX_LIMIT = 10_000;
+
+  /** Every event that any release has recorded. */
+  public static final List<String> EVENTS =
+      List.of(
+          "account",
+          "authorize",
+          "change",
+          "close_line",
+          "disconnect",
+          "edit",
+          "enrol",
+          "floor_override",
+          "invite",
+          "list_logins",
+          "mark",
+          "mint",
+          "redeem",
+          "search_audit",
+          "sign_in",
+          "suppressed",
+          "upgrade",
+          "vouch");
 }

@@ -26,9 +26,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far saved marks have come, and what they leave running.
  *
+ * @param canSignInAgain principals that a revocation hit, and that it does not keep out
  * @param unstoppable absent if the caller is no admin, and so may not list logins
  */
-record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
+record Enforcement(
+    List<Reach> regions, List<String> canSignInAgain, @Nullable LoginsReply unstoppable) {
   /**
    * @param state {@code enforced}, {@code pending} or {@code cut}
    * @param behind servers that are not known to have the marks
@@ -75,6 +77,10 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
       "A shell that was left open keeps its login name out of use on that device until its stop record comes."
           + " Where none comes, an admin frees the name with: latchkey logins close";
 
+  private static final String SIGN_IN_NOTE =
+      "A revocation ends only what exists now. Unless it is locked, a job's key still signs in, and so"
+          + " do an engineer's password and code. To stop that: latchkey lock ";
+
   static Enforcement of(Client client, String credential, List<MarkSpec> marks, long index) {
     long startNs = System.nanoTime();
     BooleanSupplier patient = () -> System.nanoTime() - startNs < PATIENCE_NS;
@@ -85,7 +91,7 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
       LockSupport.parkNanos(POLL_NS);
       regions = reach(client, credential, index);
     }
-    return new Enforcement(regions, Connection.await(logins).orElse(null));
+    return new Enforcement(regions, canSignInAgain(marks), Connection.await(logins).orElse(null));
   }
 
   String describe() {
@@ -101,8 +107,21 @@ record Enforcement(List<Reach> regions, @Nullable LoginsReply unstoppable) {
         lines.add("Logins in " + String.join(" and ", unstoppable.unanswered()) + " are unknown.");
       }
     }
+    if (!canSignInAgain.isEmpty()) {
+      lines.add(SIGN_IN_NOTE + String.join(" ", canSignInAgain));
+    }
     lines.add(NAMES_NOTE);
     return String.join("\n", lines);
+  }
+
+  /** A revoked key is dead for good, and a device signs nobody in. */
+  static List<String> canSignInAgain(List<MarkSpec> marks) {
+    return marks.stream()
+        .filter(mark -> "revoke".equals(mark.kind()) && mark.key() == null)
+        .map(mark -> subjectOf(mark).principal())
+        .filter(name -> !name.isEmpty())
+        .distinct()
+        .toList();
   }
 
   private static List<Reach> reach(Client client, String credential, long index) {

@@ -98,7 +98,7 @@ public final class Changes {
             .handle(
                 (saved, failure) ->
                     failure == null || Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME
-                        ? auditEach(marks, reasons, requestId, saved, stake)
+                        ? auditEach(by, marks, reasons, requestId, saved, stake)
                         : completedFuture(null))
             .thenCompose(kept -> kept.thenAccept(_ -> {}));
     return audited(result, stake, by, requestId, "marks", marks.size(), source)
@@ -106,6 +106,7 @@ public final class Changes {
   }
 
   private CompletableFuture<?> auditEach(
+      Optional<SignIn> by,
       List<Mark> marks,
       List<String> reasons,
       String requestId,
@@ -123,6 +124,8 @@ public final class Changes {
               marks.get(i).subject().id(),
               "reason",
               reasons.get(i),
+              "sign_in",
+              by.map(signIn -> signIn.subject().id()).orElse(""),
               "request_id",
               requestId,
               "index",

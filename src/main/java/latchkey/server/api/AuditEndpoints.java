@@ -22,6 +22,7 @@ import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
+import latchkey.server.audit.Remasking;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.MalformedException;
@@ -98,10 +99,20 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     var keys = new ArrayList<Key>();
     given.find("user").ifPresent(it -> keys.add(new Key(Key.Kind.USER, Names.principal(it))));
     given.find("device").ifPresent(it -> keys.add(new Key(Key.Kind.DEVICE, Names.device(it))));
-    given
-        .find("event")
-        .ifPresent(it -> keys.add(new Key(Key.Kind.EVENT, Names.label("event", it))));
+    given.find("event").ifPresent(it -> keys.add(new Key(Key.Kind.EVENT, event(it))));
     return keys;
+  }
+
+  /** An empty result for a name that is no event's would say that nothing had happened. */
+  private static String event(String given) {
+    String event = Names.fold(given);
+    if (!AuditQuery.EVENTS.contains(event)) {
+      throw Refused.invalid(
+          "There is no such event. A login is 'redeem', and a command is 'account'. The events are: "
+              + String.join(", ", AuditQuery.EVENTS)
+              + ".");
+    }
+    return event;
   }
 
   private static Optional<Long> timeMs(Parameters given, String name) {
@@ -112,13 +123,13 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     }
   }
 
-  /** The records are JSON already, and go out as they are stored. */
+  /** The records are JSON already, and go out as they are stored, but for secrets. */
   private static Reply reply(ClusterSearch.Answer answer) {
     return Reply.json(
         StreamedJson.object(
             json -> {
               json.writeArrayPropertyStart("records");
-              answer.found().lines().lines().forEach(json::writeRawValue);
+              answer.found().lines().lines().map(Remasking::apply).forEach(json::writeRawValue);
               json.writeEndArray().writeArrayPropertyStart("unanswered");
               answer.unanswered().forEach(json::writeString);
               json.writeEndArray();

@@ -1,0 +1,63 @@
+package latchkey.server.audit;
+
+import java.util.List;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import latchkey.audit.Batch;
+import latchkey.audit.Stored;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Masks stored records on their way out, by today's rules. Release 0.1.0 masked no secret in a
+ * command, and any release may have missed a form that a later one knows. Files are never
+ * rewritten.
+ */
+public final class Remasking {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
+
+  /** A quote inside a value is always escaped, so only a real field looks like this. */
+  private static final Pattern FIELD =
+      Pattern.compile(",\"(\\w++)\":(\"(?:[^\"\\\\]++|\\\\.)*+\")");
+
+  /** These say which record it is, and hold no user's text. */
+  private static final Set<String> OWN = Set.of("time", "server", "event", "run", "seq");
+
+  private Remasking() {}
+
+  /** The same records, under the same numbers. */
+  public static Batch apply(Batch batch) {
+    List<String> lines = batch.records().stream().map(Stored::json).map(Remasking::apply).toList();
+    return new Batch(batch.extent(), String.join("\n", lines) + '\n');
+  }
+
+  /** A record with nothing to mask keeps its bytes. */
+  public static String apply(String record) {
+    return FIELD.matcher(record).replaceAll(field -> Matcher.quoteReplacement(masked(field)));
+  }
+
+  private static String masked(MatchResult field) {
+    String name = field.group(1);
+    if (OWN.contains(name)) {
+      return field.group();
+    }
+    String lead = ",\"" + name + "\":";
+    try {
+      String value = valueOf(field.group(2));
+      String masked = Redaction.apply(CommandSecrets.mask(name, value));
+      return masked.equals(value) ? field.group() : lead + JSON.writeValueAsString(masked);
+    } catch (JacksonException damaged) {
+      return lead + "\"[damaged]\"";
+    }
+  }
+
+  private static String valueOf(String quoted) {
+    return quoted.indexOf('\\') < 0
+        ? quoted.substring(1, quoted.length() - 1)
+        : JSON.readValue(quoted, String.class);
+  }
+}
