@@ -164,7 +164,7 @@ paths:
       parameters:
         - {name: user, in: query, schema: {type: string}}
         - {name: device, in: query, schema: {type: string}}
-        - {name: event, in: query, schema: {type: string}}
+        - {name: event, in: query, description: One of those in docs/audit.md. Any other is invalid., schema: {type: string}}
         - {name: since, in: query, description: Records of this time are included., schema: {type: string, format: date-time}}
         - {name: until, in: query, description: Records of this time are not., schema: {type: string, format: date-time}}
         - {name: after, in: query, description: "The next of the page before, with the same filters.", schema: {type: string}}
@@ -577,6 +577,7 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
         level: {$ref: "#/components/schemas/LevelReply"}
         audit_shortages: {type: array, items: {$ref: "#/components/schemas/Shortage"}}
+        can_save: {type: boolean, description: Whether a revocation could be saved through the server that answers.}
     Shortage:
       type: object
       required: [where, room]
@@ -602,6 +603,24 @@ components:
         state: {type: string, enum: [leader, follower, waiting, unreachable, current, cut, unsure, stale]}
         mark_index: {type: integer}
         waiting_for: {type: string}
+        trouble: {type: string, description: "What is wrong with a process that answers, in words."}
+        release: {type: string, description: "Such as 0.3.0. During an upgrade it may be '0.2.0 or later'."}
+        slowest_sync_ms: {type: integer, description: Of a member's writes to its log in the last 5 s.}
+        copies: {$ref: "#/components/schemas/Copies"}
+        exports: {type: array, items: {$ref: "#/components/schemas/Export"}}
+    Copies:
+      type: object
+      description: A store member's copies of the audit log.
+      required: [owed, refilling]
+      properties:
+        owed: {type: integer, description: The records that no other member holds.}
+        refilling: {type: boolean}
+    Export:
+      type: object
+      required: [sink, lag_ms]
+      properties:
+        sink: {type: string, enum: [kafka, syslog_tls]}
+        lag_ms: {type: integer, description: The age of the oldest record that the sink has not confirmed.}
     Problem:
       type: object
       required: [title, status, code, detail]

@@ -2,6 +2,14 @@
 groups:
   - name: latchkey
     rules:
+      # Regions stay current while the directory's members answer, even if they can write nothing.
+      - alert: LatchkeyCannotRevoke
+        expr: min(latchkey_cannot_revoke) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No revocation can be saved through any server. 'latchkey status' shows the directory's members."
+
       - alert: LatchkeyRegionCut
         expr: max by (region) (latchkey_state{state="cut"}) == 1
         for: 1m
@@ -48,6 +56,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.member }} answers no server of its region."
+
+      - alert: LatchkeyMemberUnwell
+        expr: max by (member) (latchkey_member_unwell) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is unwell, so its group has no member to spare. 'latchkey status' says why."
 
       - alert: LatchkeyUpgradeDue
         expr: min(latchkey_level_supported) > max(latchkey_level_committed)

@@ -13,12 +13,16 @@ tests:
       - {series: 'latchkey_member_state{instance="a",member="n",state="unreachable"}', values: 0 1x5}
       - {series: 'latchkey_redemptions_total{instance="a",outcome="already_used"}', values: 0 1x5}
       - {series: 'latchkey_disconnects_total{instance="a",outcome="nak"}', values: 0 1x5}
+      - {series: 'latchkey_cannot_revoke{instance="a"}', values: 0 1x5}
+      - {series: 'latchkey_member_unwell{instance="a",member="n"}', values: 0 1x5}
       - {series: 'latchkey_export_lag_seconds{instance="a",sink="kafka"}', values: 290+60x6}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="LatchkeyRegionCut"}', value: 1}
+          - {labels: '{alertname="LatchkeyCannotRevoke"}', value: 1}
+          - {labels: '{alertname="LatchkeyMemberUnwell"}', value: 1}
           - {labels: '{alertname="LatchkeyCeilingNear"}', value: 1}
           - {labels: '{alertname="LatchkeyServerRefusing"}', value: 1}
           - {labels: '{alertname="LatchkeyMemberWaiting"}', value: 1}
@@ -33,6 +37,9 @@ tests:
     input_series:
       - {series: 'latchkey_state{instance="a",region="west",state="cut"}', values: 0 1 0x4}
       - {series: 'latchkey_state{instance="b",region="west",state="unsure"}', values: 0 1 0x4}
+      - {series: 'latchkey_cannot_revoke{instance="a"}', values: 0 1 0x4}
+      - {series: 'latchkey_cannot_revoke{instance="b"}', values: 1x6}
+      - {series: 'latchkey_member_unwell{instance="a",member="n"}', values: 0 1 1 0x3}
       - {series: 'latchkey_confirmation_age_seconds{instance="a",region="west"}', values: 0.2x6}
       - {series: 'latchkey_confirmation_age_seconds{instance="b",region="west"}', values: 14400x6}
       - {series: 'latchkey_staleness_ceiling_seconds{instance="a",region="west"}', values: 14400x6}

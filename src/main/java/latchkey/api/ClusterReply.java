@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  * {@code GET /v1/cluster}: every region and process, as far as one server can see them.
  *
  * @param level absent if that server's release knows no feature levels
+ * @param canSave whether a revocation could be saved through that server. Absent before 0.3.0
  */
 public record ClusterReply(
     String seenFrom,
     List<Region> regions,
     @Nullable LevelReply level,
-    @Nullable List<Shortage> auditShortages) {
+    @Nullable List<Shortage> auditShortages,
+    @Nullable Boolean canSave) {
   /**
    * Too little room for audit records.
    *
@@ -42,11 +44,32 @@ public record ClusterReply(
    * @param state a member's is {@code leader}, {@code follower}, {@code waiting} or {@code
    *     unreachable}; a server's is as in {@link StatusReply}
    * @param waitingFor what a member needs before it votes or answers
+   * @param trouble what is wrong with a process that answers, such as a disk that hangs
+   * @param release such as "0.3.0", or "0.2.0 or later" where an upgrade hides which
+   * @param slowestSyncMs of a member's writes to its log in the last 5 s
+   * @param copies a store member's, if it reports on them
+   * @param exports a server's, if it has any
    */
   public record Node(
       String id,
       String role,
       String state,
       @Nullable Long markIndex,
-      @Nullable String waitingFor) {}
+      @Nullable String waitingFor,
+      @Nullable String trouble,
+      @Nullable String release,
+      @Nullable Long slowestSyncMs,
+      @Nullable Copies copies,
+      @Nullable List<Export> exports) {}
+
+  /**
+   * A store member's copies of the audit log.
+   *
+   * @param owed the records that no other member holds
+   * @param refilling whether its region may still lack copies that it held before its start
+   */
+  public record Copies(long owed, boolean refilling) {}
+
+  /** The age of the oldest record that a sink has not confirmed. */
+  public record Export(String sink, long lagMs) {}
 }

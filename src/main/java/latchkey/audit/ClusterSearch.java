@@ -53,17 +53,6 @@ public record ClusterSearch(Layout layout, Channel channel) {
             });
   }
 
-  /** The room on the disk of each store member that answers. Never fails. */
-  public CompletableFuture<Map<String, Health.Room>> rooms() {
-    return holders()
-        .thenApply(
-            holders -> {
-              var rooms = new TreeMap<String, Health.Room>();
-              holders.forEach((id, holding) -> rooms.put(id, holding.room()));
-              return rooms;
-            });
-  }
-
   /** How the copies of each store member that answers stand. Never fails. */
   public CompletableFuture<Map<String, Holding>> holders() {
     return channel

@@ -13,6 +13,7 @@ import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
 import latchkey.server.audit.Redaction;
 import latchkey.wire.Level;
+import latchkey.wire.Release;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -52,8 +53,7 @@ final class Commands {
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String release = Commands.class.getPackage().getImplementationVersion();
-      return new String[] {"Latchkey " + release, "Feature level " + Level.NEWEST};
+      return new String[] {"Latchkey " + Release.NAME, "Feature level " + Level.NEWEST};
     }
   }
 

@@ -52,8 +52,22 @@ final class Settling {
     }
   }
 
-  private static List<String> obstacles(ClusterReply cluster) {
+  static Optional<String> lackOfCopies(ClusterReply.Node node) {
+    ClusterReply.Copies copies = node.copies();
+    if (copies == null || (copies.owed() == 0 && !copies.refilling())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        copies.owed() == 0
+            ? "audit copies refilling"
+            : copies.owed() + " audit records on no other member");
+  }
+
+  static List<String> obstacles(ClusterReply cluster) {
     var obstacles = new ArrayList<String>();
+    if (Boolean.FALSE.equals(cluster.canSave())) {
+      obstacles.add("no revocation can be saved");
+    }
     for (ClusterReply.Region region : cluster.regions()) {
       if (!READY.contains(region.state())) {
         obstacles.add(region.name() + " is " + region.state());
@@ -62,7 +76,10 @@ final class Settling {
         boolean counts = !node.role().equals("server") || node.id().equals(cluster.seenFrom());
         if (counts && !READY.contains(node.state())) {
           obstacles.add(node.id() + " is " + node.state());
+        } else if (counts && node.trouble() != null) {
+          obstacles.add(node.id() + " is unwell: " + node.trouble());
         }
+        lackOfCopies(node).ifPresent(lack -> obstacles.add(node.id() + " has " + lack));
       }
     }
     return obstacles;

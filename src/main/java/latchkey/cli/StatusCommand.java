@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import latchkey.api.ClusterReply;
@@ -22,7 +23,7 @@ final class StatusCommand implements Callable<Integer> {
       names = "--wait",
       paramLabel = "SECONDS",
       description =
-          "First wait until every member has caught up and the server that answers is current. Exits 1 if that takes longer.")
+          "First wait until every member is well and has caught up, audit copies included, and the server that answers is current. Exits 1 if that takes longer.")
   private @Nullable Integer waitSeconds;
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
@@ -63,9 +64,7 @@ final class StatusCommand implements Callable<Integer> {
       }
       text.append('\n');
       for (ClusterReply.Node node : region.processes()) {
-        String index = node.markIndex() == null ? "" : "mark index " + node.markIndex();
-        String waiting = node.waitingFor() == null ? "" : "waits for " + node.waitingFor();
-        String notes = (index + "  " + waiting).strip();
+        String notes = String.join("  ", notes(node));
         text.append("  %-22s %-12s %s".formatted(node.id(), node.state(), notes).stripTrailing())
             .append('\n');
       }
@@ -89,6 +88,32 @@ final class StatusCommand implements Callable<Integer> {
     return text + majorityNote(cluster) + "Seen from " + cluster.seenFrom() + ".";
   }
 
+  private static List<String> notes(ClusterReply.Node node) {
+    var notes = new ArrayList<String>();
+    if (node.markIndex() != null) {
+      notes.add("mark index " + node.markIndex());
+    }
+    if (node.release() != null) {
+      notes.add("release " + node.release());
+    }
+    if (node.slowestSyncMs() != null) {
+      notes.add("slowest sync " + time(node.slowestSyncMs()));
+    }
+    if (node.copies() != null) {
+      notes.add(Settling.lackOfCopies(node).orElse("audit copies whole"));
+    }
+    for (var export : requireNonNullElse(node.exports(), List.<ClusterReply.Export>of())) {
+      notes.add("export to " + export.sink() + " " + time(export.lagMs()) + " behind");
+    }
+    if (node.waitingFor() != null) {
+      notes.add("waits for " + node.waitingFor());
+    }
+    if (node.trouble() != null) {
+      notes.add("UNWELL: " + node.trouble());
+    }
+    return notes;
+  }
+
   private static String majorityNote(ClusterReply cluster) {
     long voters =
         cluster.regions().stream()
@@ -96,8 +121,11 @@ final class StatusCommand implements Callable<Integer> {
             .filter(node -> node.role().equals("directory"))
             .filter(node -> node.state().equals("leader") || node.state().equals("follower"))
             .count();
+    if (requireNonNullElse(cluster.canSave(), voters >= 2)) {
+      return "";
+    }
     return voters >= 2
-        ? ""
+        ? "The directory commits nothing, so no revocation or other change can be saved, and no code signs in.\n"
         : "The directory has no majority that this server can reach, so it can save no mark or change, and sign in no code.\n";
   }
 

@@ -13,6 +13,7 @@ import latchkey.link.Service;
 import latchkey.model.Refused;
 import latchkey.runtime.Loop;
 import latchkey.wire.Codec;
+import latchkey.wire.Release;
 
 /**
  * A member's side of its links: it keeps the group's clock, hands requests to the member, and
@@ -118,7 +119,9 @@ public final class GroupService<Q> implements Service {
         Optional.ofNullable(replica.waitingFor())
             .or(() -> Optional.ofNullable(replica.clock().waitingFor())),
         replica.slowestCommitMs(),
-        replica.slowestSyncMs());
+        replica.slowestSyncMs(),
+        Optional.ofNullable(replica.ailment()),
+        Release.NAME);
   }
 
   private Q allowed(Identity caller, Call.Ask ask, int level) {

@@ -11,6 +11,8 @@ import latchkey.wire.Since;
  * @param slowestCommitMs the longest time from appending an entry to applying it, among the entries
  *     that it made as leader in the last {@link #WINDOW_MS}, and those that are still under way
  * @param slowestSyncMs the same for the writes to its log
+ * @param ailment in words for an operator, while it is unwell or does not keep up with its group
+ * @param release empty below feature level 3
  */
 public record MemberStatus(
     boolean leader,
@@ -18,8 +20,19 @@ public record MemberStatus(
     long markIndex,
     Optional<String> waitingFor,
     @Since(2) long slowestCommitMs,
-    @Since(2) long slowestSyncMs) {
+    @Since(2) long slowestSyncMs,
+    @Since(3) Optional<String> ailment,
+    @Since(3) String release) {
   public static final long WINDOW_MS = 5000;
+
+  private static final long HUNG_SYNC_MS = 1000;
+
+  /** Why its group cannot count on it. Below feature level 3 only a hung disk shows. */
+  public Optional<String> trouble() {
+    return ailment.isPresent() || slowestSyncMs < HUNG_SYNC_MS
+        ? ailment
+        : Optional.of("a recent write to its log took %d ms or more".formatted(slowestSyncMs));
+  }
 
   public String state() {
     return leader ? "leader" : waitingFor.isPresent() ? "waiting" : "follower";

@@ -52,6 +52,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
   private static final int ENTRY_BYTES = 512 << 10;
+  private static final long BEHIND_MS = 3000;
   private static final int MAX_QUEUED = 20_000;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
@@ -68,6 +69,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   private Runnable onProgress = () -> {};
   private Position applied = Position.START;
+  private long appliedAtMs;
   private long timeMs;
   private long queuedBytes;
   private long lastBatch;
@@ -94,6 +96,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     this.pace = pace;
     this.run = random.nextLong();
     this.clock = new GroupClock(loop);
+    appliedAtMs = loop.monotonicMs();
   }
 
   /** {@code onProgress} runs after each entry, snapshot and change of leadership. */
@@ -170,6 +173,18 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     return log.slowestSyncMs();
   }
 
+  /** Even an idle leader appends entries, so a member that applies only old ones is no spare. */
+  @Nullable String ailment() {
+    String own = log.ailment();
+    if (own != null || waitingFor() != null || !clock.isKnown()) {
+      return own;
+    }
+    long behindMs = Math.max(clock.nowMs() - timeMs, loop.monotonicMs() - appliedAtMs);
+    return behindMs < BEHIND_MS
+        ? null
+        : "the last entry that it applied is %d s old".formatted(behindMs / 1000);
+  }
+
   GroupClock clock() {
     return clock;
   }
@@ -187,6 +202,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
       machine.enterStretch();
     }
     applied = position;
+    appliedAtMs = loop.monotonicMs();
 
     var results = new ArrayDeque<Object>(entry.commands().size());
     for (byte[] command : entry.commands()) {

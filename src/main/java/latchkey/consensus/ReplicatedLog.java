@@ -31,6 +31,11 @@ public interface ReplicatedLog {
     return 0;
   }
 
+  /** What ails this member at the moment, in words for an operator. */
+  default @Nullable String ailment() {
+    return null;
+  }
+
   /** What the log drives. */
   interface Listener {
     /** A committed entry, in log order. */

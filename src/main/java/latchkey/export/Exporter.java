@@ -12,6 +12,7 @@ import latchkey.audit.Batch;
 import latchkey.audit.Extent;
 import latchkey.audit.Ranges;
 import latchkey.audit.Trail;
+import latchkey.server.audit.Remasking;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ final class Exporter implements Runnable {
   private final Supplier<Ranges> inherited;
   private final Sink.Opener sinks;
   private final long roundMs;
+  private final long startedAtMs = System.currentTimeMillis();
 
   /** The time of the oldest record that is known to be undelivered. */
   private volatile long oldestMs = NOTHING_WAITS;
@@ -62,8 +64,8 @@ final class Exporter implements Runnable {
   }
 
   /** For any thread. */
-  double lagSeconds() {
-    return Math.max(0, System.currentTimeMillis() - oldestMs) / 1000.0;
+  long lagMs() {
+    return Math.max(0, System.currentTimeMillis() - oldestMs);
   }
 
   /** For any thread. */
@@ -117,11 +119,17 @@ final class Exporter implements Runnable {
         oldestMs = Math.min(oldestMs, batch.extent().oldestMs());
         unconfirmed.add(batch.extent());
         sent = sent.plus(batch.ranges());
-        sink.send(batch);
+        sink.send(isMaskedAlready(batch) ? batch : Remasking.apply(batch));
       }
       boolean caughtUp = batch.isEmpty() || batch.extent().newestMs() >= recentMs;
       Thread.sleep(caughtUp ? gapMs : 0);
     } while (System.nanoTime() - endNs < 0);
+  }
+
+  /** What was written since this process began was masked by the rules that it has. */
+  private boolean isMaskedAlready(Batch batch) {
+    return batch.extent().oldestMs() >= startedAtMs
+        && batch.extent().newestMs() <= System.currentTimeMillis();
   }
 
   /** One failure is not worth a warning: a server that has just started is reading its files. */

@@ -20,6 +20,7 @@ import latchkey.config.ServerOptions;
 import latchkey.config.SyslogTlsOptions;
 import latchkey.linux.Priority;
 import latchkey.runtime.Series;
+import latchkey.store.ServerNote;
 
 /** The exporters that a server's options ask for, with their threads and metrics. */
 public final class Exporters implements AutoCloseable {
@@ -77,6 +78,13 @@ public final class Exporters implements AutoCloseable {
     }
   }
 
+  /** For any thread. */
+  public List<ServerNote.Export> lags() {
+    var lags = new ArrayList<ServerNote.Export>();
+    exporters.forEach((sink, it) -> lags.add(new ServerNote.Export(sink, it.lagMs())));
+    return lags;
+  }
+
   /** Waits for no sink. */
   @Override
   public void close() {
@@ -99,7 +107,7 @@ public final class Exporters implements AutoCloseable {
         metrics,
         "latchkey_export_lag_seconds",
         "The age of the oldest audit record that the sink has not confirmed.",
-        gauge -> exporters.forEach((sink, exporter) -> gauge.call(exporter.lagSeconds(), sink)),
+        gauge -> exporters.forEach((sink, exporter) -> gauge.call(exporter.lagMs() / 1000.0, sink)),
         "sink");
     Series.gauges(
         metrics,

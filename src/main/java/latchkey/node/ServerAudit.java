@@ -30,7 +30,9 @@ import latchkey.linux.DurableFile;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Syslog;
 import latchkey.server.metrics.AuditMetrics;
+import latchkey.store.ServerNote;
 import latchkey.wire.Feature;
+import latchkey.wire.Release;
 
 /** A server's audit log, wired to its own disk and to its region's store members. */
 final class ServerAudit implements Trail, Retention {
@@ -78,6 +80,11 @@ final class ServerAudit implements Trail, Retention {
     copies.start();
     exporters.start();
     writer.reportStrangers(lane.loop());
+  }
+
+  /** For any thread. */
+  ServerNote note() {
+    return new ServerNote(Release.NAME, copies.health().ownDiskIsBad(), exporters.lags());
   }
 
   @Override

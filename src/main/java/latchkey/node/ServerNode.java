@@ -62,6 +62,7 @@ public final class ServerNode {
         Broker.start(
             node.around, keyring, audit, restoreMirror(), passwordPool(), () -> devicePortsOpen);
     log.start(() -> broker.status().standing().serves());
+    broker.report(log::note);
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, audit, region);
     MemberMetrics.register(metrics, broker, node.loop, region);

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
@@ -28,6 +29,7 @@ import latchkey.store.Follower;
 import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
 import latchkey.store.Strain;
+import latchkey.store.ServerNote;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 
@@ -41,6 +43,7 @@ public final class Broker {
   public record Status(Standing standing, long markIndex, long confirmationAgeMs) {}
 
   private static final long OPEN_ANYWAY_MS = 5000;
+  private static final long NOTE_PERIOD_MS = 1000;
   private static final long UPGRADE_NEWS_MS = 400;
   private static final int MAX_OPENED_SECRETS = 100_000;
 
@@ -227,6 +230,22 @@ public final class Broker {
   /** What any directory or store member says of itself. */
   public CompletableFuture<MemberStatus> describe(String member) {
     return core.loop.call(() -> core.directory.describe(member));
+  }
+
+  /** Whether a revocation that was sent to this server now could be saved. Never fails. */
+  public CompletableFuture<Boolean> canSave() {
+    return core.loop.call(() -> Survey.canSave(core));
+  }
+
+  /** From now on, keeps the witness told of this server. */
+  public void report(Supplier<ServerNote> note) {
+    core.loop.every(
+        NOTE_PERIOD_MS,
+        () -> {
+          if (Feature.SELF_REPORTS.isOnAt(core.mirror.level())) {
+            core.witness.tell(note.get());
+          }
+        });
   }
 
   public CompletableFuture<Survey> survey() {

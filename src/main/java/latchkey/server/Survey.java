@@ -1,37 +1,57 @@
 package latchkey.server;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.MemberStatus;
+import latchkey.model.Layout;
 import latchkey.store.RegionReport;
+import latchkey.store.StoreClient;
 
 /**
  * Every group and region, as far as one server can reach them. What did not answer is missing.
  *
  * @param members by process id
+ * @param levels for each of those, the newest feature level that both it and this server support
  * @param regions by name
+ * @param canSave whether the directory has just committed an entry for this server
  */
-public record Survey(Map<String, MemberStatus> members, Map<String, RegionReport> regions) {
-  /** Takes under 2 s. Call it on the loop. */
+public record Survey(
+    Map<String, MemberStatus> members,
+    Map<String, Integer> levels,
+    Map<String, RegionReport> regions,
+    boolean canSave) {
+  /** Takes at most about 3 s. Call it on the loop. */
   static CompletableFuture<Survey> take(Core core) {
-    var survey = new Survey(new TreeMap<>(), new TreeMap<>());
+    var members = new TreeMap<String, MemberStatus>();
+    var levels = new TreeMap<String, Integer>();
+    var regions = new TreeMap<String, RegionReport>();
     var asked = new ArrayList<CompletableFuture<?>>();
-    for (String id : core.directory.members()) {
-      asked.add(core.directory.describe(id).thenAccept(status -> survey.members.put(id, status)));
+    Layout layout = core.around.layout();
+    for (Layout.Region region : layout.regions()) {
+      for (String id : layout.membersIn(region.name())) {
+        asked.add(
+            core.directory
+                .describe(id)
+                .thenAccept(status -> members.put(id, status))
+                .thenRun(() -> levels.put(id, core.around.link().levelOf(id))));
+      }
+      StoreClient witness = requireNonNull(core.shards.get(layout.witnessOf(region.name())));
+      asked.add(witness.report().thenAccept(report -> regions.put(region.name(), report)));
     }
-    core.shards.forEach(
-        (shard, client) -> {
-          for (String id : client.members()) {
-            asked.add(client.describe(id).thenAccept(status -> survey.members.put(id, status)));
-          }
-          if (shard.isWitness()) {
-            String region = core.around.layout().regions().get(shard.region()).name();
-            asked.add(client.report().thenAccept(report -> survey.regions.put(region, report)));
-          }
-        });
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> survey);
+        .exceptionally(_ -> null)
+        .thenCombine(canSave(core), (_, saves) -> new Survey(members, levels, regions, saves));
+  }
+
+  /**
+   * Members that call themselves leader and follower prove nothing, since their disks may hang. So
+   * this takes the first step of every change. Call it on the loop.
+   */
+  static CompletableFuture<Boolean> canSave(Core core) {
+    return core.directory.checkMajority().handle((_, failure) -> failure == null);
   }
 }

@@ -1,6 +1,7 @@
 package latchkey.store;
 
 import java.util.List;
+import java.util.Optional;
 import latchkey.model.Standing;
 import latchkey.wire.Since;
 
@@ -28,7 +29,12 @@ public record RegionReport(
    * @param level the newest feature level that both it and the witness support
    */
   public record Server(
-      String id, Standing standing, long markIndex, long silentForMs, @Since(2) int level) {
+      String id,
+      Standing standing,
+      long markIndex,
+      long silentForMs,
+      @Since(2) int level,
+      @Since(3) Optional<ServerNote> note) {
     /** Several times the longest that a live server goes without polling its witness. */
     private static final long SILENT_MS = 3000;
 

@@ -64,6 +64,11 @@ public final class StoreClient {
     return group.call(new StoreRequest.Report(), RegionReport.class, READ_TIMEOUT_MS);
   }
 
+  /** Of a witness. */
+  public CompletableFuture<Done> tell(ServerNote note) {
+    return group.call(new StoreRequest.Tell(note), Done.class, READ_TIMEOUT_MS);
+  }
+
   /** Of a witness. Fails with {@link Refusal#THROTTLED} if the guesser has no attempt left. */
   public CompletableFuture<Done> countGuess(Digest guesser, boolean right) {
     return group.call(new StoreRequest.CountGuess(guesser, right), Done.class, READ_TIMEOUT_MS);

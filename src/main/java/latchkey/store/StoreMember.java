@@ -118,7 +118,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Fetch _ ->
           (ownWitness && server) || (shard.isWitness() && caller.kind() == Identity.Kind.STORE);
       case StoreRequest.Report _ -> shard.isWitness() && server;
-      case StoreRequest.CountGuess _ -> ownWitness && server;
+      case StoreRequest.CountGuess _, StoreRequest.Tell _ -> ownWitness && server;
       case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;
     };
   }
@@ -137,6 +137,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());
+      case StoreRequest.Tell(ServerNote note) ->
+          replica.isLeader()
+              ? completedFuture(witness().told(caller, note))
+              : CompletableFuture.failedFuture(new NotLeaderException());
       case StoreRequest.ListLogins list ->
           atIndex(list.markIndex(), () -> replica.barrier().thenApply(_ -> state.page(list)));
       case StoreRequest.Bequeath(Lineage.Origin origin, long after) ->

@@ -51,4 +51,8 @@ sealed interface StoreRequest {
   /** Gives a {@link latchkey.store.shells.Bequest}, from the line after this number. */
   @Since(2)
   record Bequeath(Lineage.Origin origin, long after) implements StoreRequest {}
+
+  /** Gives {@link Done}. */
+  @Since(3)
+  record Tell(ServerNote note) implements StoreRequest {}
 }

@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -36,6 +37,7 @@ final class Witness {
   private final RegionStrain strain = new RegionStrain();
   private final LongSupplier ownBacklogMs;
   private final Map<String, Polled> servers = new TreeMap<>();
+  private final Map<String, ServerNote> notes = new TreeMap<>();
 
   /** Polls that wait here are looked at only when there is news, not at each entry. */
   private final Gate news;
@@ -66,6 +68,7 @@ final class Witness {
     if (replica.isLeader() && ledReign != replica.reign()) {
       ledReign = replica.reign();
       ledSinceMs = loop.monotonicMs();
+      notes.clear();
     }
     if (newsSeen != newsCount()) {
       newsSeen = newsCount();
@@ -120,9 +123,15 @@ final class Witness {
     return Done.DONE;
   }
 
+  Done told(Identity server, ServerNote note) {
+    notes.put(server.id(), note);
+    return Done.DONE;
+  }
+
   RegionReport report() {
     long now = loop.monotonicMs();
     servers.values().removeIf(polled -> now - polled.atMs() > FORGET_SERVER_MS);
+    notes.keySet().retainAll(servers.keySet());
     var listed = new ArrayList<RegionReport.Server>();
     servers.forEach(
         (id, polled) ->
@@ -132,7 +141,8 @@ final class Witness {
                     polled.standing(),
                     polled.markIndex(),
                     now - polled.atMs(),
-                    polled.level())));
+                    polled.level(),
+                    Optional.ofNullable(notes.get(id)))));
     Standing standing =
         Standing.of(
             now < rounds.leaseEndMs(),

@@ -54,7 +54,12 @@ public enum Feature {
   HAND_OVER_BY_BOX(3),
 
   /** A shard that learns of a loss of state applies the marks since then to the lines it kept. */
-  MARKS_SINCE_A_LOSS(3);
+  MARKS_SINCE_A_LOSS(3),
+
+  /**
+   * Members say what ails them, servers tell their witness how they are, and all name a release.
+   */
+  SELF_REPORTS(3);
 
   private final int level;
 

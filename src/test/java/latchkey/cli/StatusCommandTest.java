@@ -3,7 +3,10 @@ package latchkey.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import latchkey.api.ClusterReply;
+import latchkey.api.ClusterReply.Copies;
+import latchkey.api.ClusterReply.Node;
 import latchkey.api.ClusterReply.Region;
 import latchkey.api.LevelReply;
 import org.junit.jupiter.api.Test;
@@ -19,7 +22,7 @@ class StatusCommandTest {
 
     assertThat(
             StatusCommand.describe(
-                    new ClusterReply("west-server-0", regions, new LevelReply(1, 2), null))
+                    new ClusterReply("west-server-0", regions, new LevelReply(1, 2), null, null))
                 .lines())
         .containsExactly(
             "west: cut, mark index 7, confirmed 1m30s ago, 3h58m to the ceiling",
@@ -31,13 +34,62 @@ class StatusCommandTest {
   }
 
   @Test
+  void aWellClusterShowsReleasesDisksCopiesAndExportsAndHoldsUpNoRestart() {
+    var export = new ClusterReply.Export("kafka", 400_000);
+    var server =
+        new Node("s", "server", "current", 7L, null, null, "0.3.0", null, null, List.of(export));
+    ClusterReply cluster = cluster(true, member(null, new Copies(0, false)), server);
+
+    assertThat(StatusCommand.describe(cluster))
+        .contains(
+            "mark index 7  release 0.3.0  slowest sync 4ms  audit copies whole\n",
+            "mark index 7  release 0.3.0  export to kafka 6m40s behind\n");
+    assertThat(Settling.obstacles(cluster)).isEmpty();
+  }
+
+  @Test
+  void aFollowerThatIsNoSpareIsShownAndHoldsUpTheNextRestart() {
+    Map.of(
+            "its disk hangs", member("its disk hangs", new Copies(0, false)),
+            "audit copies refilling", member(null, new Copies(0, true)),
+            "38 audit records on no other member", member(null, new Copies(38, false)))
+        .forEach(
+            (words, member) -> {
+              assertThat(StatusCommand.describe(cluster(true, member))).contains(words);
+              assertThat(Settling.obstacles(cluster(true, member)))
+                  .singleElement()
+                  .asString()
+                  .contains(member.id(), words);
+            });
+  }
+
+  @Test
+  void aDirectoryWhoseMembersAnswerButCommitNothingIsNamed() {
+    var member = new Node("d", "directory", "follower", 7L, null, null, null, null, null, null);
+    ClusterReply cluster = cluster(false, member, member, member);
+
+    assertThat(StatusCommand.describe(cluster)).contains("no revocation or other change can be");
+    assertThat(Settling.obstacles(cluster)).containsExactly("no revocation can be saved");
+  }
+
+  private static Node member(String trouble, Copies copies) {
+    return new Node("store-1", "store", "follower", 7L, null, trouble, "0.3.0", 4L, copies, null);
+  }
+
+  private static ClusterReply cluster(boolean canSave, Node... nodes) {
+    var west = new Region("west", "current", 7L, 100L, 14_310_000L, List.of(nodes));
+    return new ClusterReply("s", List.of(west), null, null, canSave);
+  }
+
+  @Test
   void aShortageOfRoomForAuditRecordsIsNamed() {
     var shortages =
         List.of(
             new ClusterReply.Shortage("east-store-0-1", "low"),
             new ClusterReply.Shortage("west", "full"));
     assertThat(
-            StatusCommand.describe(new ClusterReply("west-server-0", List.of(), null, shortages)))
+            StatusCommand.describe(
+                new ClusterReply("west-server-0", List.of(), null, shortages, true)))
         .contains("east-store-0-1 has little room for audit", "west has no room for audit");
   }
 }

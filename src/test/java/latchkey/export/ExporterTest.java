@@ -36,11 +36,12 @@ class ExporterTest {
                       "r",
                       seq,
                       System.currentTimeMillis() - HOUR_MS,
-                      Records.command("a", "d")))
+                      Records.command("a", "d") + ",\"command\":\"enable secret hunter2\""))
           .toList();
   private final Ranges all = Batch.of(records).ranges();
   private volatile Ranges stored = Ranges.NONE;
   private long sentCount;
+  private final StringBuilder sentLines = new StringBuilder();
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
@@ -70,17 +71,29 @@ class ExporterTest {
     Exporter exporter =
         exporter(cursor(), Ranges.of("s", "r", 201, 301), () -> new LateSink(() -> false));
 
-    run(exporter, () -> exporter.lagRecords() == 0 && exporter.lagSeconds() == 0);
+    run(exporter, () -> exporter.lagRecords() == 0 && exporter.lagMs() == 0);
 
     assertThat(stored.text()).isEqualTo("s r 101 200\ns r 301 500\n");
     assertThat(sentCount).isEqualTo(300);
   }
 
   @Test
+  void aSecretThatAnEarlierReleaseStoredIsNotSent() throws Exception {
+    Exporter exporter = exporter(cursor(), Ranges.NONE, () -> new LateSink(() -> false));
+
+    run(exporter, () -> exporter.lagRecords() == 0);
+
+    assertThat(sentLines).doesNotContain("hunter2");
+    assertThat(Stored.parseAll(sentLines.toString()))
+        .hasSameSizeAs(records)
+        .allMatch(record -> record.field("command").equals("enable secret [secret]"));
+  }
+
+  @Test
   void theLagOfADeadSinkIsThatOfTheOldestRecord() throws Exception {
     Exporter exporter = exporter(cursor(), Ranges.NONE, () -> new LateSink(() -> true));
 
-    run(exporter, () -> exporter.lagSeconds() >= 3600);
+    run(exporter, () -> exporter.lagMs() >= HOUR_MS);
 
     assertThat(exporter.lagRecords()).isEqualTo(500);
   }
@@ -150,6 +163,7 @@ class ExporterTest {
 
     @Override
     public void send(Batch batch) {
+      sentLines.append(batch.lines());
       sentCount += batch.ranges().count();
       if (fails.getAsBoolean()) {
         throw new IllegalStateException("a library's own failure");

@@ -18,6 +18,7 @@ import latchkey.consensus.Position;
 import latchkey.consensus.health.Ailment.Kind;
 import latchkey.consensus.health.Condition.Doubt;
 import latchkey.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,6 +116,7 @@ public final class Health {
   private long lastRoundTripMs;
   private volatile long usualRoundTripMs;
   private volatile long stuckMs;
+  private volatile @Nullable Ailment worst;
   private volatile long resignedAtMs = NEVER;
 
   /** From handing over until it has shown no ailment for one election time-out. */
@@ -152,6 +154,12 @@ public final class Health {
 
   public long slowestSyncMs() {
     return vitals.longestSyncMs(loop.monotonicMs(), MemberStatus.WINDOW_MS);
+  }
+
+  /** The worst of its present ailments, in words for an operator. */
+  public @Nullable String ailment() {
+    Ailment now = worst;
+    return now == null ? null : now.toString();
   }
 
   public void heardLeader(String id, long term) {
@@ -347,6 +355,7 @@ public final class Health {
   }
 
   private void note(List<Ailment> ailments, long nowMs) {
+    worst = ailments.isEmpty() ? null : ailments.getFirst();
     if (!ailments.isEmpty()) {
       ailingAtMs = nowMs;
       if (!unwell) {

@@ -186,6 +186,11 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     return health.slowestSyncMs();
   }
 
+  @Override
+  public @Nullable String ailment() {
+    return health.ailment();
+  }
+
   /** See {@link Floor#vouchForDisk}. Any thread may call it. */
   public CompletableFuture<Void> vouchForDisk(Consumer<String> audit) {
     return floor.vouchForDisk(audit);

@@ -2,31 +2,51 @@ package latchkey.server.api;
 
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import latchkey.api.ClusterReply;
+import latchkey.api.ClusterReply.Export;
 import latchkey.api.ClusterReply.Node;
 import latchkey.api.LevelReply;
 import latchkey.audit.Health;
+import latchkey.audit.Holding;
 import latchkey.consensus.MemberStatus;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.server.ConfirmationAge;
 import latchkey.server.Survey;
 import latchkey.store.RegionReport;
+import latchkey.store.ServerNote;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
+import latchkey.wire.Release;
+import org.jspecify.annotations.Nullable;
 
-/** Lays a survey over the layout, so that what did not answer shows as unreachable. */
-record ClusterPicture(Layout layout, Settings settings, Survey survey) {
+/**
+ * Lays a survey over the layout, so that what did not answer shows as unreachable.
+ *
+ * @param level the committed one
+ * @param holders the store members that reported on their copies of the audit log
+ */
+record ClusterPicture(
+    Layout layout, Settings settings, int level, Survey survey, Map<String, Holding> holders) {
   private static final String UNREACHABLE = "unreachable";
+  private static final String BAD_DISK = "its audit disk is full, failing or slow";
+  private static final String NO_COPIES =
+      "it does not report on its audit copies: it is still reading them, or their disk is bad";
 
-  ClusterReply seenFrom(String processId, int level, Map<String, Health.Room> auditRooms) {
+  ClusterReply seenFrom(String processId, String region, Health.Room regionsRoom) {
+    var rooms = new TreeMap<String, Health.Room>(Map.of(region, regionsRoom));
+    holders.forEach((id, holding) -> rooms.put(id, holding.room()));
     return new ClusterReply(
         processId,
-        layout.regions().stream().map(region -> region(region.name())).toList(),
+        layout.regions().stream().map(each -> region(each.name())).toList(),
         new LevelReply(level, Level.NEWEST),
-        auditRooms.entrySet().stream()
+        rooms.entrySet().stream()
             .filter(it -> it.getValue() != Health.Room.OK)
             .map(it -> new ClusterReply.Shortage(it.getKey(), it.getValue().label()))
-            .toList());
+            .toList(),
+        survey.canSave());
   }
 
   private ClusterReply.Region region(String name) {
@@ -38,7 +58,7 @@ record ClusterPicture(Layout layout, Settings settings, Survey survey) {
     if (report == null) {
       return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes);
     }
-    report.servers().stream().map(ClusterPicture::server).forEach(nodes::add);
+    report.servers().forEach(server -> nodes.add(server(server, name)));
     long ceilingMs =
         report.ceilingMs() > 0 ? report.ceilingMs() : settings.stalenessCeiling().toMillis();
     long ceilingLeftMs = Math.max(0, ceilingMs - report.confirmationAgeMs());
@@ -54,13 +74,65 @@ record ClusterPicture(Layout layout, Settings settings, Survey survey) {
   private Node member(String id, String role) {
     MemberStatus status = survey.members().get(id);
     if (status == null) {
-      return new Node(id, role, UNREACHABLE, null, null);
+      return new Node(id, role, UNREACHABLE, null, null, null, null, null, null, null);
     }
-    return new Node(id, role, status.state(), status.markIndex(), status.waitingFor().orElse(null));
+    Holding holding = holders.get(id);
+    boolean silent = holding == null && role.equals("store") && Feature.AUDIT_COPIES.isOnAt(level);
+    return new Node(
+        id,
+        role,
+        status.state(),
+        status.markIndex(),
+        status.waitingFor().orElse(null),
+        status.trouble().orElse(silent ? NO_COPIES : null),
+        status.release().isEmpty() ? releaseAt(levelOf(id), Level.NEWEST) : status.release(),
+        Feature.MEMBER_TIMES.isOnAt(level) ? status.slowestSyncMs() : null,
+        holding == null || !Feature.AUDIT_REPORTS.isOnAt(level)
+            ? null
+            : new ClusterReply.Copies(holding.owed(), holding.refilling()),
+        null);
   }
 
-  private static Node server(RegionReport.Server server) {
-    String state = server.isSilent() ? UNREACHABLE : server.standing().label();
-    return new Node(server.id(), "server", state, server.markIndex(), null);
+  private Node server(RegionReport.Server server, String region) {
+    Optional<ServerNote> note = server.note().filter(_ -> !server.isSilent());
+    int witnessLevel =
+        layout.members(layout.witnessOf(region)).stream()
+            .filter(this::leads)
+            .mapToInt(this::levelOf)
+            .min()
+            .orElse(Level.FIRST);
+    return new Node(
+        server.id(),
+        "server",
+        server.isSilent() ? UNREACHABLE : server.standing().label(),
+        server.markIndex(),
+        null,
+        note.filter(ServerNote::auditDiskIsBad).isPresent() ? BAD_DISK : null,
+        note.isPresent() ? note.get().release() : releaseAt(server.level(), witnessLevel),
+        null,
+        null,
+        note.map(ServerNote::exports)
+            .filter(all -> !all.isEmpty())
+            .map(all -> all.stream().map(it -> new Export(it.sink(), it.lagMs())).toList())
+            .orElse(null));
+  }
+
+  private boolean leads(String member) {
+    MemberStatus status = survey.members().get(member);
+    return status != null && status.leader();
+  }
+
+  private int levelOf(String member) {
+    return survey.levels().getOrDefault(member, 0);
+  }
+
+  /**
+   * Until an upgrade is committed, a process may show only the newest level that it shares with
+   * whoever saw it.
+   */
+  private static @Nullable String releaseAt(int shared, int observers) {
+    return shared < Level.FIRST
+        ? null
+        : Release.firstAt(shared) + (shared < observers ? "" : " or later");
   }
 }

@@ -5,10 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.ClusterSearch;
-import latchkey.audit.Health;
+import latchkey.audit.Holding;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Series;
@@ -56,20 +55,19 @@ record StatusEndpoints(
     return broker
         .signIns()
         .judge(call.bearer())
-        .thenCompose(_ -> broker.survey().thenCombineAsync(auditRooms(), this::picture));
+        .thenCompose(_ -> broker.survey().thenCombineAsync(holders(), this::picture));
   }
 
-  private Reply picture(Survey survey, Map<String, Health.Room> auditRooms) {
-    var rooms = new TreeMap<>(auditRooms);
-    rooms.put(broker.region(), broker.audit().room());
+  private Reply picture(Survey survey, Map<String, Holding> holders) {
     return Bodies.reply(
-        new ClusterPicture(broker.layout(), broker.settings(), survey)
-            .seenFrom(processId, broker.view().level(), rooms));
+        new ClusterPicture(
+                broker.layout(), broker.settings(), broker.view().level(), survey, holders)
+            .seenFrom(processId, broker.region(), broker.audit().room()));
   }
 
-  private CompletableFuture<Map<String, Health.Room>> auditRooms() {
+  private CompletableFuture<Map<String, Holding>> holders() {
     return Feature.AUDIT_COPIES.isOnAt(broker.view().level())
-        ? auditSearch.rooms()
+        ? auditSearch.holders()
         : completedFuture(Map.of());
   }
 }

@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import latchkey.consensus.MemberStatus;
 import latchkey.runtime.Loop;
@@ -24,8 +25,10 @@ public final class MemberMetrics {
 
   private final Broker broker;
   private final Map<String, String> states = new ConcurrentHashMap<>();
+  private final Set<String> unwell = ConcurrentHashMap.newKeySet();
   private final Histogram commits;
   private final Histogram syncs;
+  private volatile boolean canSave = true;
 
   private MemberMetrics(PrometheusRegistry metrics, Broker broker, List<String> members) {
     this.broker = broker;
@@ -41,6 +44,17 @@ public final class MemberMetrics {
         },
         "member",
         "state");
+    Series.gauges(
+        metrics,
+        "latchkey_member_unwell",
+        "1 while a member of this region answers, but is unwell or behind its group.",
+        gauge -> members.forEach(member -> gauge.call(unwell.contains(member) ? 1 : 0, member)),
+        "member");
+    Series.gauge(
+        metrics,
+        "latchkey_cannot_revoke",
+        "1 while the directory commits nothing for this server, so that no revocation is saved.",
+        () -> canSave ? 0 : 1);
     commits =
         Series.seconds(
             metrics,
@@ -61,6 +75,7 @@ public final class MemberMetrics {
     List<String> members = broker.layout().membersIn(region);
     var all = new MemberMetrics(metrics, broker, members);
     loop.every(MemberStatus.WINDOW_MS, () -> members.forEach(all::ask));
+    loop.every(MemberStatus.WINDOW_MS, () -> broker.canSave().thenAccept(can -> all.canSave = can));
   }
 
   private void ask(String member) {
@@ -70,6 +85,11 @@ public final class MemberMetrics {
         .whenComplete(
             (status, failure) -> {
               states.put(member, failure == null ? status.state() : UNREACHABLE);
+              if (failure == null && status.trouble().isPresent()) {
+                unwell.add(member);
+              } else {
+                unwell.remove(member);
+              }
               if (failure == null && timed) {
                 syncs.labelValues(member).observe(Unit.millisToSeconds(status.slowestSyncMs()));
                 if (status.leader()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import latchkey.api.ClusterReply;
+import latchkey.audit.Health;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
@@ -66,9 +67,11 @@ class NeverConfirmedTest {
     var survey =
         new Survey(
             Map.of(),
-            Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs)));
-    return new ClusterPicture(layout, SETTINGS, survey)
-        .seenFrom("east-server-0", Level.NEWEST, Map.of())
+            Map.of(),
+            Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs)),
+            false);
+    return new ClusterPicture(layout, SETTINGS, Level.NEWEST, survey, Map.of())
+        .seenFrom("east-server-0", "east", Health.Room.OK)
         .regions()
         .getFirst();
   }

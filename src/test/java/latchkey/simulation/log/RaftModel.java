@@ -95,6 +95,11 @@ public final class RaftModel implements ReplicatedLog {
     return floor.waitingFor();
   }
 
+  @Override
+  public String ailment() {
+    return health.ailment();
+  }
+
   public CompletableFuture<Void> vouchForDisk(Consumer<String> audit) {
     return floor.vouchForDisk(audit);
   }

@@ -30,6 +30,7 @@ import latchkey.server.Asker;
 import latchkey.server.Authorization;
 import latchkey.server.Broker;
 import latchkey.server.SignIns.SignedIn;
+import latchkey.server.Survey;
 import latchkey.server.device.TacacsPort;
 import latchkey.server.snapshot.MemoryStorage;
 import latchkey.server.snapshot.Seal;
@@ -122,6 +123,10 @@ public final class Server extends Node {
 
   public View view() {
     return broker.view();
+  }
+
+  public CompletableFuture<Survey> survey() {
+    return broker.survey();
   }
 
   /** Asks for the newest feature level as {@code latchkey upgrade} does. */
