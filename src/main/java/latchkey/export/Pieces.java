@@ -10,10 +10,6 @@ import tools.jackson.core.io.JsonStringEncoder;
  * connection, or drops the end, and would do the same each time that the record was sent again.
  */
 final class Pieces {
-  private static final String PIECE =
-      "{\"v\":1,\"time\":\"%s\",\"server\":\"%s\",\"event\":\"%s\",\"run\":\"%s\",\"seq\":\"%d\","
-          + "\"piece\":\"%d/%d\",\"text\":\"%s\"}";
-
   private Pieces() {}
 
   /** The record itself if it fits, and else JSON objects whose texts make it up. */
@@ -36,14 +32,16 @@ final class Pieces {
   private static String piece(Stored record, int number, int count, String text) {
     var escaped = new StringBuilder();
     JsonStringEncoder.getInstance().quoteAsString(text, escaped);
-    return PIECE.formatted(
-        record.field("time"),
-        record.server(),
-        record.field("event"),
-        record.run(),
-        record.seq(),
-        number,
-        count,
-        escaped);
+    return ("{\"v\":1,\"time\":\"%s\",\"server\":\"%s\",\"event\":\"%s\",\"run\":\"%s\",\"seq\":\"%d\","
+            + "\"piece\":\"%d/%d\",\"text\":\"%s\"}")
+        .formatted(
+            record.field("time"),
+            record.server(),
+            record.field("event"),
+            record.run(),
+            record.seq(),
+            number,
+            count,
+            escaped);
   }
 }

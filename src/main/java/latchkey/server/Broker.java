@@ -28,8 +28,8 @@ import latchkey.runtime.HealthLog;
 import latchkey.store.Follower;
 import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
-import latchkey.store.Strain;
 import latchkey.store.ServerNote;
+import latchkey.store.Strain;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 
