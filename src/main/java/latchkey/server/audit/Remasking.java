@@ -48,7 +48,7 @@ public final class Remasking {
     String lead = ",\"" + name + "\":";
     try {
       String value = valueOf(field.group(2));
-      String masked = Redaction.apply(CommandSecrets.mask(name, value));
+      String masked = Redaction.field(name, value);
       return masked.equals(value) ? field.group() : lead + JSON.writeValueAsString(masked);
     } catch (JacksonException damaged) {
       return lead + "\"[damaged]\"";
