@@ -7,6 +7,7 @@ import static latchkey.model.Grammar.Trait.UNIX_PIPES;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -26,7 +27,11 @@ final class CommandLine {
   private static final List<String> BEFORE_PATTERN =
       List.of(" regexp ", " regex ", " quote-regexp ", " section ");
 
-  private static final Pattern FILE = Pattern.compile("/|[A-Za-z][\\w-]{0,30}:");
+  private static final Pattern FILE = Pattern.compile("/|[A-Za-z][\\w-]{0,30}(?::|\\.[a-z])");
+
+  /** Each writes or runs something on some platform, and a record may name the wrong platform. */
+  private static final Set<String> SUSPECT =
+      Set.of("redirect", "append", "tee", "save", "file", "email", "sh", "bash", "tclsh", "python");
 
   private final String text;
   private final Grammar grammar;
@@ -120,19 +125,20 @@ final class CommandLine {
       boolean quoted = at < closingQuote;
       if ((c == '"' || c == '\'') && at > closingQuote && charAt(at - 1) == ' ') {
         closingQuote = text.indexOf(c, at + 1);
-      } else if (isSignAt(at) && ((inShell && !quoted) || endsPattern(at, quoted, closingQuote))) {
+      } else if (isSignAt(at)
+          && ((inShell && !quoted) || endsPattern(at, at <= from + 1, quoted, closingQuote))) {
         return at;
       }
     }
     return text.length();
   }
 
-  private boolean endsPattern(int at, boolean quoted, int closingQuote) {
+  private boolean endsPattern(int at, boolean first, boolean quoted, int closingQuote) {
     boolean alone = charAt(at - 1) == ' ' && charAt(at + 1) == ' ';
     return switch (text.charAt(at)) {
       case '|' -> isPipe(at, quoted);
       case ';' -> at + 1 != closingQuote;
-      case '>' -> isRedirect(at, quoted, alone);
+      case '>' -> isRedirect(at, quoted, alone || (!first && charAt(at - 1) == ' '));
       case '&', '<' -> charAt(at + 1) == '&' || (!quoted && (alone || grammar.has(UNIX_PIPES)));
       default -> true;
     };
@@ -146,7 +152,9 @@ final class CommandLine {
     }
     int start = pastSpace(at + 1);
     String word = wordAt(start);
-    if (grammar.programs().contains(word) || (word.startsWith("/") && grammar.has(UNIX_PIPES))) {
+    if (grammar.programs().contains(word)
+        || (spaced && SUSPECT.contains(word))
+        || (word.startsWith("/") && grammar.has(UNIX_PIPES))) {
       return true;
     }
     int target = start + word.length() + 1;
@@ -155,15 +163,16 @@ final class CommandLine {
     }
     String writer = grammar.writer(word);
     return grammar.isUtility(word)
+        || (SUSPECT.contains(word) && isFile(target))
         || (writer != null && (spaced || word.length() > 2 || isFile(target)));
   }
 
-  private boolean isRedirect(int at, boolean quoted, boolean alone) {
+  private boolean isRedirect(int at, boolean quoted, boolean apart) {
     int target = pastSpace(charAt(at + 1) == '>' ? at + 2 : at + 1);
     return target < text.length()
         && (isFile(target)
             || (!quoted && grammar.has(REDIRECTS))
-            || (!quoted && (alone || charAt(at + 1) == '>') && !Character.isDigit(charAt(target))));
+            || (!quoted && (apart || charAt(at + 1) == '>') && !Character.isDigit(charAt(target))));
   }
 
   private boolean isFile(int at) {

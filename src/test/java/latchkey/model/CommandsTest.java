@@ -51,6 +51,7 @@ class CommandsTest {
         ios show log | include crash|reload
         ios show interfaces | i Gi|Te|Last input
         ios show ip bgp | include *>i
+        ios show ip bgp | include >i
         ios show ip bgp regexp _64496_|_64497$
         ios show interfaces description | include AT&T
         iosxr show version | utility head -n 20
@@ -81,6 +82,9 @@ class CommandsTest {
     return """
         ios show run | format flash:spec
         ios show run | include a | grep b flash:x
+        ios show run | include a | save x
+        ios show run | include a >x
+        ios show run | include a>out.txt
         iosxr show version | utility script x
         iosxr show version | utility head file disk0:x
         iosxr show version | utility less
