@@ -114,3 +114,13 @@ The peak at scale 0.3 for 75 s, with one region cut off for 20 s and 80 ms betwe
 | From the heal | 316, 464, 198 ms | 481, 658, 477 ms |
 
 The first row is better and the second is worse, and we traced neither. The load was also less late in the newer runs, which may account for the first.
+
+## A request that is lost on its way to a healthy leader
+
+Four of the first 752 seeds denied a good command after a leader had been unplugged or isolated for 0.2 to 4 s. The request went out in the last moments of the
+outage and was lost. The leader then answered every question about who leads, so nothing moved the request, and it waited out its 1.5 s. We first suspected
+the new deposing of lagging leaders, which had landed minutes before; a trace of the server's calls showed no election at all.
+
+One TCP connection would have delivered the request or failed the call, so the simulated network is harsher than a real one here. We changed the product all
+the same, since the rule is small. A leader reads in order and says how slow its commits are. If it answers a question that was asked 350 ms plus two such
+commits after a request, that request is sent once more. A leader that is slow raises its own threshold, so an overload is not fed.

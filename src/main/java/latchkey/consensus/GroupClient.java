@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slow leader is never sent a request twice, since that would feed an overload. While it is
  * silent the members are asked who leads, and waiting requests move only when another one does, or
- * when a follower can reach it and this process cannot.
+ * when a follower can reach it and this process cannot. A request that a prompt leader has passed
+ * over is taken to be lost, and is sent once more.
  */
 public final class GroupClient<Q> {
   /** Longer than the witness holds a poll, so that idle servers do not search. */
@@ -165,7 +166,25 @@ public final class GroupClient<Q> {
   private final class Searcher implements LeaderSearch.Client {
     @Override
     public CompletableFuture<MemberStatus> describe(Route route) {
-      return GroupClient.this.describe(route);
+      long askedAtMs = loop.monotonicMs();
+      return GroupClient.this
+          .describe(route)
+          .thenApply(
+              status -> {
+                if (status.leader()) {
+                  resendLost(route, askedAtMs - SILENCE_MS - 2 * status.slowestCommitMs());
+                }
+                return status;
+              });
+    }
+
+    /** A leader reads in order, so it had ample time for whatever reached it by then. */
+    private void resendLost(Route route, long sentByMs) {
+      for (Pending<?> call :
+          pending.stream().filter(it -> it.seemsLost(route, sentByMs)).toList()) {
+        call.wasResent = true;
+        call.sendTo(route);
+      }
     }
 
     @Override
@@ -192,6 +211,7 @@ public final class GroupClient<Q> {
 
     long sentAtMs;
     int attempts;
+    boolean wasResent;
 
     Pending(Supplier<Q> request, Class<T> reply, Lane lane, long deadlineMs) {
       this.request = request;
@@ -208,6 +228,10 @@ public final class GroupClient<Q> {
       return now - sentAtMs > SUSPICIOUS_WAIT_MS
           || now - Math.max(sentAtMs, leader.heardAtMs())
               > Math.min(SILENCE_MS, (deadlineMs - sentAtMs) / 4);
+    }
+
+    boolean seemsLost(Route route, long sentByMs) {
+      return lane == Lane.LIVE && !wasResent && route.equals(sentTo) && sentAtMs <= sentByMs;
     }
 
     void sendTo(Route route) {
