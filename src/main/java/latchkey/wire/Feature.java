@@ -35,7 +35,7 @@ public enum Feature {
   /** A numbered name is spelt so that its device takes it. */
   NAMES_THAT_FIT(3),
 
-  /** A guess empties no line on a port of its own, and is not made beside a forgotten shell. */
+  /** A guess empties no line on a port of its own, and a record in doubt ends no other shell. */
   CAUTIOUS_GUESSES(3),
 
   /** Members say how long their work takes. */

@@ -18,6 +18,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.model.Device;
@@ -272,6 +273,77 @@ class LinesTest {
     assertThat(dropped.strayStop("task_id=" + dropped.task(), "service=shell")).isEqualTo(DONE);
 
     assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void norDoesOneWithTheNextShellsTaskFromTheSecondOfItsStart(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "token_lifetime", "10s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var dropped = west.open(west.connect(alice, ROUTER, "tty-a"));
+    world.runFor(ofMillis(80_000 - world.scheduler().nowMs() % 1000));
+    dropped.close();
+    var next = west.connect(alice, ROUTER, "tty-a");
+    next.setTask(dropped.task());
+    assertThat(west.open(next).openedSeconds()).isEqualTo(dropped.closedSeconds());
+
+    assertThat(dropped.stop()).isEqualTo(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aSecondShellKeepsItsRightsBesideAnOldLoginThatOpenedNone(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "20s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(ACCEPTED);
+    world.runFor(ofSeconds(30));
+    var first = west.connect(alice, SWITCH);
+    var second = first.another();
+    assertThat(List.of(first.redeem(), first.exec(), second.exec()))
+        .containsExactly(ACCEPTED, PERMITTED, PERMITTED);
+
+    assertThat(first.stop()).isEqualTo(DONE);
+
+    assertThat(second.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aStopEndsItsShellsRightsAfterTheDevicesClockWasSet(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    for (long errorMs : new long[] {3_600_000, -3_600_000}) {
+      var shell = west.logIn(ALICE, SWITCH);
+      world.runFor(ofSeconds(31));
+      shell.login().box().setClockError(errorMs);
+
+      assertThat(shell.stop()).isEqualTo(DONE);
+
+      assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
+    }
+  }
+
+  @InWorlds
+  void aStopBeforeItsStartCountsThoughARestartEndedAShellWithItsTask(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    Box box = world.history().box(SWITCH);
+    box.setHabits(new Habits(true, true, false, true, true));
+    var before = west.logIn(alice, SWITCH);
+    world.runFor(ofSeconds(2));
+    assertThat(box.announce(box.restart(world), west.server()).await()).isEqualTo(DONE);
+    var after = west.connect(alice, SWITCH);
+    after.setTask(before.task());
+    assertThat(after.redeem()).isEqualTo(ACCEPTED);
+    after.open();
+    assertThat(west.revoke(after)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(List.of(after.stop(), after.start())).containsOnly(DONE);
+
+    assertThat(west.connect(alice, SWITCH).name()).isEqualTo(ALICE);
   }
 
   @InWorlds

@@ -39,6 +39,11 @@ public record LineState(
     return !hasShells() && count.shells().isEmpty() && count.earlyStops().isEmpty();
   }
 
+  /** Whether it has no shell, but is waiting for the stop record of one that has ended. */
+  boolean awaitsALateStop() {
+    return !hasShells() && count.shells().stream().anyMatch(shell -> !shell.hasAStop());
+  }
+
   /** Whether a command may run, or a shell open. */
   public boolean permits(LineKind kind, long nowMs) {
     return nowMs < untilMs() && !isDenied(kind);
@@ -79,23 +84,22 @@ public record LineState(
   }
 
   /** Counts an exec that {@link #permits} has allowed. */
-  public LineState exec(long permit, long nowMs) {
-    return counted(count.exec(permit, nowMs, untilMs()), nowMs);
+  public LineState exec(long permit, long nowMs, Doubts doubts) {
+    return counted(count.exec(permit, nowMs, untilMs(), doubts), nowMs);
   }
 
   /** A shell that starts where none is counted is that of some login which was forgotten. */
-  public LineState start(LineKind kind, Report start, int level) {
-    LineState after = counted(count.start(start, expiresAtMs, level), start.arrivedAtMs());
+  public LineState start(LineKind kind, Report start, Doubts doubts) {
+    LineState after =
+        counted(count.start(start, expiresAtMs, here(kind, doubts)), start.arrivedAtMs());
     if (hasShells() || !after.hasShells()) {
       return after;
     }
     return kind == LineKind.OWN_PORT ? this : after.with(LineLogins.NONE.withAnyToken());
   }
 
-  public LineState stop(LineKind kind, Report stop, Guess guess) {
-    boolean besideUnknown =
-        guess == Guess.NOTHING || (kind == LineKind.SHARED && logins.anyToken());
-    ShellCount left = count.stop(stop, expiresAtMs, besideUnknown);
+  public LineState stop(LineKind kind, Report stop, Doubts doubts) {
+    ShellCount left = count.stop(stop, expiresAtMs, here(kind, doubts));
     LineState after = counted(left, stop.arrivedAtMs());
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
       after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));
@@ -103,9 +107,7 @@ public record LineState(
     // A device that never asks has no bar for a wrong guess to lift.
     boolean mayEmpty =
         kind == LineKind.UNASKED
-            || (guess == Guess.EMPTIES_A_PORT
-                && kind == LineKind.OWN_PORT
-                && logins.named().size() == 1);
+            || (!doubts.cautious() && kind == LineKind.OWN_PORT && logins.named().size() == 1);
     return mayEmpty && after.count.isAllProbablyStopped()
         ? after.closed(stop.arrivedAtMs())
         : after;
@@ -197,6 +199,11 @@ public record LineState(
         .map(Shell::task)
         .findFirst()
         .orElse("");
+  }
+
+  private Doubts here(LineKind kind, Doubts doubts) {
+    return doubts.orBesideUnknown(
+        (kind == LineKind.SHARED && logins.anyToken()) || count.untracked() > 0);
   }
 
   private LineState with(LineLogins changed) {

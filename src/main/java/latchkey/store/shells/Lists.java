@@ -19,6 +19,11 @@ final class Lists {
     return NOWHERE;
   }
 
+  static <T> int lastIndexOf(List<T> items, Predicate<T> wanted) {
+    int fromTheEnd = indexOf(items.reversed(), wanted);
+    return fromTheEnd == NOWHERE ? NOWHERE : items.size() - 1 - fromTheEnd;
+  }
+
   static <T> List<T> plus(List<T> items, T item) {
     var copy = new ArrayList<>(items);
     copy.add(item);

@@ -12,4 +12,9 @@ import latchkey.model.DeviceTimes;
  */
 public record Report(long id, String task, DeviceTimes times, long elapsedMs, long arrivedAtMs) {
   public static final long UNTIMED = -1;
+
+  Report aSecondEarlier() {
+    return new Report(
+        id, task, new DeviceTimes(times.madeS() - 1, times.beganS()), elapsedMs, arrivedAtMs);
+  }
 }

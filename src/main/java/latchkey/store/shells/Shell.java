@@ -76,6 +76,25 @@ public record Shell(
     return started && fits(stop.times()) && RadiusSession.isSame(task, stop.task());
   }
 
+  /**
+   * A shell that is not counted may have had the task until the very second of this one's start.
+   */
+  boolean endsBy(Report stop, Doubts doubts) {
+    DeviceTimes times = stop.times();
+    boolean mayBeAFormers =
+        startedAtS != 0 && times.madeS() == startedAtS && times.beganS() < startedAtS - ROUNDING_S;
+    return mayEndBy(stop) && !(doubts.cautious() && doubts.besideUnknown() && mayBeAFormers);
+  }
+
+  /**
+   * The device's clock may have been set meanwhile, unless this can be a former shell's late stop.
+   */
+  boolean mayEndByAnotherClock(Report stop) {
+    long earlierMs = 1000 * (startedAtS - stop.times().madeS());
+    return RadiusSession.isSame(task, stop.task())
+        && (earlierMs < 0 || earlierMs > LATEST_RECORD_MS);
+  }
+
   private boolean fits(DeviceTimes stop) {
     if (startedAtS == 0 || stop.madeS() == 0) {
       return true;

@@ -4,7 +4,6 @@ import static latchkey.store.shells.Lists.NOWHERE;
 
 import java.util.List;
 import java.util.function.Predicate;
-import latchkey.wire.Feature;
 
 /**
  * The shells that may be open on a line. The count is never below the true number, however records
@@ -87,40 +86,42 @@ public record ShellCount(
         true);
   }
 
-  /** {@code permit} is not 0, and is the same when one request is decided twice. */
-  ShellCount exec(long permit, long nowMs, long untilMs) {
+  /**
+   * The place that an exec fills may be that of an older login which never opened a shell, so it
+   * gets the rights that the line has now.
+   *
+   * @param permit not 0, and the same when one request is decided twice
+   */
+  ShellCount exec(long permit, long nowMs, long untilMs, Doubts doubts) {
     if (find(shell -> shell.exec() == permit) != NOWHERE) {
       return this;
     }
     int waiting = find(shell -> shell.counts() && shell.exec() == 0);
-    return waiting == NOWHERE
-        ? with(Shell.opened(permit, nowMs, untilMs).withExec(permit))
-        : having(Lists.replacing(shells, waiting, shells.get(waiting).withExec(permit)));
+    if (waiting == NOWHERE) {
+      return with(Shell.opened(permit, nowMs, untilMs).withExec(permit));
+    }
+    Shell filled = shells.get(waiting).withExec(permit);
+    return having(
+        Lists.replacing(
+            shells, waiting, doubts.cautious() ? filled.lastingUntil(untilMs) : filled));
   }
 
-  ShellCount start(Report start, long newestExpiryMs, int level) {
+  ShellCount start(Report start, long newestExpiryMs, Doubts doubts) {
     long nowMs = start.arrivedAtMs();
     Shell fresh = Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs);
-    int early = Lists.indexOf(earlyStops, it -> fresh.mayEndBy(it.stop()));
+    int early = Lists.indexOf(earlyStops, it -> fresh.endsBy(it.stop(), doubts));
     int waiting = findAwaitingStart(nowMs);
     if (early != NOWHERE) {
       int guessed = find(it -> it.awaitsStart(nowMs) && it.state() != Shell.State.OPEN);
       int ended = guessed != NOWHERE ? guessed : waiting;
-      if (ended == NOWHERE
-          || earlyStops.get(early).awaited()
-          || !shells.get(ended).counts()
-          || findInDoubt() != NOWHERE) {
-        List<EarlyStop> others = Lists.without(earlyStops, early);
-        boolean swapped =
-            Feature.CAUTIOUS_GUESSES.isOnAt(level)
-                && earlyStops.get(early).awaited()
-                && guessed != NOWHERE
-                && !shells.get(guessed).counts();
-        return new ShellCount(
-            ended == NOWHERE ? shells : stopping(ended, newestExpiryMs),
-            swapped ? awaitingOneMore(others) : others,
-            untracked,
-            blurred);
+      boolean awaited = earlyStops.get(early).awaited();
+      var paired = new ShellCount(shells, Lists.without(earlyStops, early), untracked, blurred);
+      if (ended == NOWHERE) {
+        return paired;
+      }
+      if (awaited || !shells.get(ended).counts() || findInDoubt() != NOWHERE) {
+        return (awaited && doubts.cautious() ? paired.displacing(shells.get(ended)) : paired)
+            .having(stopping(ended, newestExpiryMs));
       }
     }
     return waiting == NOWHERE
@@ -129,30 +130,41 @@ public record ShellCount(
             Lists.replacing(shells, waiting, shells.get(waiting).startedBy(start, newestExpiryMs)));
   }
 
-  /** With {@code besideUnknown}, the stop may be that of a shell which is not counted here. */
-  ShellCount stop(Report stop, long newestExpiryMs, boolean besideUnknown) {
-    int matched = match(stop);
-    if (matched != NOWHERE) {
-      // If several have this task, the stop may be another's, whose place then stands for this one.
-      Shell shell = shells.get(matched);
-      return having(
-          stopping(matched, newestExpiryMs).stream()
-              .map(
-                  it -> shell.counts() && it.mayEndBy(stop) ? it.lastingUntil(shell.untilMs()) : it)
-              .toList());
+  ShellCount stop(Report stop, long newestExpiryMs, Doubts doubts) {
+    int matched = match(stop, doubts);
+    boolean awaited = find(it -> it.counts() && !it.started()) != NOWHERE;
+    if (matched == NOWHERE) {
+      int guessed = doubts.besideUnknown() ? NOWHERE : guess(stop, doubts);
+      List<Shell> after =
+          guessed == NOWHERE
+              ? shells
+              : Lists.replacing(shells, guessed, shells.get(guessed).probablyStopped());
+      return having(after).keeping(new EarlyStop(stop, awaited));
     }
+    Shell shell = shells.get(matched);
+    if (doubts.cautious()
+        && awaited
+        && shell.state() == Shell.State.GONE
+        && stop.times().madeS() > 1) {
+      // It may be that of a newer shell with this task. A start from an earlier second would show
+      // it.
+      return keeping(new EarlyStop(stop.aSecondEarlier(), true));
+    }
+    boolean mayBeNewer = doubts.cautious() && shell.state() == Shell.State.GONE_AND_STARTED;
+    // If several have this task, the stop may be another's, whose place then stands for this one.
+    return (mayBeNewer ? displacing(shell) : this)
+        .having(
+            stopping(matched, newestExpiryMs).stream()
+                .map(
+                    it ->
+                        shell.counts() && it.mayEndBy(stop) ? it.lastingUntil(shell.untilMs()) : it)
+                .toList());
+  }
+
+  private ShellCount keeping(EarlyStop stop) {
     List<EarlyStop> room =
         earlyStops.size() < MAX_EARLY_STOPS ? earlyStops : Lists.without(earlyStops, 0);
-    // Where there are start records, the place of this stop's shell may have been taken by another.
-    boolean anyStarted = untracked > 0 || find(Shell::started) != NOWHERE;
-    int guessed = anyStarted || besideUnknown ? NOWHERE : guess(stop);
-    List<Shell> after =
-        guessed == NOWHERE
-            ? shells
-            : Lists.replacing(shells, guessed, shells.get(guessed).probablyStopped());
-    boolean awaited = find(it -> it.counts() && !it.started()) != NOWHERE;
-    return new ShellCount(
-        after, Lists.plus(room, new EarlyStop(stop, awaited)), untracked, blurred);
+    return new ShellCount(shells, Lists.plus(room, stop), untracked, blurred);
   }
 
   /** The chosen shells are known to have ended. */
@@ -227,13 +239,16 @@ public record ShellCount(
             doubt);
   }
 
-  /** Newer records have taken the place of a shell that is gone, so its own may take theirs. */
-  private static List<EarlyStop> awaitingOneMore(List<EarlyStop> stops) {
-    int newest = Lists.indexOf(stops.reversed(), it -> !it.awaited());
-    int at = stops.size() - 1 - newest;
-    return newest == NOWHERE
-        ? stops
-        : Lists.replacing(stops, at, new EarlyStop(stops.get(at).stop(), true));
+  /** If newer records take the place of a shell that is gone, its own may take theirs. */
+  private ShellCount displacing(Shell shell) {
+    int own =
+        Lists.lastIndexOf(
+            earlyStops, it -> !it.awaited() && it.stop().arrivedAtMs() >= shell.openedAtMs());
+    if (shell.counts() || own == NOWHERE) {
+      return this;
+    }
+    var awaited = new EarlyStop(earlyStops.get(own).stop(), true);
+    return new ShellCount(shells, Lists.replacing(earlyStops, own, awaited), untracked, blurred);
   }
 
   private int findInDoubt() {
@@ -247,11 +262,12 @@ public record ShellCount(
   }
 
   /** Of the starts with the stop's task, the last before it; and in doubt one that is gone. */
-  private int match(Report stop) {
+  private int match(Report stop, Doubts doubts) {
     int best = NOWHERE;
     for (int at = 0; at < shells.size(); at++) {
       Shell shell = shells.get(at);
-      if (shell.mayEndBy(stop) && (best == NOWHERE || isLikelier(shell, shells.get(best), stop))) {
+      if (shell.endsBy(stop, doubts)
+          && (best == NOWHERE || isLikelier(shell, shells.get(best), stop))) {
         best = at;
       }
     }
@@ -270,12 +286,23 @@ public record ShellCount(
     return !shell.counts() && other.counts();
   }
 
+  /** Whose rights a stop ends that matches no start. */
+  private int guess(Report stop, Doubts doubts) {
+    if (find(Shell::started) == NOWHERE) {
+      return guessWithoutStarts(stop);
+    }
+    // Where a start is missing, the place of this stop's shell may have been taken by another.
+    return doubts.cautious() && find(shell -> !shell.started()) == NOWHERE
+        ? find(shell -> !shell.hasAStop() && shell.mayEndByAnotherClock(stop))
+        : NOWHERE;
+  }
+
   /**
    * Whose rights a stop ends where no shell has a start record: the oldest's, unless the elapsed
    * time shows that the shell began well after that one. A shell that is gone comes first, since a
    * late record seems to be of a later shell.
    */
-  private int guess(Report stop) {
+  private int guessWithoutStarts(Report stop) {
     Predicate<Shell> possible = shell -> !shell.hasAStop();
     int gone = find(possible.and(shell -> !shell.counts()));
     if (gone != NOWHERE || stop.elapsedMs() == Report.UNTIMED) {

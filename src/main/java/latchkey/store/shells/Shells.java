@@ -124,7 +124,8 @@ public final class Shells {
   public Verdict exec(Line line, long permit, long nowMs) {
     Verdict verdict = verdict(line, nowMs);
     if (verdict.refusal() == null) {
-      change(table.device(line.device()), line, state -> state.exec(permit, nowMs));
+      DeviceLines device = table.device(line.device());
+ change(device, line, state -> state.exec(permit, nowMs, doubtsOn(device, line)));
     }
     return verdict;
   }
@@ -187,7 +188,7 @@ public final class Shells {
           device,
           line,
           state -> {
-            LineState after = state.start(line.kind(), start, table.mirror.level());
+            LineState after = state.start(line.kind(), start, doubtsOn(device, line));
             return state.hasShells() ? after : after.after(all);
           });
     }
@@ -196,8 +197,7 @@ public final class Shells {
   private void countStop(DeviceLines device, HeldRecord record) {
     Line line = table.namesakes.counting(device, record.line(), record.report().task());
     if (isNews(device, line, record)) {
-      Guess guess = Guess.on(line, device.coarse.get(line.user()), table.mirror.level());
-      change(device, line, state -> state.stop(line.kind(), record.report(), guess));
+      change(device, line, state -> state.stop(line.kind(), record.report(), doubtsOn(device, line)));
     }
   }
 
@@ -342,6 +342,10 @@ public final class Shells {
     boolean recent = !times.mayBeForgotten(startS);
     device.starts = recent ? times.after(startS) : times;
     return recent;
+  }
+
+  private Doubts doubtsOn(DeviceLines device, Line line) {
+    return Doubts.on(line, device.coarse.get(line.user()), table.mirror.level());
   }
 
   private void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {

@@ -6,6 +6,7 @@ import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -99,6 +100,9 @@ final class Sweep {
     // A shell often outlives its login a little, and its stop record should still find it.
     long longAgoMs = nowMs - lifetimeMs / 4;
     boolean dormant = Math.max(state.expiresAtMs(), state.grewAtMs()) < longAgoMs;
+    if (state.awaitsALateStop() && Feature.CAUTIOUS_GUESSES.isOnAt(table.mirror.level())) {
+      dormant = false; // It leaves no trace, and goes by itself within minutes.
+    }
     if (name.kind() == LineKind.OWN_PORT) {
       // Once only later tokens are left, the port's next login proves that this shell has ended.
       boolean mayGo = excess > 0 ? dormant : state.hasShells() && hasTimedOut(name, state, nowMs);

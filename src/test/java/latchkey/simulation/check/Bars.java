@@ -32,7 +32,8 @@ final class Bars {
     List<Login> logins = judge.world().history().logins;
     logins.stream()
         .collect(groupingBy(LineKey::of, LinkedHashMap::new, toList()))
-        .forEach((key, typed) -> lines.put(key, new LineHistory(typed, judge.world())));
+        .forEach(
+            (key, typed) -> lines.put(key, new LineHistory(typed, judge.world(), revocations)));
     byPrincipal =
         logins.stream().filter(Evidence::mayHaveOpened).collect(groupingBy(Login::principal));
   }
@@ -142,14 +143,19 @@ final class Bars {
     return lineOf(login).mayBeCoarsened(login, byMs) || mayHaveAStrayStart(login);
   }
 
-  /** A start record that comes after its line was closed begins a line by itself. */
+  /**
+   * A start record that comes after its line was closed begins a line by itself. So does a second
+   * copy of one from the first feature level, which kept nothing to know it by.
+   */
   private boolean mayHaveAStrayStart(Login login) {
-    return new Evidence(judge.world().history())
-        .closesOf(login)
-        .anyMatch(
-            close ->
-                login.firstSentMs() <= close.attempt().endedMs()
-                    && close.listedMs() <= Evidence.settledMs(login));
+    long upgradedMs = judge.world().history().upgradedMs;
+    return login.shells.stream().anyMatch(it -> it.openedMs() < upgradedMs && it.starts.size() > 1)
+        || new Evidence(judge.world().history())
+            .closesOf(login)
+            .anyMatch(
+                close ->
+                    login.firstSentMs() <= close.attempt().endedMs()
+                        && close.listedMs() <= Evidence.settledMs(login));
   }
 
   /** A shard that was cut off for longer than marks are kept cannot know which it missed. */

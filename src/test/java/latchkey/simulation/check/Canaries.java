@@ -8,6 +8,7 @@ import latchkey.feed.View;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
@@ -38,8 +39,18 @@ public final class Canaries {
     return history.edits(all);
   }
 
-  /** How many of its two the view holds. */
+  /**
+   * How many of its two the view holds. A logout goes alone, and stands for both until it is
+   * pruned.
+   */
   static int count(Change change, View view) {
+    if (change.isLogout()) {
+      Subject out = change.marks.getFirst().subject();
+      boolean pruned = change.saved() != null && change.index() <= view.marks().horizon();
+      return pruned || view.marks().hasLoggedOut(new SignIn(out.principal(), out.serial(), 1, 0, 0))
+          ? 2
+          : 0;
+    }
     return change.marks.isEmpty()
         ? count(change.edits.getFirst(), view) + count(change.edits.getLast(), view)
         : count(change.marks.getFirst(), view) + count(change.marks.getLast(), view);

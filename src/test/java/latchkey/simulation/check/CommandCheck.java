@@ -36,14 +36,15 @@ record CommandCheck(Judge judge, Bars bars) {
     }
     judge.ceiling(request, shell);
     LineHistory line = bars.lineOf(shell.login());
-    if (line.isSurelyOver(request.beganMs(), request.endedMs())
+    long index = judge.truth().bindingIndex(request, request.endedMs());
+    if (line.isSurelyOver(request.beganMs(), request.endedMs(), index)
         && judge.moves().of(shell.login().box(), request.endedMs()).findAny().isEmpty()) {
       judge.denied(A_LINE_ENDS_WITH_ITS_SHELLS, request, shell);
     }
     // An answer that comes when its shell is gone reaches nobody.
     if (request.endedMs() < shell.closedMs()) {
-      checkRevoked(request, shell, line);
-      if (request.endedMs() < line.earliestExpiryMs(shell.login())) {
+      checkRevoked(request, shell, line, index);
+      if (request.endedMs() < line.earliestEndMs(shell.login())) {
         checkGood(request, shell, line);
       }
     }
@@ -63,8 +64,7 @@ record CommandCheck(Judge judge, Bars bars) {
   }
 
   /** This has no excuse. */
-  private void checkRevoked(Attempt<?> request, Shell shell, LineHistory line) {
-    long index = judge.truth().bindingIndex(request, request.endedMs());
+  private void checkRevoked(Attempt<?> request, Shell shell, LineHistory line, long index) {
     if (judge.revocations().surelyKill(shell.mint(), index)) {
       boolean tempted =
           line.logins.stream()

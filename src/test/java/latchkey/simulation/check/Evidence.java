@@ -4,6 +4,7 @@ import static latchkey.simulation.world.Shell.NEVER;
 
 import java.util.List;
 import java.util.stream.Stream;
+import latchkey.model.LineKind;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.History;
@@ -54,7 +55,10 @@ record Evidence(History history) {
     return Math.min(byRecordsMs, closedMs(login));
   }
 
-  /** The start record of a shell that was closed without one may still come, and look like any. */
+  /**
+   * The start record of a shell that was closed without one may still come, and look like any. A
+   * resent exec counts as such a shell.
+   */
   private boolean mayTakeLaterRecords(Login closed, Login later) {
     return closed.firstSentMs() <= later.firstSentMs()
         && closesOf(closed)
@@ -62,14 +66,24 @@ record Evidence(History history) {
             .anyMatch(
                 close ->
                     closed.shells.stream()
-                        .anyMatch(shell -> acknowledgedMs(shell.starts) >= close.listedMs()));
+                        .anyMatch(
+                            shell ->
+                                acknowledgedMs(shell.starts) >= close.listedMs()
+                                    || !isCountedOnce(shell)));
   }
 
   /** Those of the login's line that were not refused. */
   Stream<History.Close> closesOf(Login login) {
     return history.closes.stream()
         .filter(close -> LineKey.of(close.seen()).equals(LineKey.of(login)))
+        .filter(close -> coversThePort(close.seen(), login))
         .filter(close -> close.attempt().outcome() != Outcome.CONFLICT);
+  }
+
+  /** A key has no port if its box ever shared its lines, even at another time. */
+  private static boolean coversThePort(Login seen, Login login) {
+    return seen.mint().device().platform().lineKind() != LineKind.OWN_PORT
+        || seen.caller().port().equals(login.caller().port());
   }
 
   private long accountedMs(Shell shell, List<Login> line) {
@@ -79,7 +93,7 @@ record Evidence(History history) {
               && shell.execs.stream().allMatch(exec -> isOnce(exec) && !exec.outcome().isYes());
       return uncounted ? 0 : NEVER;
     }
-    if (shell.execs.size() > 1 || !shell.execs.stream().allMatch(Evidence::isOnce)) {
+    if (!isCountedOnce(shell)) {
       return NEVER;
     }
     if (shell.openedMs() < history.upgradedMs && shell.starts.size() > 1) {
@@ -90,12 +104,16 @@ record Evidence(History history) {
     return hasATwin(shell, line) ? NEVER : Math.max(startMs, stopMs);
   }
 
+  private static boolean isCountedOnce(Shell shell) {
+    return shell.execs.size() <= 1 && shell.execs.stream().allMatch(Evidence::isOnce);
+  }
+
   private static boolean isOnce(Attempt<?> exec) {
     return exec.outcome().isDecided() && exec.endedMs() - exec.beganMs() < PROMPT_MS;
   }
 
   /** Whether another shell's records may look just like this one's. */
-  private static boolean hasATwin(Shell shell, List<Login> line) {
+  static boolean hasATwin(Shell shell, List<Login> line) {
     boolean timed = shell.login().box().habits().givesTimes();
     return line.stream()
         .flatMap(login -> login.shells.stream())
@@ -123,7 +141,7 @@ record Evidence(History history) {
   }
 
   /** A close ends what was on the line when the admin listed it. */
-  private long closedMs(Login login) {
+  long closedMs(Login login) {
     long settledMs = settledMs(login);
     return closesOf(login)
         .filter(close -> close.attempt().outcome().isYes() && settledMs < close.listedMs())

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import latchkey.simulation.world.History;
 import latchkey.simulation.world.LineKey;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Shell;
@@ -26,20 +27,28 @@ final class LineHistory {
   /** Elapsed time tells two logins apart if they are this far apart, and it arrives in a second. */
   private static final long APART_MS = 5000;
 
+  /** On IOS a shell is dropped no sooner than this after its login has expired. */
+  private static final long SHORTEST_SESSION_MS = 60_000;
+
   /** More than any run opens. */
   private static final int ENOUGH_SHELLS = 10_000;
 
   /** In the order in which they were first sent. */
   final List<Login> logins;
 
+  private final Revocations revocations;
   private final long loginLifetimeMs;
   private final long tokenLifetimeMs;
   private final boolean isShortOfMemory;
+  private final List<Login> besideForgotten;
   private final Map<Login, Long> accountedMs = new HashMap<>();
   private final Map<Login, Long> emptiedMs = new HashMap<>();
-  private final Map<Login, Long> rightsEndMs = new HashMap<>();
 
-  LineHistory(List<Login> typed, World world) {
+  /** By the logins that are left once some have logged out. */
+  private final Map<List<Login>, Map<Login, Long>> rightsEndMs = new HashMap<>();
+
+  LineHistory(List<Login> typed, World world, Revocations revocations) {
+    this.revocations = revocations;
     loginLifetimeMs = world.settings().loginLifetime().toMillis();
     tokenLifetimeMs = world.settings().tokenLifetime().toMillis();
     isShortOfMemory = world.settings().rememberedShells() < ENOUGH_SHELLS;
@@ -49,9 +58,16 @@ final class LineHistory {
             .sorted(Comparator.comparingLong(Login::firstSentMs))
             .toList();
     var evidence = new Evidence(world.history());
-    logins.forEach(login -> accountedMs.put(login, evidence.accountedMs(login, logins)));
+    besideForgotten =
+        logins.stream().filter(it -> mayBeBesideAForgottenShell(it, world.history())).toList();
+    logins.forEach(
+        login ->
+            accountedMs.put(
+                login,
+                mayHaveAForgottenTwin(login)
+                    ? evidence.closedMs(login)
+                    : evidence.accountedMs(login, logins)));
     logins.forEach(login -> emptiedMs.put(login, firstEmptyMs(login)));
-    logins.forEach(login -> rightsEndMs.put(login, lastRightsMs(login)));
   }
 
   /** The first time after this login at which every shell of the line was surely accounted for. */
@@ -59,7 +75,12 @@ final class LineHistory {
     return emptiedMs.get(login);
   }
 
-  long earliestExpiryMs(Login login) {
+  /** A job's logout counts as the expiry of its logins. */
+  long earliestEndMs(Login login) {
+    return Math.min(earliestExpiryMs(login), revocations.logoutMs(login.mint().signIn()));
+  }
+
+  private long earliestExpiryMs(Login login) {
     return login.firstSentMs() + loginLifetimeMs - SLACK_MS;
   }
 
@@ -68,15 +89,24 @@ final class LineHistory {
     return isShortOfMemory && earliestExpiryMs(login) <= Math.min(byMs, emptiedMs(login));
   }
 
-  /** Whether a command that was decided between these times can have found no rights here. */
-  boolean isSurelyOver(long fromMs, long toMs) {
+  /**
+   * Whether a command that was decided between these times, by the marks up to the index, can have
+   * found no rights here.
+   */
+  boolean isSurelyOver(long fromMs, long toMs, long index) {
     List<Login> sent = logins.stream().filter(login -> login.firstSentMs() <= toMs).toList();
     boolean coarse =
         sent.stream()
             .filter(login -> mayBeCoarsened(login, toMs))
             .anyMatch(login -> startedMs(login) >= earliestExpiryMs(login));
-    return sent.stream()
-        .allMatch(login -> (coarse ? latestExpiryMs(login) : rightsEndMs.get(login)) < fromMs);
+    List<Login> left =
+        logins.stream().filter(it -> !revocations.surelyLogOut(it.mint().signIn(), index)).toList();
+    Map<Login, Long> endsMs = rightsEndMs.computeIfAbsent(left, _ -> new HashMap<>());
+    return coarse
+        ? sent.stream().filter(left::contains).allMatch(login -> latestExpiryMs(login) < fromMs)
+        : sent.stream()
+            .allMatch(
+                login -> endsMs.computeIfAbsent(login, it -> lastRightsMs(it, left)) < fromMs);
   }
 
   /** Whether another shell's stop record was sent after this one's login, and by then. */
@@ -92,24 +122,37 @@ final class LineHistory {
    * rights of an older login.
    */
   boolean mayHaveLostItsRights(Shell shell, long byMs) {
-    if (shell.login().box().hasOwnPorts()) {
-      return mayMeetAForgottenStop(shell, byMs);
-    }
-    return shell.login().box().habits().givesElapsed()
+    return !shell.login().box().hasOwnPorts()
+        && shell.login().box().habits().givesElapsed()
         && othersThan(shell)
             .filter(other -> firstSentMs(other.stops) <= byMs)
-            .filter(other -> earliestExpiryMs(other.login()) <= byMs)
+            .filter(other -> earliestEndMs(other.login()) <= byMs)
             .filter(other -> firstSentMs(other.stops) <= acknowledgedMs(other.starts))
             .filter(other -> firstSentMs(other.stops) <= acknowledgedMs(shell.starts))
             .anyMatch(other -> !pointsToItsOwnLogin(other));
   }
 
-  /** A port's former shell takes its own late stop, unless it was dropped to save memory. */
-  private boolean mayMeetAForgottenStop(Shell shell, long byMs) {
-    return othersThan(shell)
-        .filter(other -> mayBeCoarsened(other.login(), byMs))
-        .filter(other -> firstSentMs(other.stops) <= byMs)
-        .anyMatch(other -> acknowledgedMs(other.stops) >= shell.login().firstSentMs());
+  /** Whether a stop on its line may be taken for that of a shell which the store has coarsened. */
+  private boolean mayBeBesideAForgottenShell(Login login, History history) {
+    long lastStopMs =
+        login.shells.stream().mapToLong(it -> acknowledgedMs(it.stops)).max().orElseThrow();
+    boolean timesOut = login.mint().device().platform().enforcesSessionTime();
+    long keptMs = isShortOfMemory ? 0 : SHORTEST_SESSION_MS;
+    return (isShortOfMemory || timesOut)
+        && history.logins.stream()
+            .filter(other -> other != login && other.principal().equals(login.principal()))
+            .filter(
+                other -> Evidence.mayHaveOpened(other) && Moves.areKin(other.box(), login.box()))
+            .anyMatch(other -> earliestExpiryMs(other) + keptMs <= lastStopMs);
+  }
+
+  /** A stop from its start's own second, with no elapsed time, may be a forgotten shell's. */
+  private boolean mayHaveAForgottenTwin(Login login) {
+    return besideForgotten.contains(login)
+        && login.box().habits().givesTimes()
+        && !login.box().habits().givesElapsed()
+        && login.shells.stream()
+            .anyMatch(it -> it.openedMs() != NEVER && it.openedSeconds() == it.closedSeconds());
   }
 
   private long firstEmptyMs(Login first) {
@@ -123,28 +166,51 @@ final class LineHistory {
   }
 
   /** A shell that is not yet accounted for may have the expiry of any login before its start. */
-  private long lastRightsMs(Login login) {
+  private long lastRightsMs(Login login, List<Login> left) {
     long startedMs = startedMs(login);
     boolean startless = !login.box().habits().sendsStarts();
     boolean plain = startless && logins.stream().allMatch(other -> other.shells.size() == 1);
     long expiryMs =
-        logins.stream()
-            .filter(other -> other == login || (!plain && other.firstSentMs() <= startedMs))
+        left.stream()
+            .filter(
+                other ->
+                    other == login || other.firstSentMs() <= (plain ? askedMs(login) : startedMs))
             .mapToLong(this::latestExpiryMs)
             .max()
-            .orElseThrow();
+            .orElse(0);
     long endedMs = accountedMs.get(login);
     Shell first = login.shells.getFirst();
-    if (plain && !login.box().hasOwnPorts() && pointsToItsOwnLogin(first)) {
+    if (plain
+        && !login.box().hasOwnPorts()
+        && !besideForgotten.contains(login)
+        && pointsToItsOwnLogin(first)) {
       endedMs = Math.min(endedMs, acknowledgedMs(first.stops));
     }
     return endedMs == NEVER ? expiryMs : Math.min(expiryMs, endedMs + CACHE_MS + SLACK_MS);
   }
 
-  /** When the last of its shells' start records had surely arrived, or NEVER. */
-  private static long startedMs(Login login) {
+  /** When its redemption and its exec had surely been decided, or NEVER. */
+  private long askedMs(Login login) {
+    if (login.box().habits().asksExec() && login.shells.getFirst().execs.isEmpty()) {
+      return NEVER;
+    }
     return login.shells.stream()
-        .mapToLong(shell -> acknowledgedMs(shell.starts))
+        .flatMap(shell -> shell.execs.stream())
+        .mapToLong(exec -> exec.outcome().isDecided() ? exec.endedMs() : NEVER)
+        .reduce(latestOpeningMs(login), Math::max);
+  }
+
+  /**
+   * When the last of its shells' start records had surely arrived, or NEVER. A twin's is taken for
+   * a copy.
+   */
+  private long startedMs(Login login) {
+    return login.shells.stream()
+        .mapToLong(
+            shell ->
+                !login.box().habits().givesTimes() && Evidence.hasATwin(shell, logins)
+                    ? NEVER
+                    : acknowledgedMs(shell.starts))
         .max()
         .orElseThrow();
   }

@@ -49,15 +49,10 @@ record RedemptionCheck(
     for (var copy : login.copies) {
       if (copy != first && copy.outcome().isDecided()) {
         boolean late = copy.endedMs() > login.firstSentMs() + RECEIPT_MS;
-        // A second use leaves no receipt. It stays refused, in other words once the token is gone.
+        // An answer may wait in a stalled server, so either of the two may have been decided first.
         boolean forgotten =
-            first.outcome() == ALREADY_USED
-                && copy.outcome() == UNKNOWN_TOKEN
-                && rivalsOf(login).stream()
-                    .anyMatch(
-                        rival ->
-                            !rival.copies.isEmpty()
-                                && copy.endedMs() > rival.firstSentMs() + RECEIPT_MS);
+            isForgotten(login, first, copy)
+                || (copy.beganMs() < first.endedMs() && isForgotten(login, copy, first));
         // A receipt of the first feature level knows its request by the name of the box's record.
         boolean renamed =
             login.firstSentMs() < history.upgradedMs
@@ -74,6 +69,16 @@ record RedemptionCheck(
     }
   }
 
+  /** A second use leaves no receipt. It stays refused, in other words once the token is gone. */
+  private boolean isForgotten(Login login, Attempt<?> earlier, Attempt<?> later) {
+    return earlier.outcome() == ALREADY_USED
+        && later.outcome() == UNKNOWN_TOKEN
+        && rivalsOf(login).stream()
+            .anyMatch(
+                rival ->
+                    !rival.copies.isEmpty() && later.endedMs() > rival.firstSentMs() + RECEIPT_MS);
+  }
+
   /** Any copy that was sent before the first answer may be the one that was decided. */
   private void checkDecision(Login login, Attempt<Redemption> first) {
     long byMs = first.endedMs();
@@ -82,7 +87,7 @@ record RedemptionCheck(
         senders.stream().mapToLong(copy -> judge.truth().bindingIndex(copy, byMs)).min().orElse(0);
     History.Mint mint = login.mint();
     long lifetimeMs = judge.world().settings().tokenLifetime().toMillis();
-    if (revocations.surelyKill(mint, index)) {
+    if (revocations.surelyKill(mint, index) || revocations.surelyLogOut(mint.signIn(), index)) {
       judge.denied(P6_THE_REVOKED_ARE_DENIED, first, login);
     }
     if (senders.stream().allMatch(copy -> judge.isPastCeiling(copy, byMs))) {
@@ -103,7 +108,8 @@ record RedemptionCheck(
           case ALREADY_USED ->
               rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);
           case STALE -> senders.stream().anyMatch(copy -> judge.mayBeStale(copy, byMs));
-          case REVOKED -> revocations.mayKill(mint, byMs);
+          case REVOKED ->
+              revocations.mayKill(mint, byMs) || revocations.logoutMs(mint.signIn()) <= byMs;
           case BARRED -> bars.mayBar(login, known, byMs);
           case LOCKED, DEVICE_LOCKED ->
               judge.mayBeLocked(

@@ -1,7 +1,9 @@
 package latchkey.simulation.check;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
@@ -10,6 +12,7 @@ import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Move;
+import latchkey.simulation.world.Shell;
 
 /**
  * What the saved marks kill, worked out from the history and without the product's own rules.
@@ -26,11 +29,16 @@ final class Revocations {
 
   private final List<SavedMark> marks = new ArrayList<>();
 
+  /** They kill sign-ins and unspent tokens, and no shell. */
+  private final Map<Subject, SavedMark> logouts = new HashMap<>();
+
   /** Each change must be saved or refused by now. */
   Revocations(History history) {
     for (Change change : history.changes) {
       for (Mark mark : change.marks) {
-        if (!mark.subject().principal().equals(Canaries.NOBODY) && change.saved() != null) {
+        if (change.isLogout() && change.saved() != null) {
+          logouts.put(mark.subject(), new SavedMark(mark, change.index(), change.firstSentMs()));
+        } else if (!mark.subject().principal().equals(Canaries.NOBODY) && change.saved() != null) {
           marks.add(new SavedMark(mark, change.index(), change.firstSentMs()));
         }
       }
@@ -47,9 +55,20 @@ final class Revocations {
     return any(saved -> saved.mark.subject().equals(subject));
   }
 
+  boolean surelyLogOut(SignIn signIn, long index) {
+    SavedMark logout = logouts.get(signIn.subject());
+    return logout != null && logout.index <= index;
+  }
+
+  /** When its logout was first sent, or NEVER. */
+  long logoutMs(SignIn signIn) {
+    SavedMark logout = logouts.get(signIn.subject());
+    return logout == null ? Shell.NEVER : logout.sentMs;
+  }
+
   /** By a mark up to this index. */
   boolean surelyKill(SignIn signIn, long index) {
-    return any(saved -> saved.index <= index && hits(saved, signIn));
+    return surelyLogOut(signIn, index) || any(saved -> saved.index <= index && hits(saved, signIn));
   }
 
   boolean surelyKill(History.Mint mint, long index) {
@@ -60,7 +79,7 @@ final class Revocations {
 
   /** By a mark that had been sent by then. */
   boolean mayKill(SignIn signIn, long byMs) {
-    return any(saved -> saved.sentMs <= byMs && hits(saved, signIn));
+    return logoutMs(signIn) <= byMs || any(saved -> saved.sentMs <= byMs && hits(saved, signIn));
   }
 
   boolean mayKill(History.Mint mint, long byMs) {

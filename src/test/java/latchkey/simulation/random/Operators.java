@@ -2,12 +2,15 @@ package latchkey.simulation.random;
 
 import static latchkey.simulation.world.Region.WEST;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.check.Canaries;
 import latchkey.simulation.check.Checker;
@@ -17,13 +20,17 @@ import latchkey.simulation.world.History;
 import latchkey.simulation.world.Population;
 import latchkey.wire.Level;
 
-/** Admins who revoke what is in use, lock and unlock, and send floods and bulk changes. */
+/**
+ * Admins who revoke what is in use, lock and unlock, and send floods and bulk changes; and jobs
+ * that log out.
+ */
 final class Operators {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Stage stage;
   private final Scheduler chance;
   private final Checker checker;
+  private final Set<SignIn> loggedOut = new HashSet<>();
 
   Operators(Stage stage, Checker checker) {
     this.stage = stage;
@@ -35,6 +42,9 @@ final class Operators {
     stage.repeat(chance.between(1500, 5000), () -> mark(() -> {}));
     if (!stage.isUpgraded()) {
       stage.later(chance.between(3000, 45_000), this::upgrade);
+    }
+    if (chance.oneIn(2)) {
+      stage.repeat(chance.between(1500, 5000), this::logOut);
     }
     if (chance.oneIn(8)) {
       stage.repeat(20_000, this::flood);
@@ -67,6 +77,16 @@ final class Operators {
                 () -> send(Canaries.marks(stage.history, unlock), () -> {}));
           }
         });
+  }
+
+  /** A run of a job ends, with or without its shells. */
+  private void logOut() {
+    if (stage.isUpgraded() && !stage.opened.isEmpty()) {
+      SignIn run = stage.recent(stage.opened, 12).mint().signIn();
+      if (run.keySerial() != 0 && loggedOut.add(run)) {
+        send(stage.history.marks(List.of(Mark.logOut(run))).by(run), () -> {});
+      }
+    }
   }
 
   private Subject subjectBehind(History.Mint mint) {

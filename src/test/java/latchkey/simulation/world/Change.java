@@ -10,6 +10,7 @@ import latchkey.directory.Saved;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.model.SignIn;
 import latchkey.server.Arrival;
 import latchkey.server.Broker;
 
@@ -20,6 +21,7 @@ public final class Change {
   public final List<Attempt<Saved>> attempts = new ArrayList<>();
 
   private final String requestId;
+  private String credential = ADMIN_CREDENTIAL;
   private List<List<String>> records = List.of();
 
   Change(long number, List<Mark> marks, List<Edit> edits) {
@@ -32,6 +34,16 @@ public final class Change {
   public Change withRecords(int count) {
     records = Collections.nCopies(count, List.of("action", "change"));
     return this;
+  }
+
+  /** Its marks are sent with this sign-in, and not with the admin's. */
+  public Change by(SignIn signIn) {
+    credential = signIn.credential(Population.KEYRING);
+    return this;
+  }
+
+  public boolean isLogout() {
+    return !marks.isEmpty() && marks.getFirst().kind() == Mark.Kind.LOGOUT;
   }
 
   public Attempt<Saved> sendTo(Server server) {
@@ -62,6 +74,7 @@ public final class Change {
   public boolean isRefused() {
     List<Outcome> outcomes = attempts.stream().map(Attempt::outcome).toList();
     return (edits.isEmpty() && outcomes.contains(Outcome.CONFLICT))
+        || (isLogout() && (outcomes.contains(Outcome.REVOKED) || outcomes.contains(Outcome.LOCKED)))
         || List.of(Outcome.CONFLICT, Outcome.NO_MAJORITY).containsAll(outcomes);
   }
 
@@ -84,7 +97,7 @@ public final class Change {
               "desk");
     }
     List<String> reasons = Collections.nCopies(marks.size(), "");
-    return broker.changes().mark(ADMIN_CREDENTIAL, requestId, marks, reasons, "desk", arrival);
+    return broker.changes().mark(credential, requestId, marks, reasons, "desk", arrival);
   }
 
   @Override

@@ -7,7 +7,6 @@ import latchkey.model.DeviceTimes;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
-import latchkey.wire.Level;
 
 /**
  * One user on one device, with what is really open there beside what the lines say. It gives every
@@ -50,6 +49,7 @@ record SmallWorld(
   }
 
   private static final long LIFETIME_MS = 60_000;
+  private static final Doubts DOUBTS = new Doubts(true, false);
   private static final long RESENT_EXEC = 99;
 
   static SmallWorld of(Rules rules) {
@@ -118,7 +118,7 @@ record SmallWorld(
         next.add(exec(at));
       }
       if (connected && mayBeRare() && isCounting() && permits(login)) {
-        next.add(on(login.name(), line -> line.exec(RESENT_EXEC, nowMs())).inDoubt());
+        next.add(on(login.name(), line -> line.exec(RESENT_EXEC, nowMs(), DOUBTS)).inDoubt());
       }
       if (!login.marked()) {
         next.add(mark(at));
@@ -138,7 +138,7 @@ record SmallWorld(
       next.add(on(0, line -> line.coarsened(nowMs() + 1)).inDoubt());
     }
     if (mayBeRare() && idle && line(0).hasShells()) {
-      next.add(on(0, line -> line.closed(nowMs())).inDoubt());
+      next.add(on(0, line -> line.closed(nowMs())));
     }
     return next;
   }
@@ -171,7 +171,7 @@ record SmallWorld(
     }
     SmallWorld after = having(asked, Lists.plus(shells, new Opened(at, 0)));
     return isCounting()
-        ? after.on(login.name(), line -> line.exec(50 + shells.size(), nowMs()))
+        ? after.on(login.name(), line -> line.exec(50 + shells.size(), nowMs(), DOUBTS))
         : after;
   }
 
@@ -211,8 +211,8 @@ record SmallWorld(
             logins.get(shells.get(shell).login()).name(),
             line ->
                 isStart
-                    ? line.start(rules.kind(), record, Level.NEWEST)
-                    : line.stop(rules.kind(), record, Guess.ENDS_RIGHTS));
+                    ? line.start(rules.kind(), record, DOUBTS)
+                    : line.stop(rules.kind(), record, DOUBTS));
   }
 
   private boolean has(Report record) {
