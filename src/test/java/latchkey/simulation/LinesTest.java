@@ -347,6 +347,26 @@ class LinesTest {
   }
 
   @InWorlds
+  void aLateRestartEndsNoNewerShellWhoseStartCameBeforeAnOlderOnes(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var before = west.connect(alice, ROUTER, "tty-a");
+    assertThat(before.redeem()).isEqualTo(ACCEPTED);
+    before.open();
+    world.runFor(ofSeconds(2));
+    Box box = before.login().box();
+    Box.Restart restart = box.restart(world);
+    var after = west.open(west.connect(alice, ROUTER, "tty-a"));
+
+    assertThat(before.start()).isEqualTo(DONE);
+    assertThat(box.announce(restart, west.server()).await()).isEqualTo(DONE);
+
+    world.runFor(ofSeconds(5));
+    assertThat(after.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void everySpellingOfANumberedNameIsTheSameLine(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

@@ -225,6 +225,26 @@ class RestoresTest {
   }
 
   @InWorlds
+  void norIsOneThatIsRevokedOnlyAfterTheRestore(long seed) {
+    var world = World.threeRegions(seed);
+    backUp(world, WEST);
+
+    assertShellRevokedAfterALossStaysDead(
+        world,
+        () -> {
+          restore(world, WEST);
+          world.nodes(WEST).forEach(Node::start);
+          world.runFor(ofSeconds(10));
+        });
+  }
+
+  @InWorlds
+  void norOneThatIsRevokedOnlyAfterAStartFromEmptyDisks(long seed) {
+    var world = World.threeRegions(seed);
+    assertShellRevokedAfterALossStaysDead(world, () -> rebuildFromNothing(world, WEST));
+  }
+
+  @InWorlds
   void norIsOneWhoseMarkArrivedBeforeTheShardLearntOfTheRestore(long seed) {
     var world = World.threeRegions(seed);
     backUp(world, WEST);
@@ -257,8 +277,19 @@ class RestoresTest {
     world.runFor(ofSeconds(1));
     loss.run();
 
-    // A client that takes the name from its mint gets a new line, and any other is refused.
-    assertThat(west.connect(west.signIn(BACKUP), SWITCH).redeem()).isIn(ACCEPTED, BARRED);
+    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+  }
+
+  private static void assertShellRevokedAfterALossStaysDead(World world, Runnable loss) {
+    var west = world.region(WEST);
+    var forgotten = west.logIn(BACKUP, SWITCH);
+    world.runFor(ofSeconds(1));
+    loss.run();
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
     assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
   }
 

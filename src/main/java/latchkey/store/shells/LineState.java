@@ -1,5 +1,6 @@
 package latchkey.store.shells;
 
+import java.util.function.Predicate;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.RadiusSession;
@@ -114,9 +115,10 @@ public record LineState(
   }
 
   /** The device restarted at this time of its own. A late copy therefore ends nothing newer. */
-  public LineState restarted(long deviceTimeS, long nowMs) {
-    return counted(
-        count.ending(it -> it.startedAtS() != 0 && it.startedAtS() < deviceTimeS, nowMs), nowMs);
+  public LineState restarted(long deviceTimeS, long nowMs, Doubts doubts) {
+    Predicate<Shell> older = it -> it.startedAtS() != 0 && it.startedAtS() < deviceTimeS;
+    ShellCount sorted = doubts.cautious() ? count.unswapping(older, expiresAtMs, nowMs) : count;
+    return counted(sorted.ending(older, nowMs), nowMs);
   }
 
   /** No shell is left. */

@@ -2,6 +2,7 @@ package latchkey.store.shells;
 
 import static latchkey.store.shells.Lists.NOWHERE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -170,6 +171,21 @@ public record ShellCount(
   /** The chosen shells are known to have ended. */
   ShellCount ending(Predicate<Shell> ended, long nowMs) {
     return having(shells.stream().map(it -> ended.test(it) ? it.gone(nowMs) : it).toList());
+  }
+
+  /**
+   * Where a shell that is gone holds a newer start, and one that counts an older, they change them.
+   */
+  ShellCount unswapping(Predicate<Shell> older, long newestExpiryMs, long nowMs) {
+    int gone = find(it -> it.state() == Shell.State.GONE_AND_STARTED && !older.test(it));
+    int open = find(older.and(Shell::counts));
+    if (gone == NOWHERE || open == NOWHERE) {
+      return this;
+    }
+    var changed = new ArrayList<>(shells);
+    changed.set(gone, shells.get(gone).withStartOf(shells.get(open), 0).gone(nowMs));
+    changed.set(open, shells.get(open).withStartOf(shells.get(gone), newestExpiryMs));
+    return having(List.copyOf(changed)).unswapping(older, newestExpiryMs, nowMs);
   }
 
   ShellCount endingAll(long nowMs) {

@@ -210,7 +210,8 @@ public final class Shells {
           table.put(
               device,
               tracked.line(),
-              state.restarted(restart.times().madeS(), restart.arrivedAtMs()));
+              state.restarted(
+                  restart.times().madeS(), restart.arrivedAtMs(), doubtsOn(tracked.line())));
         }
       }
     }
