@@ -2,7 +2,7 @@
 """Shows that the simulation's checks can fail.
 
 Plants each bug, one at a time, in scratch copies of the sources that it touches, and runs seeds
-until an invariant breaks.
+until an invariant breaks. For a bug that random traffic does not show, it runs scenarios instead.
 Usage: scripts/plant_bugs.py [--seeds N] [--threads N] [--classpath PATH] [--sample | BUG...]
 """
 
@@ -43,8 +43,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-server-signs-in-alone-in-a-cut": [
         (
             "server/SignIns",
-            "() -> tryCode(name, password, code, requestId)",
-            "() -> tryCode(name, password, code, requestId).exceptionallyCompose(failure ->"
+            "() -> tryCode(name, password, code, requestId, source)",
+            "() -> tryCode(name, password, code, requestId, source).exceptionallyCompose(failure ->"
             " Refused.reasonOf(failure) != Refusal.NO_MAJORITY ? failedFuture(failure)"
             " : CompletableFuture.completedFuture(new SignIn(name, core.around.random().nextLong(),"
             " 0, core.view().index(), core.lease.timeMs() + 10_000)))",
@@ -100,37 +100,52 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-late-stop-closes-the-ports-next-shell": [
         (
             "store/shells/LineState",
-            "return mayGuess && after.count.isAllProbablyStopped()",
-            "return kind == LineKind.OWN_PORT || mayGuess && after.count.isAllProbablyStopped()",
+            "return mayEmpty && after.count.isAllProbablyStopped()",
+            "return kind == LineKind.OWN_PORT || mayEmpty && after.count.isAllProbablyStopped()",
         )
     ],
     "own-port-stops-are-ignored": [
         (
             "store/shells/Shells",
-            "if (isNews(line, stop))",
-            "if (line.kind() != LineKind.OWN_PORT && isNews(line, stop))",
+            "case STOP -> countStop(device, record);",
+            "case STOP -> { if (record.line().kind() != LineKind.OWN_PORT)"
+            " countStop(device, record); }",
         )
     ],
     "a-stop-ends-the-oldest-login": [
         (
             "store/shells/ShellCount",
-            "int matched = match(stop);",
+            "int matched = match(stop, doubts);",
             "int matched = find(Shell::counts);",
         )
     ],
     "a-stop-ends-a-shared-line": [
         (
             "store/shells/LineState",
-            "return mayGuess && after.count.isAllProbablyStopped()",
-            "return kind == LineKind.SHARED || mayGuess && after.count.isAllProbablyStopped()",
+            "return mayEmpty && after.count.isAllProbablyStopped()",
+            "return kind == LineKind.SHARED || mayEmpty && after.count.isAllProbablyStopped()",
         )
     ],
     "a-guess-empties-a-shared-line": [
         (
             "store/shells/LineState",
-            "boolean mayGuess =",
-            "boolean mayGuess = kind == LineKind.SHARED ||",
+            "boolean mayEmpty =",
+            "boolean mayEmpty = kind == LineKind.SHARED ||",
         )
+    ],
+    "a-guess-empties-a-port": [("store/shells/LineState", "!doubts.cautious() &&", "")],
+    "a-jobs-logout-bars": [
+        (
+            "store/shells/LineLogins",
+            "marks.hit(token)",
+            "marks.hit(token) || marks.logOut(token.signIn())",
+        )
+    ],
+    "a-jobs-logout-expires-nothing": [
+        ("store/shells/MarksSince", "return marks.hasLoggedOut(signIn);", "return false;")
+    ],
+    "a-jobs-logout-expires-other-runs": [
+        ("store/shells/LineLogins", "untilMs = Math.max(untilMs, login.expiresAtMs());", "")
     ],
     "elapsed-time-is-ignored": [
         ("store/shells/ShellCount", "stop.elapsedMs() == Report.UNTIMED", "true")
@@ -146,7 +161,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         )
     ],
     "an-exec-counts-no-shell": [
-        ("store/shells/Shells", "change(line, state -> state.exec(permit, nowMs));", "")
+        ("store/shells/Shells", "state.exec(permit, nowMs, doubtsOn(device, line))", "state")
     ],
     "an-expired-login-is-forgotten": [
         (
@@ -215,6 +230,16 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "deny-everything": [("model/Rights", "explain(command).permit()", "false")],
 }
 
+# These need a record, a delay or a fault that the random runs seldom or never have.
+SCENARIOS = {
+    "a-guess-empties-a-shared-line": "RevokedShellsTest",
+    "a-guess-empties-a-port": "LinesTest",
+    "elapsed-time-is-ignored": "LinesTest",
+    "marks-missed-in-a-cut-hit-nothing": "RevokedShellsTest",
+    "any-login-replaces-a-ports-last": "LinesTest",
+    "an-unwell-leader-stays": "BadMemberTest",
+}
+
 SAMPLE = [
     "a-stop-never-lifts-a-bar",
     "a-late-stop-closes-the-ports-next-shell",
@@ -252,11 +277,15 @@ def compile_into(scratch: Path, sources: dict[str, str], classpath: str) -> None
     subprocess.run([*javac, *scratch.glob("*.java")], check=True)
 
 
-def first_failure(classpath: str, seeds: int, threads: int) -> str | None:
+def first_failure(bug: str, classpath: str, seeds: int, threads: int) -> str | None:
     main = ["latchkey.simulation.random.Seeds", "1", str(seeds), str(threads)]
+    if bug in SCENARIOS:
+        main = ["latchkey.simulation.Scenarios", SCENARIOS[bug]]
     java = [str(JDK / "java"), "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath]
     with subprocess.Popen([*java, *main], stdout=subprocess.PIPE, text=True) as run:
-        failure = next((line for line in run.stdout or () if line.startswith("seed ")), None)
+        failure = next(
+            (line for line in run.stdout or () if line.startswith(("seed ", "scenario "))), None
+        )
         run.terminate()
     return failure
 
@@ -280,7 +309,7 @@ def main() -> None:
     for bug in SAMPLE if options.sample else sources:
         with tempfile.TemporaryDirectory() as scratch:
             compile_into(Path(scratch), sources[bug], classpath)
-            failure = first_failure(f"{scratch}:{classpath}", options.seeds, options.threads)
+            failure = first_failure(bug, f"{scratch}:{classpath}", options.seeds, options.threads)
         missed |= failure is None
         verdict = "MISSED" if failure is None else ": ".join(failure.strip().split(": ")[:2])
         print(f"{bug:42}{verdict}", flush=True)

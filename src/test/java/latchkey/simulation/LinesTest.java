@@ -410,6 +410,23 @@ class LinesTest {
   }
 
   @InWorlds
+  void norDoesOneWithNoStartRecordWhoseElapsedTimeShowsWhoseItIs(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var lasting = west.connect(alice, SWITCH);
+    assertThat(lasting.redeem()).isEqualTo(ACCEPTED);
+    world.runFor(ofSeconds(30));
+    var brief = west.connect(alice, SWITCH);
+    assertThat(List.of(brief.redeem(), brief.stop())).containsExactly(ACCEPTED, DONE);
+
+    world.runFor(ofSeconds(28));
+    assertThat(lasting.run("show version")).isEqualTo(PERMITTED);
+    world.runFor(ofMillis(2100));
+    assertThat(lasting.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
   void theStopOfAShellThatOutlivedItsLoginEndsNoOther(long seed) {
     var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
     var west = world.region(WEST);

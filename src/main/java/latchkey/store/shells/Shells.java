@@ -125,7 +125,7 @@ public final class Shells {
     Verdict verdict = verdict(line, nowMs);
     if (verdict.refusal() == null) {
       DeviceLines device = table.device(line.device());
- change(device, line, state -> state.exec(permit, nowMs, doubtsOn(device, line)));
+      change(device, line, state -> state.exec(permit, nowMs, doubtsOn(device, line)));
     }
     return verdict;
   }
@@ -197,7 +197,8 @@ public final class Shells {
   private void countStop(DeviceLines device, HeldRecord record) {
     Line line = table.namesakes.counting(device, record.line(), record.report().task());
     if (isNews(device, line, record)) {
-      change(device, line, state -> state.stop(line.kind(), record.report(), doubtsOn(device, line)));
+      change(
+          device, line, state -> state.stop(line.kind(), record.report(), doubtsOn(device, line)));
     }
   }
 
@@ -211,7 +212,9 @@ public final class Shells {
               device,
               tracked.line(),
               state.restarted(
-                  restart.times().madeS(), restart.arrivedAtMs(), doubtsOn(tracked.line())));
+                  restart.times().madeS(),
+                  restart.arrivedAtMs(),
+                  doubtsOn(device, tracked.line())));
         }
       }
     }
