@@ -17,6 +17,12 @@ the other two witnesses' members. It fetches from any that is ahead. Those answe
 
 The lease limit lifts when the source goes silent, since the region is then simply cut again.
 
+"A majority already reveals every saved mark" was true, and not enough. In seed 600240249 the directory's leader committed a change, told its own region,
+and died. The other two members held the entry but did not know it to be committed until they had elected a leader, 1.5 s or more later. Meanwhile that region's
+servers asked another region's shard to catch up with an index that it could get nowhere, and a good command was denied. So the other witnesses are now asked
+whenever any member has not answered the last round. Asking always would have been simpler, but would let a far witness start each download that the local member
+is about to offer.
+
 ## Fresh tokens refused for good
 
 After a heal past the ceiling, 84 fresh tokens were refused for good. A server elsewhere had minted them as soon as it could reach the

@@ -19,6 +19,7 @@ import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
 import latchkey.runtime.Loop;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the witness's leader follows the directory, and until when that lets servers serve (P6).
@@ -30,9 +31,11 @@ import latchkey.wire.Feature;
  * <p>Servers send their changes through any member that they can reach. So a witness that reaches
  * only one has it ask another, and its region is cut only where it can save nothing either (P8).
  *
- * <p>A committed mark is a fact, whoever tells it. So while rounds find no majority, they also take
- * marks from the other regions' witnesses, and from directory members below their floors. Those may
- * lack saved marks, so their answers confirm nothing.
+ * <p>A committed mark is a fact, whoever tells it. So while any directory member is silent, rounds
+ * also take marks from the other regions' witnesses, and from directory members below their floors.
+ * Those may lack saved marks, so their answers confirm nothing. But a leader that dies may have
+ * told its own region of a change that no other member yet knows to be committed, and that region's
+ * servers then ask this one's shards to catch up with it (P12).
  */
 final class Rounds {
   private static final String CUT =
@@ -79,6 +82,7 @@ final class Rounds {
   private long finished;
   private int misses;
   private boolean watching;
+  private @Nullable Round last;
 
   /** Whether a majority answered the last round by themselves. */
   private boolean direct = true;
@@ -150,7 +154,9 @@ final class Rounds {
 
   private void tick() {
     if (replica.isLeader()) {
-      new Round().send();
+      boolean anySilent = last != null && last.directAnswers < directory.members().size();
+      last = new Round();
+      last.send(anySilent || misses > 0);
       watch();
     } else if (periods++ % PERIODS_BETWEEN_GREETINGS == 0) {
       directory.members().forEach(directory::describe);
@@ -216,7 +222,7 @@ final class Rounds {
 
     boolean contradicted;
 
-    void send() {
+    void send(boolean toEverySource) {
       for (String member : directory.members()) {
         directory.applied(member, 0, 0).thenAccept(applied -> answeredDirectly(member, applied));
         if (!direct && Feature.ROUNDS_THROUGH_A_MEMBER.isOnAt(mirror.level())) {
@@ -226,7 +232,7 @@ final class Rounds {
         }
       }
       // At the first level, a source may run a release that gives its marks to no other region.
-      if (misses > 0 && Feature.MARKS_FROM_ANY_SOURCE.isOnAt(mirror.level())) {
+      if (toEverySource && Feature.MARKS_FROM_ANY_SOURCE.isOnAt(mirror.level())) {
         for (String source : sources.keySet()) {
           directory.describe(source).thenAccept(status -> told(source, status.markIndex()));
         }

@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import latchkey.model.Mark;
+import latchkey.model.Subject;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -150,6 +153,21 @@ class BadMemberTest {
 
       assertThat(world.region(WEST).revoke(BOB)).isEqualTo(SAVED);
     }
+  }
+
+  @InWorlds
+  void aChangeThatADyingLeaderToldOnlyItsOwnRegionSoonReachesTheOthers(long seed) {
+    var world = World.threeRegions(seed);
+    Member leader = world.leaderOf(world.directory());
+    Server near = world.servers(leader.region()).getFirst();
+    long index = leader.status().markIndex() + 1;
+
+    world.history().marks(List.of(Mark.revoke(Subject.principal(BOB)))).sendTo(near);
+    world.runUntil(() -> near.view().index() == index);
+    leader.kill();
+    world.runFor(ofSeconds(1));
+
+    assertThat(world.servers()).allMatch(server -> server.view().index() == index);
   }
 
   @InWorlds
