@@ -24,6 +24,7 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Standing;
 import latchkey.simulation.machine.Machine;
@@ -249,25 +250,57 @@ class RestoresTest {
     var world = World.threeRegions(seed);
     backUp(world, WEST);
 
-    assertForgottenShellStaysDead(
-        world,
-        () -> {
-          restore(world, WEST);
-          // West gets the mark from the other witnesses, while no directory member hears it.
-          List<Machine> shards = membersOf(world, WEST).stream().map(Node::machine).toList();
-          WEST.others()
-              .forEach(
-                  other ->
-                      directoryMemberOf(world, other)
-                          .machine()
-                          .isolate(shards::contains, true, true));
-          world.nodes(WEST).forEach(Node::start);
-          world.runFor(ofSeconds(15));
-          assertThat(world.region(WEST).server().view().index())
-              .isEqualTo(world.region(EAST).server().view().index());
-          world.directory().forEach(member -> member.machine().rejoin());
-          world.runFor(ofSeconds(10));
-        });
+    assertForgottenShellStaysDead(world, () -> restoreWestAndDelayTheNews(world));
+  }
+
+  @InWorlds
+  void norIsSuchAShellOnALineThatTheBackupHas(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var earlier = west.logIn(BACKUP, SWITCH);
+    backUp(world, WEST);
+    earlier.stop();
+    var forgotten = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(forgotten)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+
+    restoreWestAndDelayTheNews(world);
+
+    assertThat(forgotten.run("show version")).isIn(REVOKED, BARRED);
+  }
+
+  @InWorlds
+  void norIsOneWhoseDeviceMovedAwayBeforeTheShardLearntOfTheRestore(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    backUp(world, WEST);
+    var forgotten = world.region(WEST).logIn(BACKUP, SWITCH);
+    world.runFor(ofSeconds(1));
+    cutPower(world, WEST);
+    world.runFor(ofSeconds(5));
+    var moved = Population.device(SWITCH.name(), SWITCH.prefix(), EAST, SWITCH.platform());
+    assertThat(east.apply(new Edit.PutDevice(moved))).isEqualTo(SAVED);
+
+    restoreWestAndDelayTheNews(world);
+
+    assertThat(east.logIn(BACKUP, moved).run("show version")).isEqualTo(PERMITTED);
+    assertThat(east.run(forgotten, "show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+  }
+
+  private static void restoreWestAndDelayTheNews(World world) {
+    restore(world, WEST);
+    // West gets the mark from the other witnesses, while no directory member hears it.
+    List<Machine> shards = membersOf(world, WEST).stream().map(Node::machine).toList();
+    WEST.others()
+        .forEach(
+            other ->
+                directoryMemberOf(world, other).machine().isolate(shards::contains, true, true));
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+    assertThat(world.region(WEST).server().view().index())
+        .isEqualTo(world.region(EAST).server().view().index());
+    world.directory().forEach(member -> member.machine().rejoin());
+    world.runFor(ofSeconds(10));
   }
 
   private static void assertForgottenShellStaysDead(World world, Runnable loss) {

@@ -1,0 +1,114 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.DONE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** Edits of the inventory that meet a late server, a late hand-over or a long cut. */
+class MovesTest {
+  private static final String COMMAND = "show version";
+  private static final Prefix FIRST = Prefix.parse("192.0.2.1");
+  private static final Prefix SECOND = Prefix.parse("192.0.2.2");
+
+  @InWorlds
+  void aServerThatSleptThroughASwapAsksAboutTheRightBox(long seed) {
+    var world = World.threeRegions(seed);
+    Client awake = world.server(WEST, 0);
+    Server asleep = world.server(WEST, 1).server();
+    put(awake, record("a", FIRST, WEST), record("b", SECOND, WEST));
+    world.runFor(ofSeconds(2));
+    asleep.process().pause();
+    Device a = record("a", SECOND, WEST);
+    Device b = record("b", FIRST, WEST);
+    put(awake, a, b);
+    Shell good = awake.logIn(BACKUP, a);
+    Shell stolen = awake.logIn(BACKUP, b);
+    assertThat(awake.revoke(stolen)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(5));
+
+    var forGood = good.runAt(asleep, COMMAND);
+    var forStolen = stolen.runAt(asleep, COMMAND);
+    asleep.process().resume();
+
+    assertThat(forStolen.await()).isIn(REVOKED, BARRED);
+    assertThat(forGood.await()).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aStopThatComesBeforeTheHandOverGivesThePlainNameBackAfterIt(long seed) {
+    var world = World.threeRegions(seed);
+    Client east = world.region(EAST);
+    Shell before = world.region(WEST).logIn(BACKUP, SWITCH);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    Device moved = record(SWITCH.name(), SWITCH.prefix(), EAST);
+    put(east, moved);
+
+    assertThat(before.stopAt(east.server()).await()).isEqualTo(DONE);
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(east.logIn(BACKUP, moved).name()).isEqualTo(BACKUP);
+  }
+
+  @InWorlds
+  void aDeviceThatIsRenamedManyTimesInACutInheritsOnceItHeals(long seed) {
+    var world = World.threeRegions(seed);
+    Client east = world.region(EAST);
+    Shell before = world.region(WEST).logIn(BACKUP, SWITCH);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    Device now = SWITCH;
+    for (int turn = 0; turn < 12; turn++) {
+      var removal = new Edit.RemoveDevice(now.name());
+      now = record("renamed-" + turn, SWITCH.prefix(), turn % 2 == 0 ? WEST : EAST);
+      assertThat(east.apply(removal, new Edit.PutDevice(now))).isEqualTo(SAVED);
+    }
+    world.heal();
+    world.runFor(ofSeconds(15));
+
+    assertThat(east.logIn(BACKUP, now).name()).isEqualTo(BACKUP + "+1");
+    assertThat(east.run(before, COMMAND)).isIn(REVOKED, BARRED);
+  }
+
+  @InWorlds
+  void aWrongAddressThatIsPutRightEndsNoShell(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell good = west.logIn(BACKUP, SWITCH);
+
+    put(west, record(SWITCH.name(), FIRST, WEST));
+    put(west, SWITCH);
+
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  private static Device record(String name, Prefix address, Region region) {
+    return Population.device(name, address, region, Platform.NXOS);
+  }
+
+  private static void put(Client admin, Device... records) {
+    Edit[] edits = Stream.of(records).map(Edit.PutDevice::new).toArray(Edit[]::new);
+    assertThat(admin.apply(edits)).isEqualTo(SAVED);
+  }
+}
