@@ -30,9 +30,11 @@ public final class Mints {
 
   private final Core core;
   private final Throttle throttle;
+  private final Naming naming;
 
   Mints(Core core) {
     this.core = core;
+    naming = new Naming(core);
     throttle = core.pressure.regionalThrottle(MintGate.LIMITS);
   }
 
@@ -69,25 +71,31 @@ public final class Mints {
   }
 
   private CompletableFuture<MintedToken> mint(SignIn signIn, String deviceName, long latestMs) {
-
     core.requireRoom();
     return core.lease
         .require(Core.HOLD_MS)
         .thenCompose(_ -> core.reach(signIn.epoch()))
         .thenCompose(
-            _ -> {
-              View view = core.view();
-              Refusal refusal = view.marks().againstUse(signIn, core.lease.timeMs());
-              Device device = view.estate().devices().get(deviceName);
-              if (refusal != null || device == null) {
-                throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);
-              }
-              var attempts = new Attempts(signIn, device);
-              long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());
-              return core.homeOf(device)
-                  .decide(view.index(), attempts::next, Issued.class, leftMs)
-                  .thenApply(attempts::last);
-            });
+            _ ->
+                naming.retrying(
+                    estate -> estate.devices().get(deviceName),
+                    Math.min(latestMs, core.loop.monotonicMs() + TIMEOUT_MS),
+                    () -> atItsHome(signIn, deviceName, latestMs)));
+  }
+
+  private CompletableFuture<MintedToken> atItsHome(
+      SignIn signIn, String deviceName, long latestMs) {
+    View view = core.view();
+    Refusal refusal = view.marks().againstUse(signIn, core.lease.timeMs());
+    Device device = view.estate().devices().get(deviceName);
+    if (refusal != null || device == null) {
+      throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);
+    }
+    var attempts = new Attempts(signIn, device);
+    long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());
+    return core.homeOf(device)
+        .decide(view.index(), attempts::next, Issued.class, leftMs)
+        .thenApply(attempts::last);
   }
 
   /** Each attempt has a token of its own, and only the one that was answered is revealed. */

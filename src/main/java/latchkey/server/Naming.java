@@ -22,6 +22,11 @@ final class Naming {
   /** All that decides where the lines of an address are kept, and how they are named. */
   private record Owner(Place place, int generation) {}
 
+  /** Finds the record that a request is about. */
+  interface Finder {
+    @Nullable Device in(Estate estate);
+  }
+
   private final Core core;
 
   Naming(Core core) {
@@ -34,7 +39,13 @@ final class Naming {
    */
   <T> CompletableFuture<T> ask(
       Asker asker, long withinMs, Function<Asker, CompletableFuture<T>> request) {
-    return askUntil(asker, core.loop.monotonicMs() + withinMs, request);
+    return retrying(
+        estate -> estate.deviceAt(asker.address()),
+        core.loop.monotonicMs() + withinMs,
+        () -> {
+          Device record = core.view().estate().deviceAt(asker.address());
+          return request.apply(record == null ? asker : asker.under(record));
+        });
   }
 
   /**
@@ -42,27 +53,26 @@ final class Naming {
    * It is refused here if the record changes before the answer comes.
    */
   <T> CompletableFuture<T> whileUnchanged(Asker asker, Supplier<CompletableFuture<T>> request) {
-    Estate estate = core.view().estate();
-    Owner owner = ownerOf(estate.deviceAt(asker.address()), estate);
+    Finder finder = estate -> estate.deviceAt(asker.address());
+    Owner owner = ownerBy(finder);
     boolean isNamedSo = owner == null || owner.place().equals(Place.of(asker.device()));
     return request
         .get()
         .thenApply(
             answer -> {
-              if (!isNamedSo || hasChanged(asker, owner)) {
+              if (!isNamedSo || hasChanged(finder, owner)) {
                 throw new Refused(Refusal.NO_STORE);
               }
               return answer;
             });
   }
 
-  private <T> CompletableFuture<T> askUntil(
-      Asker asker, long untilMs, Function<Asker, CompletableFuture<T>> request) {
-    Estate estate = core.view().estate();
-    Device record = estate.deviceAt(asker.address());
-    Owner owner = ownerOf(record, estate);
-    return request
-        .apply(record == null ? asker : asker.under(record))
+  /** The same as {@link #ask}, for an attempt that finds its record by itself. */
+  <T> CompletableFuture<T> retrying(
+      Finder finder, long untilMs, Supplier<CompletableFuture<T>> attempt) {
+    Owner owner = ownerBy(finder);
+    return attempt
+        .get()
         .exceptionallyCompose(
             failure -> {
               Refused refused = Refused.in(failure);
@@ -71,15 +81,16 @@ final class Naming {
               }
               long waitMs = owner == null ? 0 : untilMs - core.loop.monotonicMs();
               return core.loop
-                  .call(() -> core.progress.await(() -> hasChanged(asker, owner), waitMs))
-                  .thenCompose(
+                  .call(() -> core.progress.await(() -> hasChanged(finder, owner), waitMs))
+                  .thenComposeAsync(
                       changed -> {
                         long leftMs = untilMs - core.loop.monotonicMs();
-                        return changed && leftMs > 0 && hasARecord(asker)
+                        return changed && leftMs > 0
                             ? core.failingAfter(
-                                leftMs, Refusal.NO_STORE, askUntil(asker, untilMs, request))
+                                leftMs, Refusal.NO_STORE, retrying(finder, untilMs, attempt))
                             : failedFuture(failure);
-                      });
+                      },
+                      core.loop);
             });
   }
 
@@ -87,12 +98,13 @@ final class Naming {
     return core.view().estate().deviceAt(asker.address()) != null;
   }
 
-  private boolean hasChanged(Asker asker, @Nullable Owner owner) {
-    Estate estate = core.view().estate();
-    return !Objects.equals(owner, ownerOf(estate.deviceAt(asker.address()), estate));
+  private boolean hasChanged(Finder finder, @Nullable Owner owner) {
+    return !Objects.equals(owner, ownerBy(finder));
   }
 
-  private static @Nullable Owner ownerOf(@Nullable Device record, Estate estate) {
+  private @Nullable Owner ownerBy(Finder finder) {
+    Estate estate = core.view().estate();
+    Device record = finder.in(estate);
     if (record == null) {
       return null;
     }

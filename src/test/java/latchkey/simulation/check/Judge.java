@@ -62,7 +62,7 @@ record Judge(World world, Truth truth, Revocations revocations, Moves moves, Tal
   /** One of the boxes that have had the mint's record. */
   Box boxOf(History.Mint mint) {
     return world.history().boxes.stream()
-        .filter(box -> box.names().contains(mint.device().name()))
+        .filter(box -> box.hasHad(mint.device()))
         .findFirst()
         .orElseThrow();
   }

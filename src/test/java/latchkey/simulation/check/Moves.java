@@ -17,9 +17,13 @@ final class Moves {
     saved = history.moves.stream().filter(move -> move.change.saved() != null).toList();
   }
 
-  /** Whether the two have had a record in common. */
+  /**
+   * Whether the two have had a record in common, or swaps have carried shells from one to the
+   * other.
+   */
   static boolean areKin(Box one, Box other) {
-    return !Collections.disjoint(one.names(), other.names());
+    return !Collections.disjoint(one.sources(), other.names())
+        || !Collections.disjoint(one.names(), other.sources());
   }
 
   /** The moves of the box and its kin that had been sent by then. */

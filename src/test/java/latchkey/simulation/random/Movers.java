@@ -98,6 +98,7 @@ final class Movers {
     Device old = box.record();
     Device others = other.record();
     if (other != box && !moving.contains(other) && others.prefix().length() == Prefix.MAX_LENGTH) {
+      box.maySwapWith(other);
       move(
           Kind.SWAP_ADDRESSES,
           List.of(),

@@ -19,6 +19,8 @@ public final class Box {
 
   private final String firstName;
   private final Set<String> names = new HashSet<>();
+  private final Set<Device> records = new HashSet<>();
+  private final Set<String> sources = new HashSet<>();
   private Device record;
   private InetAddress address;
   private Habits habits = Habits.THOROUGH;
@@ -44,7 +46,26 @@ public final class Box {
   /** Notes a record that a change would give it, whether or not anyone learns the outcome. */
   public void mayBecome(Device other) {
     names.add(other.name());
+    records.add(other);
+    sources.add(other.name());
     hasOwnPorts &= other.platform().lineKind() == LineKind.OWN_PORT;
+  }
+
+  /**
+   * Nobody can tell whether the two moved with their records, so each may have the other's shells.
+   */
+  public void maySwapWith(Box other) {
+    sources.addAll(other.sources);
+    other.sources.addAll(sources);
+  }
+
+  /** The names of the records whose shells may be remembered under one of its own. */
+  public Set<String> sources() {
+    return sources;
+  }
+
+  public boolean hasHad(Device some) {
+    return records.contains(some);
   }
 
   /** Of every record that it has had. */
