@@ -38,3 +38,5 @@ a line twice, so origins are a tree, and a record's own origins are asked only i
   lost. Record ids now carry 20 bits of the device's name, so that they can be found and sent along.
 - A host that only changes its address was at first to get a new generation, which would have stopped its live shells whenever its
   old region was unreachable. Its lines hold no address, so it needs none.
+
+That last choice, and the tree, were [replaced](repairing-the-hand-over.md) at level 3.

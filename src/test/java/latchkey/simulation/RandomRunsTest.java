@@ -17,6 +17,11 @@ class RandomRunsTest {
         .allSatisfy(invariant -> assertThat(seeds.tally().tested(invariant)).isPositive());
   }
 
+  @Test
+  void soItDoesInRunsThatAllMoveDevices() {
+    assertThat(Seeds.run(RandomRun.Mode.MOVING, 1, 24, 4).failures()).isEmpty();
+  }
+
   @InWorlds
   void aSeedReplaysExactly(long seed) {
     RandomRun first = new RandomRun(seed).run();
