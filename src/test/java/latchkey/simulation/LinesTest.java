@@ -273,6 +273,11 @@ class LinesTest {
     assertThat(dropped.strayStop("task_id=" + dropped.task(), "service=shell")).isEqualTo(DONE);
 
     assertThat(next.run("show version")).isEqualTo(PERMITTED);
+    var elsewhere = west.connect(alice, ROUTER, "tty-b");
+    assertThat(List.of(elsewhere.redeem(), elsewhere.stop())).containsExactly(ACCEPTED, DONE);
+    assertThat(elsewhere.run("show version"))
+        .as("another port's stop is its own")
+        .isEqualTo(NO_LOGIN);
   }
 
   @InWorlds

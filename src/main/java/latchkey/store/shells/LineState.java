@@ -40,9 +40,9 @@ public record LineState(
     return !hasShells() && count.shells().isEmpty() && count.earlyStops().isEmpty();
   }
 
-  /** Whether it has no shell, but is waiting for the stop record of one that has ended. */
-  boolean awaitsALateStop() {
-    return !hasShells() && count.shells().stream().anyMatch(shell -> !shell.hasAStop());
+  /** Whether the stop record of any of its shells, open or gone, may still come. */
+  boolean awaitsAStop() {
+    return count.shells().stream().anyMatch(shell -> !shell.hasAStop());
   }
 
   /** Whether a command may run, or a shell open. */

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import latchkey.model.Digest;
+import latchkey.model.Line;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -99,6 +101,15 @@ final class RecentRecords {
     return newer.contains(id) || older.contains(id);
   }
 
+  /** Notes a port whose shell is no longer there to take its own late stop record. */
+  void addDropped(Line port) {
+    add(port.device(), idOf(port));
+  }
+
+  boolean hasDropped(Line port) {
+    return contains(port.device(), idOf(port));
+  }
+
   /** The device's, and perhaps a few of others. */
   long[] of(String device) {
     long tag = tagOf(device);
@@ -111,6 +122,12 @@ final class RecentRecords {
       }
     }
     return found.build().toArray();
+  }
+
+  /** Without the device and the box, which may change in a hand-over. */
+  private static long idOf(Line port) {
+    return Digest.of(String.join("\0", port.loginName().text(), port.remoteAddress(), port.port()))
+        .high();
   }
 
   private static long idOf(String device, long record) {

@@ -33,7 +33,7 @@ public final class Shells {
   public Shells(Mirror mirror) {
     table = new LineTable(mirror);
     numbering = new Numbering(table);
-    sweep = new Sweep(table);
+    sweep = new Sweep(table, records);
   }
 
   public Inheritance inheritance() {
@@ -349,7 +349,10 @@ public final class Shells {
   }
 
   private Doubts doubtsOn(DeviceLines device, Line line) {
-    return Doubts.on(line, device.coarse.get(line.user()), table.mirror.level());
+    boolean mayBeDropped =
+        line.kind() == LineKind.OWN_PORT && device.coarse.get(line.user()).ownPortsBelow() > 0;
+    return new Doubts(
+        table.has(Feature.CAUTIOUS_GUESSES), mayBeDropped && records.hasDropped(line));
   }
 
   private void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {

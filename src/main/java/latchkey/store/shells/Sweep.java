@@ -26,6 +26,7 @@ final class Sweep {
   private static final long SHORTEST_SESSION_MS = 60_000;
 
   private final LineTable table;
+  private final RecentRecords records;
 
   /** These come with each redemption, so that members agree on them whatever their settings. */
   private long budget = Long.MAX_VALUE;
@@ -49,12 +50,13 @@ final class Sweep {
   private String principal = "";
   private long coarseFromIndex;
 
-  Sweep(LineTable table) {
+  Sweep(LineTable table, RecentRecords records) {
     this.table = table;
+    this.records = records;
   }
 
-  void keepTo(long records, long loginLifetimeMs) {
-    budget = records > 0 ? records : budget;
+  void keepTo(long weight, long loginLifetimeMs) {
+    budget = weight > 0 ? weight : budget;
     lifetimeMs = loginLifetimeMs;
   }
 
@@ -100,13 +102,17 @@ final class Sweep {
     // A shell often outlives its login a little, and its stop record should still find it.
     long longAgoMs = nowMs - lifetimeMs / 4;
     boolean dormant = Math.max(state.expiresAtMs(), state.grewAtMs()) < longAgoMs;
-    if (state.awaitsALateStop() && Feature.CAUTIOUS_GUESSES.isOnAt(table.mirror.level())) {
+    boolean awaitsAStop = table.has(Feature.CAUTIOUS_GUESSES) && state.awaitsAStop();
+    if (awaitsAStop && !state.hasShells()) {
       dormant = false; // It leaves no trace, and goes by itself within minutes.
     }
     if (name.kind() == LineKind.OWN_PORT) {
       // Once only later tokens are left, the port's next login proves that this shell has ended.
       boolean mayGo = excess > 0 ? dormant : state.hasShells() && hasTimedOut(name, state, nowMs);
       if (mayGo && state.lastMint() < oldestMint) {
+        if (awaitsAStop) {
+          records.addDropped(name);
+        }
         table.coarsen(table.deviceOf(tracked), name, state);
         return;
       }

@@ -143,6 +143,7 @@ final class LineHistory {
             .filter(other -> other != login && other.principal().equals(login.principal()))
             .filter(
                 other -> Evidence.mayHaveOpened(other) && Moves.areKin(other.box(), login.box()))
+            .filter(other -> isShortOfMemory || other.caller().equals(login.caller()))
             .anyMatch(other -> earliestExpiryMs(other) + keptMs <= lastStopMs);
   }
 

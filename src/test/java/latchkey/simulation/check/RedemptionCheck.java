@@ -53,20 +53,22 @@ record RedemptionCheck(
         boolean forgotten =
             isForgotten(login, first, copy)
                 || (copy.beganMs() < first.endedMs() && isForgotten(login, copy, first));
-        // A receipt of the first feature level knows its request by the name of the box's record.
-        boolean renamed =
-            login.firstSentMs() < history.upgradedMs
-                && copy.outcome() == ALREADY_USED
-                && judge.moves().of(login.box(), copy.endedMs()).findAny().isPresent();
         tally.check(
             P2_A_RESEND_GETS_THE_SAME_ANSWER,
             copy.outcome() == first.outcome()
                 || forgotten
-                || renamed
+                || missesItsReceipt(login, copy)
                 || (late && !copy.outcome().isYes()),
             () -> first + ", then " + copy + ", for " + login);
       }
     }
+  }
+
+  /** A receipt of the first feature level knows its request by the name of the box's record. */
+  private boolean missesItsReceipt(Login login, Attempt<?> copy) {
+    return login.firstSentMs() < history.upgradedMs
+        && copy.outcome() == ALREADY_USED
+        && judge.moves().of(login.box(), copy.endedMs()).findAny().isPresent();
   }
 
   /** A second use leaves no receipt. It stays refused, in other words once the token is gone. */
@@ -106,7 +108,8 @@ record RedemptionCheck(
           case NO_ROLE -> moved;
           case UNKNOWN_TOKEN -> moved || byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
           case ALREADY_USED ->
-              rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);
+              rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs)
+                  || (senders.size() > 1 && missesItsReceipt(login, first));
           case STALE -> senders.stream().anyMatch(copy -> judge.mayBeStale(copy, byMs));
           case REVOKED ->
               revocations.mayKill(mint, byMs) || revocations.logoutMs(mint.signIn()) <= byMs;
