@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import latchkey.drill.workload.Fault.Action;
 import latchkey.drill.workload.Fault.Role;
 import latchkey.drill.workload.Fault.Which;
@@ -24,9 +25,9 @@ public final class WorkloadFile {
   private static final int MIN_PRINCIPALS = 4;
 
   /** What TACACS+ can carry: 255 arguments of 255 bytes, less the names and the other arguments. */
-  private static final int MAX_WORDS = 240;
+  private static final int MAX_WORDS = 253;
 
-  private static final int MAX_WORD_BYTES = 240;
+  private static final int MAX_WORD_BYTES = 247;
 
   private final double scale;
 
@@ -227,7 +228,7 @@ public final class WorkloadFile {
 
   private static Workload.Command command(Json json) {
     Json line = json.get("line");
-    var words = List.of(line.text().split(" ", -1));
+    var words = Stream.of(line.text().split(" ", -1)).filter(it -> !it.isEmpty()).toList();
     line.require(!line.text().isBlank(), "is blank");
     line.require(
         words.size() <= MAX_WORDS

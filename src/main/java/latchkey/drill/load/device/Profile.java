@@ -23,7 +23,7 @@ enum Profile {
   NXOS(Protocol.TACACS_PAP, 0.90, "0", "service=shell cmd= shell:roles*"),
   LINUX(Protocol.TACACS_PAP, 0.10, "pts/%d", "service=shell cmd=");
 
-  private static final int MOST_VALUE_BYTES = 240;
+  private static final int MOST_ARGUMENT_BYTES = 255;
 
   final Protocol protocol;
 
@@ -104,7 +104,8 @@ enum Profile {
     } else if (this == LINUX && !program.startsWith("/")) {
       program = "/usr/bin/" + program;
     }
-    var arguments = new ArrayList<>(List.of("service=shell", "cmd=" + program));
+    var arguments =
+        new ArrayList<>(List.of("service=shell", cutTo(MOST_ARGUMENT_BYTES, "cmd=" + program)));
     words.stream().skip(1).forEach(word -> arguments.add("cmd-arg=" + word));
     if (this != LINUX) {
       arguments.add(this == IOSXR ? "cmd-arg=" : "cmd-arg=<cr>");
@@ -114,8 +115,13 @@ enum Profile {
 
   /** The argument that names a command line in its accounting record, cut to fit. */
   static String recorded(String line) {
-    var kept = CharBuffer.wrap(line);
-    UTF_8.newEncoder().encode(kept, ByteBuffer.allocate(MOST_VALUE_BYTES), true);
-    return "cmd=" + line.substring(0, kept.position()) + " <cr>";
+    String end = " <cr>";
+    return cutTo(MOST_ARGUMENT_BYTES - end.length(), "cmd=" + line) + end;
+  }
+
+  private static String cutTo(int bytes, String text) {
+    var kept = CharBuffer.wrap(text);
+    UTF_8.newEncoder().encode(kept, ByteBuffer.allocate(bytes), true);
+    return text.substring(0, kept.position());
   }
 }

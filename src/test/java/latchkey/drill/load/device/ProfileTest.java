@@ -2,6 +2,7 @@ package latchkey.drill.load.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import latchkey.tacacs.Arguments;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,18 @@ class ProfileTest {
   }
 
   @Test
+  void everyPlatformCanSendTheLongestCommandThatAWorkloadMayHave() {
+    String line = String.join(" ", Collections.nCopies(253, "w".repeat(247)));
+    for (Profile profile : Profile.values()) {
+      assertThat(profile.command(line).all())
+          .hasSizeLessThanOrEqualTo(255)
+          .allMatch(argument -> argument.length() <= 255)
+          .contains("cmd-arg=" + "w".repeat(247));
+    }
+  }
+
+  @Test
   void aLongCommandIsCutToFitItsRecord() {
-    assertThat(Profile.recorded("é".repeat(200))).isEqualTo("cmd=" + "é".repeat(120) + " <cr>");
+    assertThat(Profile.recorded("é".repeat(200))).isEqualTo("cmd=" + "é".repeat(123) + " <cr>");
   }
 }
