@@ -16,10 +16,12 @@ final class AuthorizationCheck {
   private static final Duty NO_LOGIN =
       new Duty.Deny(Cause.NO_LOGIN, null, "the line has no live login");
 
+  private record Grant(String role, String platform) {}
+
   private final Cluster cluster;
   private final Credentials credentials;
   private final Judge judge;
-  private final Map<String, BitSet> permittedByRole = new HashMap<>();
+  private final Map<Grant, BitSet> permittedByGrant = new HashMap<>();
 
   AuthorizationCheck(Cluster cluster, Credentials credentials, Judge judge) {
     this.cluster = cluster;
@@ -31,10 +33,10 @@ final class AuthorizationCheck {
    * Returns the requests whose answers depended on the session's revoked login and nothing else.
    */
   List<Request> check(Session session, Shell shell) {
-    var permitted =
-        permittedByRole.computeIfAbsent(
-            cluster.run.principals().get(session.principal()).role(), this::permittedBy);
-    boolean linux = cluster.run.devices().get(session.device()).platform().equals("linux");
+    String role = cluster.run.principals().get(session.principal()).role();
+    String platform = cluster.run.devices().get(session.device()).platform();
+    var permitted = permittedByGrant.computeIfAbsent(new Grant(role, platform), this::permittedBy);
+    boolean linux = platform.equals("linux");
     var telling = new ArrayList<Request>();
     for (var exchange : session.exchanges()) {
       if (Need.of(exchange) != Need.LINE) {
@@ -79,7 +81,10 @@ final class AuthorizationCheck {
           ? new Duty.Either(Cause.MARK)
           : marked;
     }
-    boolean mayBorrow = aged instanceof Duty.Deny && line.mayHaveLiveShell(request, cluster);
+    boolean mayHide =
+        login.loggingOut().toUs() < request.when().fromUs() && line.mayBeCrowded(request.when());
+    boolean mayBorrow =
+        aged instanceof Duty.Deny && (mayHide || line.mayHaveLiveShell(request, cluster));
     var unmarked = mayBorrow ? new Duty.Either(Cause.EXPIRY) : aged;
     boolean hidesBehindMark =
         request.answer() == Answer.NO
@@ -113,11 +118,11 @@ final class AuthorizationCheck {
             && !shell.mayBeBarredByOther(when));
   }
 
-  private BitSet permittedBy(String role) {
+  private BitSet permittedBy(Grant grant) {
     var commands = cluster.run.commands();
     var permitted = new BitSet();
     for (int i = 0; i < commands.size(); i++) {
-      permitted.set(i, LabRoles.permits(role, commands.get(i)));
+      permitted.set(i, LabRoles.permits(grant.role, grant.platform, commands.get(i)));
     }
     return permitted;
   }

@@ -5,21 +5,37 @@ import java.util.Comparator;
 import java.util.List;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Change;
+import latchkey.drill.history.Mark;
 
 /** Checks the answers to changes: P5 and P8. What their marks then do is checked where they hit. */
-record ChangeCheck(Cluster cluster, Judge judge) {
+record ChangeCheck(Cluster cluster, Credentials credentials, Judge judge) {
 
   void check(List<Change> changes) {
     for (var change : changes) {
       for (var call : change.calls()) {
         var request = cluster.request(change, Operation.of(change), Need.DIRECTORY, call);
-        judge.weigh(request, new Duty.Permit(), Revocation.NONE);
+        var duty = dutyOf(change, request);
+        judge.weigh(request, duty, Revocation.NONE);
         if (Answers.mayHaveArrived(call)
+            && (duty instanceof Duty.Permit || call.answer() != Answer.NO)
             && cluster.region(request.region()).surelyCut.contain(request.when())) {
           checkInCut(request);
         }
       }
     }
+  }
+
+  /** A job logs out with its own sign-in, which another mark or an earlier try may have killed. */
+  private Duty dutyOf(Change change, Request request) {
+    if (change.marks().size() != 1 || change.marks().getFirst().kind() != Mark.Kind.LOGOUT) {
+      return new Duty.Permit();
+    }
+    String signIn = change.marks().getFirst().name();
+    boolean mayBeDone =
+        change.calls().stream()
+            .anyMatch(it -> it.answer().leavesDoubt() && it.sentUs() < request.when().fromUs());
+    var duty = credentials.signInDuty(signIn, credentials.ofSignIn(signIn), request);
+    return mayBeDone || !(duty instanceof Duty.Permit) ? new Duty.Either(Cause.MARK) : duty;
   }
 
   private void checkInCut(Request request) {

@@ -87,7 +87,7 @@ public final class Checker {
               cluster.powerLosses.learn(session);
             }
             if (session.device() % shares == current && !session.exchanges().isEmpty()) {
-              lines.of(session).add(Login.of(session, credentials.ofToken(session)));
+              lines.of(session).add(credentials.loginOf(session));
             }
           });
       lines.findBars();
@@ -101,7 +101,7 @@ public final class Checker {
     }
     sessionCheck.enforcement.finish();
     new SignInCheck(cluster, marks, judge).check(signIns);
-    var changeCheck = new ChangeCheck(cluster, judge);
+    var changeCheck = new ChangeCheck(cluster, credentials, judge);
     changeCheck.check(changes);
     changeCheck.checkOrder(marks.changes());
     for (var audit : audits) {

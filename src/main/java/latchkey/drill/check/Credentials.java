@@ -12,8 +12,8 @@ import latchkey.drill.history.SignIn;
 
 /** Which marks and locks bear on a session's sign-in and token. */
 final class Credentials {
-  /** When and where a sign-in was issued. */
-  record Issued(Span when, int region) {}
+  /** When, where and to whom a sign-in was issued. */
+  record Issued(Span when, int region, int principal) {}
 
   private final Cluster cluster;
   private final Marks marks;
@@ -26,26 +26,31 @@ final class Credentials {
       for (var call : signIn.calls()) {
         if (call.answer() == Answer.YES) {
           var when = new Span(signIn.calls().getFirst().sentUs(), call.answeredUs());
-          signIns.putIfAbsent(call.id(), new Issued(when, cluster.regionOf(call)));
+          signIns.putIfAbsent(
+              call.id(), new Issued(when, cluster.regionOf(call), signIn.principal()));
         }
       }
     }
   }
 
   Issued signInOf(Session session) {
-    var issued = signIns.get(session.signIn());
+    return issued(session.signIn());
+  }
+
+  private Issued issued(String signIn) {
+    var issued = signIns.get(signIn);
     if (issued == null) {
       throw new IllegalArgumentException(
-          "the history lacks the sign-in " + session.signIn() + ", which a session used");
+          "the history lacks the sign-in " + signIn + ", which a session used");
     }
     return issued;
   }
 
   /** The directory issues an engineer's sign-in. A job's comes from a server, which may lag. */
-  Revocation ofSignIn(Session session) {
-    var principal = cluster.run.principals().get(session.principal());
-    var issued = signInOf(session);
-    var own = marks.onId(Revocation.NONE, Mark.Subject.SIGN_IN, session.signIn());
+  Revocation ofSignIn(String signIn) {
+    var issued = issued(signIn);
+    var principal = cluster.run.principals().get(issued.principal());
+    var own = marks.onId(Revocation.NONE, Mark.Subject.SIGN_IN, signIn);
     return marks.onOwner(
         own,
         Mark.Subject.PRINCIPAL,
@@ -57,13 +62,33 @@ final class Credentials {
   /** For a session that has a token. Its login inherits the same. */
   Revocation ofToken(Session session) {
     var mint = session.mints().getLast();
-    var own = marks.onId(ofSignIn(session), Mark.Subject.TOKEN, mint.id());
+    var own = marks.onId(ofSignIn(session.signIn()), Mark.Subject.TOKEN, mint.id());
     return marks.onOwner(
         own,
         Mark.Subject.DEVICE,
         deviceOf(session),
         Span.of(mint),
         savedUs -> cluster.deadlineUs(cluster.homeOf(session), savedUs));
+  }
+
+  /** These marks and the logout of the session's sign-in, for a mint or a redemption. */
+  Revocation withLogout(Revocation known, Session session) {
+    return marks.withLogouts(known, session.signIn());
+  }
+
+  /** The login that a session's token may have opened. */
+  Login loginOf(Session session) {
+    var logout = withLogout(Revocation.NONE, session);
+    var loggingOut =
+        new Span(logout.fromUs(), cluster.deadlineUs(cluster.homeOf(session), logout.savedUs()));
+    return Login.of(session, ofToken(session), loggingOut);
+  }
+
+  /** What a sign-in's marks and age demand of a request that shows it. */
+  Duty signInDuty(String signIn, Revocation revocation, Request request) {
+    long lifetimeUs = cluster.run.limits().signInLifetimeUs();
+    return duty(revocation, request)
+        .and(Duty.byAge("sign-in", issued(signIn).when(), lifetimeUs, request.when()));
   }
 
   /** What a credential's marks demand of a request that uses it. */

@@ -1,11 +1,7 @@
 package latchkey.drill.check;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -13,43 +9,41 @@ import java.util.regex.Pattern;
  * policy code.
  */
 final class LabRoles {
-  private static final Set<String> READING =
-      Set.of("show", "ping", "traceroute", "terminal", "exit");
-  private static final Set<String> DESTRUCTIVE = Set.of("reload", "erase");
-  private static final Set<String> FILTERS =
-      Set.of(
-          "include", "exclude", "begin", "section", "count", "grep", "egrep", "match", "except",
-          "head", "tail", "last", "json", "xml", "no-more", "wc", "i", "inc", "sec", "b");
-  private static final Pattern PART_START = Pattern.compile("(?=[;&|`<>]|\\$\\()");
+  private static final int LONGEST_LINE = 8192;
+  private static final Pattern READING =
+      Pattern.compile(
+          "(show|ping|traceroute|terminal|exit)( .*)?"
+              + "|set cli (screen-length|screen-width|complete-on-space) .*");
+  private static final Pattern DESTRUCTIVE = Pattern.compile("(reload|erase)( .*)?");
+
+  /** What a Linux program is asked to run: a deny rule reaches it, and a permit does not. */
+  private static final Pattern RUNS_DESTRUCTIVE =
+      Pattern.compile(
+          "((sudo|doas|env|timeout|xargs|time|nice|nohup|setsid|watch|exec|busybox)"
+              + "( -u \\S+| -\\S+| \\S*=\\S*| \\d\\S*)* )*"
+              + "((sh|bash|dash|zsh|su)( \\S+)*? -[a-z]*c (.*[;&|`(] ?)?[\"']?)?"
+              + "(\\S*/)?(reload|erase)([ \"';].*)?");
 
   private LabRoles() {}
 
-  /** Both roles decide by the first word of each part of a command. */
-  static boolean permits(String role, String command) {
-    if (command.chars().anyMatch(Character::isISOControl)) {
+  /** Each part of a command needs a permit of its own. */
+  static boolean permits(String role, String platform, String command) {
+    if (command.length() > LONGEST_LINE || command.chars().anyMatch(LabRoles::breaksLines)) {
       return false;
     }
-    var verbs = verbs(command.toLowerCase(Locale.ROOT).replace("<cr>", " "));
-    return !verbs.isEmpty()
+    List<String> parts = Syntax.parts(platform, command.toLowerCase(Locale.ROOT));
+    Pattern denied = platform.equals("linux") ? RUNS_DESTRUCTIVE : DESTRUCTIVE;
+    return !parts.isEmpty()
         && switch (role) {
-          case "read-only" -> READING.containsAll(verbs);
-          case "operator" -> Collections.disjoint(DESTRUCTIVE, verbs);
+          case "read-only" -> parts.stream().allMatch(READING.asMatchPredicate());
+          case "operator" -> parts.stream().noneMatch(denied.asMatchPredicate());
           default ->
               throw new IllegalArgumentException(
                   "the checker knows only the lab's roles, not " + role);
         };
   }
 
-  private static List<String> verbs(String command) {
-    var verbs = new ArrayList<String>();
-    for (var part : PART_START.split(command, -1)) {
-      var verb =
-          Arrays.stream(part.replaceFirst("^([;&|`]|\\$\\()", "").split(" ", -1))
-              .filter(word -> !word.isEmpty())
-              .dropWhile(word -> word.equals("do") || word.equals("do-exec"))
-              .findFirst();
-      verb.filter(word -> !(part.startsWith("|") && FILTERS.contains(word))).ifPresent(verbs::add);
-    }
-    return verbs;
+  private static boolean breaksLines(int c) {
+    return Character.isISOControl(c) || c == 0x2028 || c == 0x2029;
   }
 }

@@ -50,6 +50,7 @@ final class Line {
   private List<Bar> bars = List.of();
   private List<Login> revokedWhileOpen = List.of();
   private long coarseFromUs = Times.NEVER;
+  private long crowdedFromUs = Times.NEVER;
 
   Line(Kind kind) {
     this.kind = kind;
@@ -89,8 +90,10 @@ final class Line {
       endedUs = Math.max(endedUs, login.endedUs());
       openedUs = Math.max(openedUs, login.openedUs());
       if (kind == Kind.SHARED) {
-        long forgetsUs = i - first < MOST_REMEMBERED ? login.mayOutliveUs(run) : login.mayOpenUs();
-        coarseFromUs = Math.min(coarseFromUs, forgetsUs);
+        if (i - first >= MOST_REMEMBERED) {
+          crowdedFromUs = Math.min(crowdedFromUs, login.mayOpenUs());
+        }
+        coarseFromUs = Math.min(coarseFromUs, Math.min(crowdedFromUs, login.mayOutliveUs(run)));
       }
     }
     findBars(logins.subList(first, logins.size()), shardHasUs);
@@ -133,6 +136,11 @@ final class Line {
   /** From when the store may know only whose this line is, and not which logins it had. */
   long coarseFromUs() {
     return coarseFromUs;
+  }
+
+  /** Whether the store may have had too many logins here to know whose a logout ends. */
+  boolean mayBeCrowded(Span when) {
+    return crowdedFromUs <= when.toUs();
   }
 
   /** A request names no shell, so while a revoked one is open here, every permit is that one's. */

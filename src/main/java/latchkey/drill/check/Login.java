@@ -14,6 +14,7 @@ import latchkey.drill.history.Session;
  * @param openedUs the first yes to a redemption
  * @param countedUs by when the store had counted its shell, exactly once
  * @param endedUs by when the store had evidence that its shell was gone
+ * @param loggingOut from the submission of its job's logout until that must have expired it
  */
 record Login(
     long namedUs,
@@ -22,9 +23,10 @@ record Login(
     long countedUs,
     long stopSentUs,
     long endedUs,
-    Revocation revocation) {
+    Revocation revocation,
+    Span loggingOut) {
 
-  static Login of(Session session, Revocation revocation) {
+  static Login of(Session session, Revocation revocation, Span loggingOut) {
     long mayOpenUs = Times.NEVER;
     long openedUs = Times.NEVER;
     var requests = Copies.of(session);
@@ -47,7 +49,8 @@ record Login(
         countedUs,
         stops.firstSentUs(),
         Math.max(countedUs, stops.firstAnswerUs(Answer.YES)),
-        revocation);
+        revocation,
+        loggingOut);
   }
 
   /** A stop counts only beside its start, and an exec that was sent again may count twice. */
@@ -71,7 +74,8 @@ record Login(
         Math.min(countedUs, us),
         stopSentUs,
         Math.min(endedUs, us),
-        revocation);
+        revocation,
+        loggingOut);
   }
 
   /** While the store may count a shell of it. */
@@ -85,7 +89,12 @@ record Login(
   }
 
   Duty byAge(Run run, Span when) {
-    return Duty.byAge("login", new Span(mayOpenUs, openedUs), run.limits().loginLifetimeUs(), when);
+    if (loggingOut.toUs() < when.fromUs()) {
+      return new Duty.Deny(Cause.EXPIRY, Check.P6, "its job has logged out");
+    }
+    var aged =
+        Duty.byAge("login", new Span(mayOpenUs, openedUs), run.limits().loginLifetimeUs(), when);
+    return loggingOut.overlaps(when) ? aged.and(new Duty.Either(Cause.EXPIRY)) : aged;
   }
 
   /** From when its shell may be open with no live login to account for it. */
@@ -93,7 +102,9 @@ record Login(
     if (openedUs != Times.NEVER && countedUs == Times.NEVER) {
       return mayOpenUs;
     }
-    long expiryUs = mayOpenUs + run.limits().loginLifetimeUs() - Times.CLOCK_SLACK;
+    long expiryUs =
+        Math.min(
+            loggingOut.fromUs(), mayOpenUs + run.limits().loginLifetimeUs() - Times.CLOCK_SLACK);
     return endedUs < expiryUs ? Times.NEVER : expiryUs;
   }
 

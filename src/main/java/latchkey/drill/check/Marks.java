@@ -30,6 +30,7 @@ final class Marks {
           .add(new Tried(mark.kind(), submission));
       String[] id = mark.name().split(":", 3);
       if (id.length == 3
+          && mark.kind() != Mark.Kind.LOGOUT
           && (mark.subject() == Mark.Subject.SIGN_IN || mark.subject() == Mark.Subject.TOKEN)) {
         byOwner.computeIfAbsent(id[2], _ -> new ArrayList<>(1)).add(submission);
       }
@@ -54,9 +55,20 @@ final class Marks {
 
   /** Adds the marks on a credential's own id, which kill it whenever it was issued. */
   Revocation onId(Revocation known, Mark.Subject kind, String id) {
+    return onId(known, kind, id, false);
+  }
+
+  /** Adds the logouts of a sign-in, which kill it and its tokens as a revocation does. */
+  Revocation withLogouts(Revocation known, String signIn) {
+    return onId(known, Mark.Subject.SIGN_IN, signIn, true);
+  }
+
+  private Revocation onId(Revocation known, Mark.Subject kind, String id, boolean logouts) {
     var revocation = known;
     for (var mark : on(kind, id)) {
-      revocation = revocation.with(mark.change(), true);
+      if ((mark.kind() == Mark.Kind.LOGOUT) == logouts) {
+        revocation = revocation.with(mark.change(), true);
+      }
     }
     return revocation;
   }

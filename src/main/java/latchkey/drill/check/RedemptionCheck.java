@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
 
   void check(Session session, Shell shell) {
-    var login = shell.login();
+    var revocation = credentials.withLogout(shell.login().revocation(), session);
     var requests = Copies.of(session);
     Copies winner = null;
     for (var copies : requests) {
@@ -31,14 +31,14 @@ record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
         }
         var duty =
             byOtherUses(copies, winner, requests, when)
-                .and(credentials.duty(login.revocation(), request))
+                .and(credentials.duty(revocation, request))
                 .and(
                     Duty.byAge(
                         "token",
                         Span.of(session.mints().getLast()),
                         cluster.run.limits().tokenLifetimeUs(),
                         when));
-        judge.weigh(request, duty.and(shell.barDuty(request, cluster)), login.revocation());
+        judge.weigh(request, duty.and(shell.barDuty(request, cluster)), revocation);
         if (duty instanceof Duty.Permit
             && copy.answer() == Answer.NO
             && shell.wasSentOntoABar(request, cluster)) {

@@ -27,7 +27,7 @@ final class SessionCheck {
     if (session.exchanges().isEmpty()) {
       return;
     }
-    var login = Login.of(session, credentials.ofToken(session));
+    var login = credentials.loginOf(session);
     var shell = lines.shellOf(session, login);
     redemptions.check(session, shell);
     var telling = authorizations.check(session, shell);
@@ -48,21 +48,15 @@ final class SessionCheck {
   }
 
   private void checkMints(Session session) {
-    var revocation = credentials.ofSignIn(session);
+    var revocation = credentials.withLogout(credentials.ofSignIn(session.signIn()), session);
     for (var mint : session.mints()) {
       var request =
           cluster.request(
               session, Operation.ofMint(cluster.run, session), Need.NEW_TOKEN, mint, Span.of(mint));
       var duty =
           credentials
-              .duty(revocation, request)
-              .and(credentials.lockDuty(session, request))
-              .and(
-                  Duty.byAge(
-                      "sign-in",
-                      credentials.signInOf(session).when(),
-                      cluster.run.limits().signInLifetimeUs(),
-                      request.when()));
+              .signInDuty(session.signIn(), revocation, request)
+              .and(credentials.lockDuty(session, request));
       judge.weigh(request, duty, revocation);
     }
   }

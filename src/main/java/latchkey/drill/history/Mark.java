@@ -1,5 +1,7 @@
 package latchkey.drill.history;
 
+import latchkey.wire.Since;
+
 /**
  * One mark as it was submitted. An unlock is sent only once its lock is saved, and a subject has at
  * most one lock at a time.
@@ -15,7 +17,10 @@ public record Mark(Kind kind, Subject subject, String name) {
   public enum Kind {
     REVOKE,
     LOCK,
-    UNLOCK
+    UNLOCK,
+    /** A job's own: it kills the sign-in and its tokens, expires its logins, and bars nothing. */
+    @Since(3)
+    LOGOUT
   }
 
   /** What a mark names. */

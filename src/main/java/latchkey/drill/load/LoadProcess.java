@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import latchkey.api.LevelReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
@@ -34,6 +35,7 @@ import latchkey.drill.load.net.Reactor;
 import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Recorder;
 import latchkey.drill.load.plan.Stage;
+import latchkey.wire.Level;
 
 /**
  * One part of a drill's load: {@link #prepare}, then {@link #run} from a time common to all parts.
@@ -59,6 +61,7 @@ public final class LoadProcess implements AutoCloseable {
   private final Clock preparing = new Clock(Clock.epochUs());
 
   private String adminCredential = "";
+  private int level;
   private List<Holder> revoked = List.of();
 
   public LoadProcess(Plan plan) throws IOException {
@@ -71,8 +74,11 @@ public final class LoadProcess implements AutoCloseable {
 
   public void prepare() {
     var servers = plan.lab().servers().stream().map(server -> URI.create(server.api())).toList();
-    var admin = new Client(transport, servers).signIn(SignInRequest.withKey(plan.lab().adminKey()));
-    adminCredential = await(admin).credential();
+    var client = new Client(transport, servers);
+    adminCredential =
+        await(client.signIn(SignInRequest.withKey(plan.lab().adminKey()))).credential();
+    LevelReply levels = await(client.cluster(adminCredential)).level();
+    level = levels == null ? Level.FIRST : levels.committed();
     Stage stage = stage("prepare", preparing, PREPARATION_LIMIT_US);
     var api = Api.forSessions(stage, transport);
     var preparation =
@@ -160,7 +166,7 @@ public final class LoadProcess implements AutoCloseable {
 
   private Stage stage(String name, Clock clock, long closingUs) {
     reactors.add(Reactor.start(name, clock, micros(plan.workload().warmupS())));
-    return new Stage(plan, reactors.getLast(), seeds.split(), recorder, closingUs);
+    return new Stage(plan, reactors.getLast(), seeds.split(), recorder, closingUs, level);
   }
 
   private static Entry shifted(Entry entry, long byUs) {

@@ -28,6 +28,7 @@ import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Weights;
 import latchkey.drill.workload.Workload;
+import latchkey.wire.Feature;
 
 /** The operator who writes single marks, and has the sessions that they hit watched. */
 final class Revoker {
@@ -55,6 +56,14 @@ final class Revoker {
   private static final int MOST_WATCHED = 8;
 
   private static final long LOCK_US = 4 * SECOND;
+
+  /** Logouts come on top of the workload's marks, so that they displace none. */
+  private static final double LOGOUTS_PER_MARK = 0.1;
+
+  /** A logout must not absorb a revocation that follows it, while its shells are still probed. */
+  private static final double REVOKED_LOGOUT_SHARE = 0.3;
+
+  private static final long REVOKE_AFTER_LOGOUT_US = SECOND / 2;
 
   private final Stage stage;
   private final Plan plan;
@@ -103,6 +112,40 @@ final class Revoker {
       }
       case LIVE_TOKEN -> revokeLiveToken(region, _ -> true);
     }
+    if (stage.has(Feature.JOB_LOGOUT) && stage.chance(LOGOUTS_PER_MARK)) {
+      logOutBusyJob(region);
+    }
+  }
+
+  /** Its shells may outlive the logout on a shared line, so they are probed only for a while. */
+  private void logOutBusyJob(int region) {
+    Holder holder = accounts.drawBusy(stage.random());
+    if (holder == null || plan.principal(holder.principal()).engineer()) {
+      return;
+    }
+    String id = holder.signIn().id();
+    Predicate<Session> hit = session -> session.signIn().equals(id);
+    var answered = new CompletableFuture<Boolean>();
+    sites.forEach(site -> site.watch(MOST_WATCHED, hit, answered, _ -> {}));
+    accounts.lose(holder);
+    new Admin(stage, admin.api(), holder.signIn().credential())
+        .submit(
+            Origin.STEADY,
+            List.of(new Mark(Mark.Kind.LOGOUT, SIGN_IN, id)),
+            region,
+            last -> {
+              answered.complete(false);
+              if (last.answer() != Answer.YES) {
+                return;
+              }
+              ghosts.add(holder);
+              long laterUs = stage.nowUs() + REVOKE_AFTER_LOGOUT_US;
+              if (stage.chance(REVOKED_LOGOUT_SHARE) && laterUs < plan.durationUs()) {
+                stage
+                    .reactor()
+                    .at(laterUs, () -> submit(Mark.revoke(SIGN_IN, id), hit, region, () -> {}));
+              }
+            });
   }
 
   void revokeLiveToken(int region, Predicate<Session> among) {

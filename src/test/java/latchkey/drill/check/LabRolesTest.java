@@ -27,12 +27,36 @@ class LabRolesTest {
       ping $(reload now)               # false # false
       """)
   void eachPartOfACommandMustBePermitted(String command, boolean readOnly, boolean operator) {
-    assertThat(LabRoles.permits("read-only", command)).isEqualTo(readOnly);
-    assertThat(LabRoles.permits("operator", command)).isEqualTo(operator);
+    assertThat(LabRoles.permits("read-only", "ios", command)).isEqualTo(readOnly);
+    assertThat(LabRoles.permits("operator", "ios", command)).isEqualTo(operator);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+      ios   # show log | include up|down       # true  # true
+      ios   # show log | include up | reload   # true  # true
+      nxos  # show log | include up | reload   # false # false
+      ios   # description a ; reload           # false # true
+      eos   # description a ; reload           # false # false
+      iosxr # show log | utility head -n 20    # true  # true
+      eos   # show log | grep x /etc/shadow    # false # true
+      junos # set cli screen-length 0          # true  # true
+      linux # ping 192.0.2.1 ; reload          # true  # true
+      linux # show version ; reload            # false # false
+      linux # sudo -u root reload              # false # false
+      linux # sudo show version                # false # true
+      """)
+  void eachPlatformReadsALineItsOwnWay(
+      String platform, String command, boolean readOnly, boolean operator) {
+    assertThat(LabRoles.permits("read-only", platform, command)).isEqualTo(readOnly);
+    assertThat(LabRoles.permits("operator", platform, command)).isEqualTo(operator);
   }
 
   @Test
   void aControlCharacterIsNeverPermitted() {
-    assertThat(LabRoles.permits("operator", "show version\nreload")).isFalse();
+    assertThat(LabRoles.permits("operator", "ios", "show version\nreload")).isFalse();
   }
 }

@@ -12,7 +12,7 @@ import latchkey.drill.history.Change;
 import latchkey.drill.history.Mark;
 import latchkey.drill.load.plan.Stage;
 
-/** Submits marks with an admin's sign-in, and records them. */
+/** Submits marks with an admin's sign-in, or a job's logout with its own, and records them. */
 public record Admin(Stage stage, Api api, String credential) {
   /** The API's limit on one request. */
   public static final int MOST_MARKS = 5_000;

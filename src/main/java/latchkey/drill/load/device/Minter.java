@@ -16,10 +16,13 @@ import latchkey.drill.load.client.Api;
 import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Workload;
+import latchkey.wire.Feature;
 
 /** The client's side of a session: it picks who and from where, and gets the token. */
 final class Minter {
   private static final int UNAUTHORIZED = 401;
+
+  private static final String JUMP_HOSTS = "192.0.2.";
 
   private final Stage stage;
   private final Plan plan;
@@ -96,13 +99,16 @@ final class Minter {
             device,
             visit.name().orElse(given),
             user.role().equals("operator") ? 15 : 1,
-            visit.remoteAddress(),
+            // Below that feature, the checker's Linux lines must also be those of one address.
+            device.profile == Profile.LINUX && !stage.has(Feature.LINUX_LINES)
+                ? JUMP_HOSTS + (device.region + 1)
+                : visit.remoteAddress(),
             device.takeTerminal(),
             token == null ? "" : token.token());
     Dialect dialect =
         target.protocol() == Protocol.RADIUS
             ? new RadiusDialect(network, stage.random(), login)
-            : new TacacsDialect(network, phrasebook, stage.random(), login);
+            : new TacacsDialect(network, phrasebook, stage, login);
     var session =
         new Session(
             visit.probing(),
@@ -128,7 +134,7 @@ final class Minter {
   /** A principal has one machine in each region, and each region one jump host. */
   String remoteAddress(int principal, int region) {
     if (stage.chance(plan.workload().jumpHostShare())) {
-      return "192.0.2." + (region + 1);
+      return JUMP_HOSTS + (region + 1);
     }
     return "10."
         + (region << 6 | principal >> 16)

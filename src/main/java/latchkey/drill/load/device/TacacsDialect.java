@@ -11,6 +11,7 @@ import latchkey.drill.history.Clock;
 import latchkey.drill.history.Exchange.Kind;
 import latchkey.drill.history.Session.Protocol;
 import latchkey.drill.load.device.TacacsConnection.Conversation;
+import latchkey.drill.load.plan.Stage;
 import latchkey.tacacs.AccountingReply;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
@@ -21,6 +22,7 @@ import latchkey.tacacs.AuthorizationReply;
 import latchkey.tacacs.AuthorizationRequest;
 import latchkey.tacacs.Body;
 import latchkey.tacacs.Caller;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** A session's requests in TACACS+, as its platform words them. */
@@ -33,19 +35,32 @@ final class TacacsDialect implements Dialect {
   private final Caller atLogin;
   private final Caller caller;
 
+  /** A Linux command need not name the address that its login came from. */
+  private final Caller commander;
+
+  private final boolean namesItsLogout;
+
   /** What tells this shell's records from others'. Junos numbers each shell's tasks from 1. */
   private final String task;
 
   private long startS;
 
-  TacacsDialect(Network network, Phrasebook phrasebook, RandomGenerator random, Login login) {
+  TacacsDialect(Network network, Phrasebook phrasebook, Stage stage, Login login) {
     this.network = network;
     this.phrasebook = phrasebook;
-    this.random = random;
+    this.random = stage.random();
     this.login = login;
     profile = login.device().profile;
     atLogin = new Caller(login.user(), profile.loginPort(login.terminal()), login.remoteAddress());
     caller = new Caller(login.user(), profile.port(login.terminal()), login.remoteAddress());
+    // Releases before this feature know neither quirk, and every other device shows neither.
+    boolean quirky = stage.has(Feature.LINUX_LINES) && login.device().position % 2 == 0;
+    commander =
+        quirky && profile == Profile.LINUX
+            ? new Caller(
+                login.user(), caller.port(), random.nextBoolean() ? "UNK" : login.device().name)
+            : caller;
+    namesItsLogout = quirky && profile == Profile.NXOS;
     task = (profile == Profile.JUNOS ? "session_pid=" : "task_id=") + login.device().nextTask();
   }
 
@@ -72,7 +87,7 @@ final class TacacsDialect implements Dialect {
           case LOOK_UP -> new AuthorizationRequest(atLogin, profile.exec());
           case EXEC -> new AuthorizationRequest(caller, profile.exec());
           case COMMAND, PROBE ->
-              new AuthorizationRequest(caller, phrasebook.asked(profile, command));
+              new AuthorizationRequest(commander, phrasebook.asked(profile, command));
           case START_RECORD -> startRecord();
           case STOP_RECORD -> stopRecord();
           case COMMAND_RECORD ->
@@ -114,10 +129,22 @@ final class TacacsDialect implements Dialect {
     if (profile == Profile.IOS || profile == Profile.IOSXR) {
       times.addFirst("start_time=" + startS);
     }
+    if (namesItsLogout) {
+      String terminal = login.remoteAddress() + "@pts/" + login.terminal();
+      return record(
+          new Caller(login.user(), caller.port(), terminal),
+          STOP,
+          times,
+          "cmd=shell terminated gracefully");
+    }
     return record(STOP, times, profile == Profile.JUNOS ? "cmd=logout" : "");
   }
 
   private Body record(int flag, List<String> times, String command) {
+    return record(caller, flag, times, command);
+  }
+
+  private Body record(Caller from, int flag, List<String> times, String command) {
     boolean junos = profile == Profile.JUNOS;
     var arguments = new ArrayList<>(junos ? List.of("task_id=1", task) : List.of(task));
     arguments.addAll(times);
@@ -126,7 +153,7 @@ final class TacacsDialect implements Dialect {
       arguments.add(command);
     }
     return new AccountingRequest(
-        flag, junos ? new Caller(login.user(), "", "") : caller, new Arguments(arguments));
+        flag, junos ? new Caller(login.user(), "", "") : from, new Arguments(arguments));
   }
 
   private @Nullable Body hear(Body body, boolean exec, Flight flight) {

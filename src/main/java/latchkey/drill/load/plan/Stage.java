@@ -5,14 +5,27 @@ import java.util.random.RandomGenerator;
 import latchkey.drill.load.net.Arrivals;
 import latchkey.drill.load.net.Reactor;
 import latchkey.drill.workload.RateCurve;
+import latchkey.wire.Feature;
 
 /**
  * What the actors on one thread share. The random source is that thread's alone.
  *
  * @param closingUs when requests may no longer start
+ * @param level the cluster's feature level before the run
  */
 public record Stage(
-    Plan plan, Reactor reactor, RandomGenerator random, Recorder recorder, long closingUs) {
+    Plan plan,
+    Reactor reactor,
+    RandomGenerator random,
+    Recorder recorder,
+    long closingUs,
+    int level) {
+
+  /** Whether the load may rely on this all through the run. */
+  public boolean has(Feature feature) {
+    return feature.isOnAt(level);
+  }
+
   public long nowUs() {
     return reactor.nowUs();
   }

@@ -1,0 +1,99 @@
+package latchkey.drill.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * How each platform divides a line into commands. These tables are written apart from the broker's,
+ * and know the usual ways to chain, filter and redirect.
+ */
+final class Syntax {
+  private static final String SIGN = "[;&|`<>]|\\$\\(";
+
+  /** A redirect keeps its sign, so that the name of a file is never taken for a command. */
+  private static final Pattern COMMAND =
+      Pattern.compile("(?:[;&|`]|\\$\\()? ?(?:do(?:-exec)?(?: |$))*+([<>]?.*?)(?=" + SIGN + "|$)");
+
+  private static final String SEARCHES =
+      "i|in|inc|incl|inclu|includ|include|e|ex|exc|excl|exclu|exclud|exclude"
+          + "|b|be|beg|begi|begin|s|se|sec|sect|secti|sectio|section|match|except";
+
+  /** Filters that take no file: a second word after grep's pattern would be one. */
+  private static final String TOOLS =
+      "[ef]?grep( -[ivwxcnoeh]+| -[abcm] ?\\d+)* (\"[^\"]*\"|'[^']*'|[^ \"';&|`<>-][^ ;&|`<>]*)"
+          + "|(head|tail|last)( -n| lines)?( -?\\d+)?"
+          + "|(wc|sort|uniq)( -[a-z]+)*|count|json|xml|no-more";
+
+  private static final String WRITERS = "redirect|append|tee|save|file|email";
+
+  /** Where a pattern ends on every platform. A bar with no space beside it is a regex's. */
+  private static final String PATTERN_END =
+      ";|`|\\$\\(|&&|\\|\\|| [&<] | ?>>? ?(/|[a-z][\\w-]*:)| >>? \\D|\\| ?(" + WRITERS + ") |$";
+
+  private static final String FREE_TEXT =
+      "(?:;|&&)? ?(?:do )?((?:desc|descr|description|banner|(?:(?:access-list )?\\d+ )?remark"
+          + "|neighbor \\S+ description|snmp-server (?:location|contact)) ";
+
+  private static final Pattern SHOW_WITH_SHELL_TEXT =
+      Pattern.compile("show .*([;&`]|\\$\\().*|show( .*)? [|>].*");
+
+  private static final Syntax IOS = new Syntax("|count", "|format", "", false);
+  private static final Syntax IOSXR =
+      new Syntax("", "|utility (" + TOOLS + ")", "| \\||\\| ", false);
+  private static final Syntax NXOS =
+      new Syntax("|end", "|json-pretty|xmlout|human", "| \\||\\| |>.", true);
+  private static final Syntax EOS = new Syntax("", "|nz", "| \\||\\| |>.|[&<]", true);
+  private static final Syntax JUNOS =
+      new Syntax("|find", "|display( [a-z-]+)+|compare|trim \\d+", "| \\||\\| ", false);
+
+  private final Pattern filter;
+  private final Pattern freeText;
+
+  /** The first three each add alternatives to what all platforms share. */
+  private Syntax(String searches, String tools, String patternEnds, boolean chainsAfterText) {
+    filter =
+        Pattern.compile(
+            "\\| ?(?:(?:%s%s)(?: .*?)??(?=%s%s)|(?:%s%s)(?= ?(?:%s|$))) ?"
+                .formatted(SEARCHES, searches, PATTERN_END, patternEnds, TOOLS, tools, SIGN));
+    freeText = Pattern.compile(FREE_TEXT + (chainsAfterText ? "[^;]*)" : ".*)"));
+  }
+
+  /** The commands of a line in lower case, without its harmless filters. */
+  static List<String> parts(String platform, String line) {
+    String text = line.replaceAll(" +", " ").strip().replaceFirst(" ?<cr>$", "");
+    return switch (platform) {
+      case "ios" -> IOS.split(text);
+      case "iosxr" -> IOSXR.split(text);
+      case "nxos" -> NXOS.split(text);
+      case "eos" -> EOS.split(text);
+      case "junos" -> JUNOS.split(text);
+      case "linux" -> program(text);
+      default -> throw new IllegalArgumentException("the checker knows no platform " + platform);
+    };
+  }
+
+  /** Signs are mere arguments here, except to SONiC's {@code show}, which hands them to a shell. */
+  private static List<String> program(String text) {
+    String program = text.replaceFirst("^(do(-exec)? )*((/usr(/local)?)?/s?bin/)?", "");
+    return SHOW_WITH_SHELL_TEXT.matcher(program).matches() ? EOS.split(program) : List.of(program);
+  }
+
+  private List<String> split(String text) {
+    var parts = new ArrayList<String>();
+    int at = 0;
+    while (at < text.length()) {
+      Matcher found = filter.matcher(text).region(at, text.length());
+      if (parts.isEmpty() || !found.lookingAt()) {
+        if (!found.usePattern(freeText).lookingAt()) {
+          found.usePattern(COMMAND).lookingAt();
+        }
+        parts.add(found.group(1).strip());
+      }
+      at = found.end();
+    }
+    parts.removeIf(String::isEmpty);
+    return parts;
+  }
+}
