@@ -73,16 +73,16 @@ final class AuthorizationCheck {
               : marked.and(NO_LOGIN));
     }
     var aged = login.byAge(cluster.run, request.when());
+    boolean loggedOut = login.loggingOut().toUs() < request.when().fromUs();
     if (marked instanceof Duty.Revoked) {
-      if (aged instanceof Duty.Deny) {
+      if (aged instanceof Duty.Deny && !loggedOut) {
         judge.findings().countRevokedAndExpired();
       }
       return line.kind == Line.Kind.UNBARRED && line.mayHaveLiveShell(request, cluster)
           ? new Duty.Either(Cause.MARK)
           : marked;
     }
-    boolean mayHide =
-        login.loggingOut().toUs() < request.when().fromUs() && line.mayBeCrowded(request.when());
+    boolean mayHide = loggedOut && line.mayBeCrowded(request.when());
     boolean mayBorrow =
         aged instanceof Duty.Deny && (mayHide || line.mayHaveLiveShell(request, cluster));
     var unmarked = mayBorrow ? new Duty.Either(Cause.EXPIRY) : aged;

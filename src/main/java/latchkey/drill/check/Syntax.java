@@ -12,10 +12,18 @@ import java.util.regex.Pattern;
 final class Syntax {
   private static final String SIGN = "[;&|`<>]|\\$\\(";
 
-  /** A redirect keeps its sign, so that the name of a file is never taken for a command. */
-  private static final Pattern COMMAND =
-      Pattern.compile("(?:[;&|`]|\\$\\()? ?(?:do(?:-exec)?(?: |$))*+([<>]?.*?)(?=" + SIGN + "|$)");
+  /** What comes before a command. */
+  private static final String LEAD = "(?:[;&|`]|\\$\\()? ?(?:do(?:-exec)?(?: |$))*+";
 
+  /** A redirect keeps its sign, so that the name of a file is never taken for a command. */
+  private static final Pattern COMMAND = Pattern.compile(LEAD + "([<>]?.*?)(?=" + SIGN + "|$)");
+
+  /** Commands that end in free text. */
+  private static final String TEXTS =
+      "desc|descr|description|banner|(?:(?:access-list )?\\d+ )?remark"
+          + "|neighbor \\S+ description|snmp-server (?:location|contact)";
+
+  /** Filters that take a pattern, with their short forms. */
   private static final String SEARCHES =
       "i|in|inc|incl|inclu|includ|include|e|ex|exc|excl|exclu|exclud|exclude"
           + "|b|be|beg|begi|begin|s|se|sec|sect|secti|sectio|section|match|except";
@@ -26,43 +34,48 @@ final class Syntax {
           + "|(head|tail|last)( -n| lines)?( -?\\d+)?"
           + "|(wc|sort|uniq)( -[a-z]+)*|count|json|xml|no-more";
 
-  private static final String WRITERS = "redirect|append|tee|save|file|email";
-
-  /** Where a pattern ends on every platform. A bar with no space beside it is a regex's. */
+  /** These end a pattern on every platform. A bar with no space beside it is the pattern's own. */
   private static final String PATTERN_END =
-      ";|`|\\$\\(|&&|\\|\\|| [&<] | ?>>? ?(/|[a-z][\\w-]*:)| >>? \\D|\\| ?(" + WRITERS + ") |$";
+      ";|`|\\$\\(|&&|\\|\\|| [&<] | ?>>? ?(/|[a-z][\\w-]*:)| >>? \\D|\\| ?(redirect|append|tee) |$";
 
-  private static final String FREE_TEXT =
-      "(?:;|&&)? ?(?:do )?((?:desc|descr|description|banner|(?:(?:access-list )?\\d+ )?remark"
-          + "|neighbor \\S+ description|snmp-server (?:location|contact)) ";
+  private static final String SPACED_BAR = "| \\||\\| ";
+  private static final String UNQUOTED_BAR = "|( \\||\\| )(?=[^\"]*(\"[^\"]*\"[^\"]*)*$)";
 
   private static final Pattern SHOW_WITH_SHELL_TEXT =
       Pattern.compile("show .*([;&`]|\\$\\().*|show( .*)? [|>].*");
 
   private static final Syntax IOS = new Syntax("|count", "|format", "", false);
   private static final Syntax IOSXR =
-      new Syntax("", "|utility (" + TOOLS + ")", "| \\||\\| ", false);
+      new Syntax("", "|utility (" + TOOLS + ")", UNQUOTED_BAR, false);
   private static final Syntax NXOS =
-      new Syntax("|end", "|json-pretty|xmlout|human", "| \\||\\| |>.", true);
-  private static final Syntax EOS = new Syntax("", "|nz", "| \\||\\| |>.|[&<]", true);
+      new Syntax("|end", "|json-pretty|xmlout|human", UNQUOTED_BAR + "|>.", true);
+  private static final Syntax EOS = new Syntax("", "|nz", SPACED_BAR + "|>.|[&<]", true);
+  private static final Syntax LINUX = new Syntax("", "", SPACED_BAR + "|>.|[&<]", true);
   private static final Syntax JUNOS =
-      new Syntax("|find", "|display( [a-z-]+)+|compare|trim \\d+", "| \\||\\| ", false);
+      new Syntax("|find", "|display( [a-z-]+)+|compare|trim \\d+", UNQUOTED_BAR, false);
 
   private final Pattern filter;
-  private final Pattern freeText;
+
+  /** The first that matches gives the next command. The last always does. */
+  private final List<Pattern> commands;
 
   /** The first three each add alternatives to what all platforms share. */
   private Syntax(String searches, String tools, String patternEnds, boolean chainsAfterText) {
+    String end = "(?=" + PATTERN_END + patternEnds + ")";
     filter =
         Pattern.compile(
-            "\\| ?(?:(?:%s%s)(?: .*?)??(?=%s%s)|(?:%s%s)(?= ?(?:%s|$))) ?"
-                .formatted(SEARCHES, searches, PATTERN_END, patternEnds, TOOLS, tools, SIGN));
-    freeText = Pattern.compile(FREE_TEXT + (chainsAfterText ? "[^;]*)" : ".*)"));
+            "\\| ?(?:(?:%s%s)(?: .*?)??%s|(?:%s%s)%s) ?"
+                .formatted(SEARCHES, searches, end, TOOLS, tools, end));
+    commands =
+        List.of(
+            Pattern.compile(LEAD + "((?:" + TEXTS + ") " + (chainsAfterText ? "[^;]*)" : ".*)")),
+            Pattern.compile(LEAD + "([^;&|`<>$]* (?:regexp?|quote-regexp|section) .*?)" + end),
+            COMMAND);
   }
 
   /** The commands of a line in lower case, without its harmless filters. */
   static List<String> parts(String platform, String line) {
-    String text = line.replaceAll(" +", " ").strip().replaceFirst(" ?<cr>$", "");
+    String text = line.replaceAll(" +", " ").strip().replaceFirst(" <cr>$", "");
     return switch (platform) {
       case "ios" -> IOS.split(text);
       case "iosxr" -> IOSXR.split(text);
@@ -77,7 +90,9 @@ final class Syntax {
   /** Signs are mere arguments here, except to SONiC's {@code show}, which hands them to a shell. */
   private static List<String> program(String text) {
     String program = text.replaceFirst("^(do(-exec)? )*((/usr(/local)?)?/s?bin/)?", "");
-    return SHOW_WITH_SHELL_TEXT.matcher(program).matches() ? EOS.split(program) : List.of(program);
+    return SHOW_WITH_SHELL_TEXT.matcher(program).matches()
+        ? LINUX.split(program)
+        : List.of(program);
   }
 
   private List<String> split(String text) {
@@ -86,10 +101,12 @@ final class Syntax {
     while (at < text.length()) {
       Matcher found = filter.matcher(text).region(at, text.length());
       if (parts.isEmpty() || !found.lookingAt()) {
-        if (!found.usePattern(freeText).lookingAt()) {
-          found.usePattern(COMMAND).lookingAt();
+        for (Pattern command : commands) {
+          if (found.usePattern(command).lookingAt()) {
+            parts.add(found.group(1).strip());
+            break;
+          }
         }
-        parts.add(found.group(1).strip());
       }
       at = found.end();
     }

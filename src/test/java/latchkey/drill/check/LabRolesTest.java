@@ -38,6 +38,7 @@ class LabRolesTest {
           """
       ios   # show log | include up|down       # true  # true
       ios   # show log | include up | reload   # true  # true
+      nxos  # show ip bgp regexp _1_|_2_       # true  # true
       nxos  # show log | include up | reload   # false # false
       ios   # description a ; reload           # false # true
       eos   # description a ; reload           # false # false

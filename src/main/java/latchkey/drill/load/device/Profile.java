@@ -93,7 +93,10 @@ enum Profile {
 
   /** The arguments with which the device asks about a command line. */
   Arguments command(String line) {
-    List<String> words = Stream.of(line.split(" ", -1)).filter(word -> !word.isEmpty()).toList();
+    List<String> words =
+        Stream.of(line.replaceFirst("(?i)(?<=\\S) +<cr> *$", "").split(" ", -1))
+            .filter(word -> !word.isEmpty())
+            .toList();
     if (this == LINUX && words.size() > 1 && words.getFirst().matches("(?i)do(-exec)?")) {
       // A shell has no configuration mode to step out of, and /usr/bin/do would be another program.
       return command(String.join(" ", words.subList(1, words.size())));
