@@ -46,22 +46,30 @@ record Operations(
 
   /**
    * However low the workload's rates, a cut region is asked for a code sign-in (P4) and a change
-   * (P8), first just as the cut falls. A login is revoked from outside too, for the heal (P6).
+   * (P8), first just as the cut falls. A login is revoked from outside too, for the heal (P6), and
+   * a few just before the cut, which no restart within it may revive (P9).
    */
   private void tryTheCut(Fault cut, Revoker revoker) {
     Stage stage = admin.stage();
+    Plan plan = stage.plan();
+    long cutUs = micros(cut.atS());
+    Runnable revokeFromOutside =
+        () ->
+            revoker.revokeLiveToken(
+                plan.otherRegion(cut.region(), stage.random()),
+                session ->
+                    plan.region(plan.lab().devices().get(session.device()).region())
+                        == cut.region());
+    stage.every(
+        SECOND / 4, Math.max(0, cutUs - 3 * SECOND / 2), cutUs - SECOND / 2, revokeFromOutside);
     stage.every(
         IN_A_CUT_EVERY_US,
-        micros(cut.atS()),
+        cutUs,
         micros(cut.atS() + cut.lengthS()),
         () -> {
           signIns.signInNextEngineer(cut.region(), stage.nowUs());
           revoker.revokeLiveToken(cut.region(), _ -> true);
-          var devices = stage.plan().lab().devices();
-          revoker.revokeLiveToken(
-              stage.plan().otherRegion(cut.region(), stage.random()),
-              session ->
-                  stage.plan().region(devices.get(session.device()).region()) == cut.region());
+          revokeFromOutside.run();
         });
   }
 }

@@ -5,7 +5,9 @@ import static latchkey.drill.history.Clock.SECOND;
 
 import java.util.HashMap;
 import java.util.Map;
+import latchkey.drill.history.Clock;
 import latchkey.drill.load.plan.Stage;
+import latchkey.drill.workload.Fault;
 
 /**
  * Follows the logins that marks hit, in one region and on one thread.
@@ -18,11 +20,13 @@ final class Watch {
   static final long PAST_DEADLINE_US = 2_200 * MILLISECOND;
   private static final long BETWEEN_KEPT_US = SECOND;
   private static final int KEPT_PER_RUN = 24;
+  private static final int KEPT_BEFORE_CUTS = 8;
 
   private final Stage stage;
   private final Pace quick;
   private final Pace slow;
   private final Map<Boolean, Long> nextKeptUs = new HashMap<>();
+  private int keptBeforeCuts;
 
   /** The budget is for each of the two paces. */
   Watch(Stage stage, double probesPerSecond) {
@@ -35,7 +39,7 @@ final class Watch {
   void follow(Script script, boolean saved) {
     var rounds = new Rounds(script.shell);
     long deadlineUs = stage.nowUs() + PAST_DEADLINE_US;
-    boolean kept = keepsNext(saved);
+    boolean kept = keepsNext(saved) || (saved && keepsBeforeCut(script.shell.device.region));
     Runnable leave = () -> rounds.whenQuiet(script::leave);
     if (saved) {
       rounds.until(
@@ -53,6 +57,18 @@ final class Watch {
     long untilUs = stage.nowUs() + forUs;
     script.stay();
     rounds.until(slow, () -> stage.nowUs() > untilUs, () -> rounds.whenQuiet(script::leave));
+  }
+
+  /**
+   * P6 sets these marks no deadline before the heal, so only P9 keeps a restart from lifting them.
+   */
+  private boolean keepsBeforeCut(int region) {
+    long nowUs = stage.nowUs();
+    return stage.plan().workload().faults().stream()
+            .filter(fault -> fault.action() == Fault.Action.CUT_REGION && fault.region() == region)
+            .mapToLong(fault -> Clock.micros(fault.atS()))
+            .anyMatch(cutUs -> nowUs < cutUs && cutUs < nowUs + PAST_DEADLINE_US)
+        && keptBeforeCuts++ < KEPT_BEFORE_CUTS;
   }
 
   /** Spreads those that are kept over the run, apart for saved and unsaved changes. */
