@@ -36,7 +36,8 @@ final class Syntax {
 
   /** These end a pattern on every platform. A bar with no space beside it is the pattern's own. */
   private static final String PATTERN_END =
-      ";|`|\\$\\(|&&|\\|\\|| [&<] | ?>>? ?(/|[a-z][\\w-]*:)| >>? \\D|\\| ?(redirect|append|tee) |$";
+      ";|`|\\$\\(|&&|\\|\\|| [&<] | ?>>? ?(/|[a-z][\\w-]*(:|\\.[a-z]))| >>? \\D|$"
+          + "|\\| ?(redirect|append|tee) |\\| (save|file|email|sh|bash|tclsh|python)\\b";
 
   private static final String SPACED_BAR = "| \\||\\| ";
   private static final String UNQUOTED_BAR = "|( \\||\\| )(?=[^\"]*(\"[^\"]*\"[^\"]*)*$)";
