@@ -1,10 +1,12 @@
 package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +16,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
+import java.util.stream.LongStream;
+import latchkey.model.Device;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Attempt;
@@ -21,6 +25,7 @@ import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -138,6 +143,32 @@ class BadMemberTest {
                   .filter(member -> member != leader)
                   .forEach(follower -> isolateFromServers(world, follower, List.of(true, true))));
     }
+  }
+
+  @InWorlds
+  void aShardWhosePollIsLostInABlinkOfTheNetworkStillDecidesAfterTheNextMark(long seed) {
+    World world =
+        LongStream.range(100 * seed, 100 * seed + 100)
+            .mapToObj(World::threeRegions)
+            .filter(it -> it.layout().regions().get(EAST.number()).shards() > 1)
+            .findFirst()
+            .orElseThrow();
+    Device device =
+        Population.PLATFORMS.stream()
+            .map(platform -> Population.device(EAST, platform))
+            .filter(it -> !world.layout().homeOf(it).isWitness())
+            .findFirst()
+            .orElseThrow();
+    Client east = world.region(EAST);
+    SignedIn job = east.signIn(MONITOR);
+    Machine leader = world.leaderOf(world.homeOf(device)).machine();
+
+    leader.setUnplugged(true);
+    world.scheduler().runFor(280);
+    leader.setUnplugged(false);
+    assertThat(east.revoke(BOB)).isEqualTo(SAVED);
+
+    assertThat(east.tryMint(job, device)).isEqualTo(MINTED);
   }
 
   @InWorlds
