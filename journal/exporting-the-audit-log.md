@@ -53,3 +53,33 @@ The key is the record's number.
 ## What failed
 
 GnuTLS could not read the test's EC key, because Java leaves the public part out of PKCS #8. The test now writes it in.
+
+## A port that is not Kafka's
+
+Kafka's client takes the first four bytes of an answer for its length, and allocates that much (KAFKA-4090). A TLS port's alert asks for 352 MB and
+a web server's greeting for 1.2 GB, and a server exits when its heap runs out. The client has no setting for a limit.
+
+| Option | Outcome |
+|---|---|
+| Require `security.protocol` | Rejected on paper. It breaks working files, and a wrong value still kills |
+| Probe each bootstrap server first | Rejected on paper. It misses the brokers that they name, and a port that is switched to TLS later |
+| Give the producer a selector with a limit | Rejected on paper. The constructor for that is not public, and we expected the SASL exchange to read around the selector |
+| Catch the error | Not possible, since the JVM is told to exit on it |
+| **Replace `MemoryPool`**, the interface whose constant hands out the buffer of every reply | Chosen |
+
+Our copy of that interface is in our jar, which comes first on the class path. That is a liberty with a library, so `KafkaSinkTest` fails if a new
+client stops using it. With a heap of 256 MB and a port that sends an alert, the JVM exits when Kafka's jar is put first, and with ours first it reports the mistake.
+
+## A record that is too long
+
+syslog-ng 3.38 closes the connection on a frame of over 65,536 bytes, so a record of 72 KB was sent again for ever, and all behind it waited.
+Skipping or cutting it would lose evidence, and the end of a long command is where someone would hide a deed. So it goes in pieces, each of them
+valid JSON with the record's number. A real syslog-ng with its defaults refused the whole record, and took its three pieces and the next record.
+
+The limit could have been 8,192 bytes, which every usual collector takes. That would have changed the form of ordinary `edit` records for those who
+followed our own rsyslog example. At 65,536 only records that syslog-ng could not take change, and `max_message_bytes` covers the rest.
+
+## Secrets in old records
+
+Release 0.1.0 stored commands in clear. Rewriting its files would change evidence, and would have to be repeated whenever masking learns a form.
+So a search masks every record again. An exporter does the same for those written before its process began, which leaves its usual work as it was.

@@ -124,3 +124,41 @@ the new deposing of lagging leaders, which had landed minutes before; a trace of
 One TCP connection would have delivered the request or failed the call, so the simulated network is harsher than a real one here. We changed the product all
 the same, since the rule is small. A leader reads in order and says how slow its commits are. If it answers a question that was asked 350 ms plus two such
 commits after a request, that request is sent once more. A leader that is slow raises its own threshold, so an overload is not fed.
+
+## Disks that hang in turn
+
+A member that had handed over called itself unable for 5 s, and a leader needs two able followers. So when the next leader's disk hung, it kept the lead for 4 s,
+although only one member was ever bad. The same 5 s kept that member from standing when only its log could win, and from handing over a second time.
+We had used one timer for two jobs: a quiet log, and keeping an ill member out. The second now ends after one election time-out without an ailment. In a lab
+the second hand-over took 0.4 s. The cost is that a leader which its own work starves could pass the lead round about once a second, and not once in five.
+
+## Lagging links, again
+
+The miss above came from asking the wrong member. A lagging leader needs two slow answers to see its trouble, and then its resignation lags too. We had rejected the
+followers as judges because one cannot tell the leader's trouble from its own link's. Two can, if they answer each other quickly. Each now asks the leader every 100 ms,
+and doubts it once no question of the last 500 ms has been answered. That is about the pause which causes an election anyway. When both doubt, the longer log stands.
+
+A client had the same fault, which we had not seen. It went through a follower only from a leader that was wholly silent, and our scenario's server was idle enough for
+that. A busy one always hears something. It now also changes route when four relayed questions in a row overtake one direct question.
+
+The new scenario sends a mint and a command on an uncached line every 30 ms. Its lags go up to 300, 450, 700, 1,000, 1,500 and 3,000 ms, on the whole machine, on all its
+links, on those to its peers, or on those to its servers.
+
+| Version | Runs with a refusal, or a wait of over 2 s |
+|---|---|
+| Before, with the gentler scenario above | 26 of 700 |
+| Followers doubt only a leader that they still hear | 1 of 2,400. One follower heard nothing, and so had no doubt, while the other heard late heartbeats, and so refused its pre-votes |
+| One of the two must still hear it | 1 of 2,400. Lucky quick answers ended each doubt before the other began |
+| A doubt lasts for two time-outs (88b924d) | 0 of 6,000 |
+
+These are all simulated. Through the real Raft library we tested only a leader that is heard and leaves the followers' questions unanswered. Lags are random, so a run of luck
+can still outlast a command's 1.5 s, at some rate below what we could measure.
+
+## A region that reaches only a follower
+
+The relay had a side effect. A region that reached one directory member could save changes through it, while its witness heard one answer, called the region `cut`, and
+would have gone stale after four hours. We could have reworded P4 and P8, or refused those changes, but refusing a revocation that can be saved helps nobody.
+
+So the witness now has the member ask a peer (727a708). That is a second member's answer, given after the round was sent, which is all that a lease rests on. Asking the leader to prove
+its majority would have cost a log entry for each round, and would fail in every election. One scenario had used exactly this state to keep a region stale, and now also cuts
+the way to that member.
