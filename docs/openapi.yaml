@@ -386,6 +386,7 @@ components:
         disconnect_port: {type: integer}
         change_secret_by: {type: string, format: date, description: From this day (UTC) the reply warns. Not stored.}
         no_fallback: {type: boolean, default: false, description: The device runs no command that a server has not permitted. A server that cannot decide then answers ERROR.}
+        other_addresses: {type: array, items: {type: string}, description: Up to 7 more addresses of the same single device.}
     RoleSpec:
       type: object
       required: [name, privilege, rules]
@@ -452,6 +453,7 @@ components:
         require_message_authenticator: {type: boolean}
         disconnect_port: {type: integer}
         no_fallback: {type: boolean}
+        other_addresses: {type: array, items: {type: string}}
         privilege: {type: integer}
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         principal_groups: {type: array, items: {type: string}}

@@ -24,14 +24,26 @@ public record ChangesRequest(
     @Nullable List<String> skippedDevices,
     @Nullable String newDeviceSecret) {
 
+  /** With none of the options for a sync of the inventory. */
+  public ChangesRequest(
+      String requestId,
+      boolean dryRun,
+      @Nullable List<PrincipalSpec> principals,
+      @Nullable List<DeviceSpec> devices,
+      @Nullable List<RoleSpec> roles,
+      @Nullable List<GrantSpec> grants,
+      @Nullable Removals remove,
+      @Nullable List<String> prune) {
+    this(requestId, dryRun, principals, devices, roles, grants, remove, prune, null, null, null);
+  }
+
   public static ChangesRequest upserting(
       String requestId,
       List<PrincipalSpec> principals,
       List<DeviceSpec> devices,
       List<RoleSpec> roles,
       List<GrantSpec> grants) {
-    return new ChangesRequest(
-        requestId, false, principals, devices, roles, grants, null, null, null, null, null);
+    return new ChangesRequest(requestId, false, principals, devices, roles, grants, null, null);
   }
 
   @Override

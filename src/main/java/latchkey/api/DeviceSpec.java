@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param disconnectPort where it takes a RADIUS Disconnect-Request, if it does
  * @param changeSecretBy an ISO date from which applying this record warns; it is not stored
  * @param noFallback true if it has no other way to authorize a command; false if absent
+ * @param otherAddresses those that the same single device sends from too
  */
 public record DeviceSpec(
     String name,
@@ -25,7 +26,36 @@ public record DeviceSpec(
     @Nullable Boolean requireMessageAuthenticator,
     @Nullable Integer disconnectPort,
     @Nullable String changeSecretBy,
-    @Nullable Boolean noFallback) {
+    @Nullable Boolean noFallback,
+    @Nullable List<String> otherAddresses) {
+
+  /** With one address. */
+  public DeviceSpec(
+      String name,
+      String address,
+      String platform,
+      String region,
+      @Nullable List<String> groups,
+      @Nullable String secret,
+      @Nullable String secondSecret,
+      @Nullable Boolean requireMessageAuthenticator,
+      @Nullable Integer disconnectPort,
+      @Nullable String changeSecretBy,
+      @Nullable Boolean noFallback) {
+    this(
+        name,
+        address,
+        platform,
+        region,
+        groups,
+        secret,
+        secondSecret,
+        requireMessageAuthenticator,
+        disconnectPort,
+        changeSecretBy,
+        noFallback,
+        null);
+  }
 
   public static DeviceSpec of(
       String name,
@@ -50,7 +80,8 @@ public record DeviceSpec(
         requireMessageAuthenticator,
         disconnectPort,
         changeSecretBy,
-        value);
+        value,
+        otherAddresses);
   }
 
   @Override

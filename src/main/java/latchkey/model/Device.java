@@ -1,6 +1,8 @@
 package latchkey.model;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import latchkey.wire.Bytes;
 import latchkey.wire.Since;
 
@@ -13,6 +15,7 @@ import latchkey.wire.Since;
  * @param disconnectPort where it takes RADIUS Disconnect-Request, or 0
  * @param noFallback it runs no command that a server has not permitted, so it can safely be told to
  *     ask another server
+ * @param otherAddresses those that the same box sends from too, as a dual-stack one does
  */
 public record Device(
     String name,
@@ -23,7 +26,10 @@ public record Device(
     List<Bytes> sealedSecrets,
     boolean requiresMessageAuthenticator,
     int disconnectPort,
-    @Since(2) boolean noFallback) {
+    @Since(2) boolean noFallback,
+    @Since(3) List<Prefix> otherAddresses) {
+  private static final int MAX_OTHER_ADDRESSES = 7;
+
   public Device {
     name = Names.device(name);
     region = Names.label("region", region);
@@ -35,6 +41,48 @@ public record Device(
     if (disconnectPort < 0 || disconnectPort > 0xffff) {
       throw Refused.invalid("A port is at most 65535.");
     }
+    otherAddresses = List.copyOf(otherAddresses);
+    if (!otherAddresses.isEmpty()
+        && (otherAddresses.size() > MAX_OTHER_ADDRESSES
+            || !prefix.isHost()
+            || !otherAddresses.stream().allMatch(Prefix::isHost)
+            || otherAddresses.contains(prefix)
+            || Set.copyOf(otherAddresses).size() < otherAddresses.size())) {
+      throw Refused.invalid(
+          "A single device has up to %d other addresses. None is a network, and none is given twice."
+              .formatted(MAX_OTHER_ADDRESSES));
+    }
+  }
+
+  /** With one address. */
+  public Device(
+      String name,
+      Prefix prefix,
+      Platform platform,
+      String region,
+      List<String> groups,
+      List<Bytes> sealedSecrets,
+      boolean requiresMessageAuthenticator,
+      int disconnectPort,
+      boolean noFallback) {
+    this(
+        name,
+        prefix,
+        platform,
+        region,
+        groups,
+        sealedSecrets,
+        requiresMessageAuthenticator,
+        disconnectPort,
+        noFallback,
+        List.of());
+  }
+
+  /** Its prefix, and then the others. */
+  public List<Prefix> addresses() {
+    return otherAddresses.isEmpty()
+        ? List.of(prefix)
+        : Stream.concat(Stream.of(prefix), otherAddresses.stream()).toList();
   }
 
   Device withSecrets(List<Bytes> sealed) {
@@ -47,7 +95,8 @@ public record Device(
         sealed,
         requiresMessageAuthenticator,
         disconnectPort,
-        noFallback);
+        noFallback,
+        otherAddresses);
   }
 
   /** A whole network has no one address to send a Disconnect-Request to. */

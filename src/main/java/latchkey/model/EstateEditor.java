@@ -82,9 +82,11 @@ public final class EstateEditor {
   public Estate done() {
     for (String name : unplaced) {
       Device device = requireNonNull(devices.get(name));
-      Device other = byPrefix.put(device.prefix(), device);
-      if (other != null) {
-        throw conflict("Devices %s and %s share %s.".formatted(other.name(), name, other.prefix()));
+      for (Prefix address : device.addresses()) {
+        Device other = byPrefix.put(address, device);
+        if (other != null) {
+          throw conflict("Devices %s and %s share %s.".formatted(other.name(), name, address));
+        }
       }
     }
     for (Grant grant : grants.values()) {
@@ -173,8 +175,8 @@ public final class EstateEditor {
     if (old != null) {
       unplace(old);
     }
-    if (byPrefix.get(device.prefix()) == null) {
-      byPrefix.put(device.prefix(), device);
+    if (device.addresses().stream().allMatch(address -> byPrefix.get(address) == null)) {
+      device.addresses().forEach(address -> byPrefix.put(address, device));
     } else {
       unplaced.add(device.name());
     }
@@ -197,7 +199,7 @@ public final class EstateEditor {
 
   private void unplace(Device old) {
     if (!unplaced.remove(old.name())) {
-      byPrefix.remove(old.prefix());
+      old.addresses().forEach(byPrefix::remove);
     }
   }
 

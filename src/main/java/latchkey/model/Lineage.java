@@ -56,6 +56,12 @@ public record Lineage(
     return origins.stream().anyMatch(origin -> origin.leftAt() > index);
   }
 
+  /** The same, for what a box did under one of its record's several addresses. */
+  Lineage at(Prefix address) {
+    var there = new Place(place.name(), address, place.platform(), place.region());
+    return new Lineage(there, generation, incarnation, succeeded, origins);
+  }
+
   /** As something to inherit from, with its origins nested this deep. */
   Origin leaving(Prefix boxes, long index, int depth) {
     return new Origin(cutTo(depth), boxes, index);

@@ -52,7 +52,10 @@ final class Succession {
 
   Lineages of(List<String> edited) {
     var names = new TreeSet<>(edited);
-    names.removeIf(name -> Objects.equals(placeIn(before, name), placeIn(after, name)));
+    names.removeIf(
+        name ->
+            Objects.equals(placeIn(before, name), placeIn(after, name))
+                && addressesIn(before, name).equals(addressesIn(after, name)));
     if (names.isEmpty()) {
       return before.lineages();
     }
@@ -84,27 +87,31 @@ final class Succession {
 
   /** A record that gives up its address leaves its boxes to any network around them. */
   private void vacate(String name) {
-    Place old = placeIn(before, name);
-    Place now = placeIn(after, name);
-    if (old != null && (now == null || !now.prefix().equals(old.prefix()))) {
-      Origin origin = leaving(lineageBefore(old), old.prefix());
-      vacated.put(old.prefix(), origin);
-      justVacated.add(origin);
-      take(after.deviceAt(old.prefix()), origin);
+    for (Prefix address : addressesIn(before, name)) {
+      if (!addressesIn(after, name).contains(address)) {
+        Lineage old = lineageBefore(requireNonNull(placeIn(before, name)));
+        Origin origin = leaving(old.at(address), address);
+        vacated.put(address, origin);
+        justVacated.add(origin);
+        take(after.deviceAt(address), origin);
+      }
     }
   }
 
   /** A record with a new address takes boxes from whoever had them, last or until now. */
   private void occupy(String name) {
-    Place old = placeIn(before, name);
-    Device now = after.devices().get(name);
-    if (now == null || (old != null && old.prefix().equals(now.prefix()))) {
-      return;
+    for (Prefix address : addressesIn(after, name)) {
+      if (!addressesIn(before, name).contains(address)) {
+        occupy(requireNonNull(after.devices().get(name)), address);
+      }
     }
-    Prefix address = now.prefix();
+  }
+
+  private void occupy(Device now, Prefix address) {
     Device holder = before.deviceAt(address);
     if (holder != null) {
-      take(now, leaving(lineageBefore(Place.of(holder)), address));
+      Lineage held = lineageBefore(Place.of(holder));
+      take(now, leaving(holder.prefix().isHost() ? held.at(address) : held, address));
       if (byBox) {
         return; // It has inherited from whoever had them before it.
       }
@@ -221,9 +228,17 @@ final class Succession {
    */
   private boolean keepsLines(Place old, Place now) {
     boolean renumbers = !byBox && old.prefix().isHost() && now.prefix().isHost();
+    boolean keepsAddresses =
+        old.prefix().equals(now.prefix())
+            && addressesIn(after, now.name()).containsAll(addressesIn(before, old.name()));
     return old.platform() == now.platform()
         && old.region().equals(now.region())
-        && (old.prefix().equals(now.prefix()) || renumbers);
+        && (keepsAddresses || renumbers);
+  }
+
+  private static List<Prefix> addressesIn(Estate estate, String name) {
+    Device device = estate.devices().get(name);
+    return device == null ? List.of() : device.addresses();
   }
 
   private static @Nullable Place placeIn(Estate estate, String name) {

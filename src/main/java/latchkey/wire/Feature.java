@@ -59,7 +59,10 @@ public enum Feature {
   /**
    * Members say what ails them, servers tell their witness how they are, and all name a release.
    */
-  SELF_REPORTS(3);
+  SELF_REPORTS(3),
+
+  /** A single device can have several addresses. */
+  OTHER_ADDRESSES(3);
 
   private final int level;
 

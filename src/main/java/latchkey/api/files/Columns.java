@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import latchkey.api.Slugs;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -16,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Columns {
   private static final Pattern NOT_IN_NAMES = Pattern.compile("[^a-z0-9]");
   private static final Pattern DEVICE_NAME = Pattern.compile("[A-Za-z0-9][\\w.-]*");
+  private static final Pattern EXPORTED_NAME = Pattern.compile("[\\w .,:/#()+\\[\\]-]+");
   private static final Pattern BETWEEN_GROUPS = Pattern.compile("[,;|\\s]+");
   private static final Pattern BETWEEN_TAGS = Pattern.compile("\\s*,\\s*");
 
@@ -85,7 +87,12 @@ final class Columns {
     VERBATIM.forEach(
         (column, field) -> cell(row, column).ifPresent(text -> device.put(field, text)));
     cell(row, "name").ifPresent(_ -> device.put("name", name));
-    address(row).ifPresent(address -> device.put("address", address));
+    List<String> addresses = addresses(row);
+    addresses.stream().findFirst().ifPresent(address -> device.put("address", address));
+    Stream.concat(
+            addresses.stream().skip(1),
+            cell(row, "otheraddresses").stream().flatMap(BETWEEN_GROUPS::splitAsStream))
+        .forEach(address -> device.withArrayProperty("other_addresses").add(address));
     String platform = cell(row, "platform").orElse("");
     platform(platform).or(() -> cell(row, "platform")).ifPresent(it -> device.put("platform", it));
     region(row).ifPresent(region -> device.put("region", region));
@@ -108,7 +115,10 @@ final class Columns {
     if (cell(row, "name").isEmpty()) {
       return "with no name";
     }
-    if (address(row).isEmpty()) {
+    if (!EXPORTED_NAME.matcher(cell(row, "name").orElse("")).matches()) {
+      return "whose name is not plain ASCII";
+    }
+    if (addresses(row).isEmpty()) {
       return "with no address";
     }
     String status = cell(row, "status").map(this::slug).orElse("");
@@ -136,14 +146,17 @@ final class Columns {
     return Optional.of(estate.how.regionOf(site, place)).filter(it -> !it.isEmpty());
   }
 
-  private Optional<String> address(List<String> row) {
+  /** An export repeats the primary address in the column of its family. */
+  private List<String> addresses(List<String> row) {
     return cell(row, "address")
-        .or(
+        .map(List::of)
+        .orElseGet(
             () ->
                 INTERFACE_ADDRESSES.stream()
                     .flatMap(column -> cell(row, column).stream())
-                    .findFirst()
-                    .map(address -> address.split("/", 2)[0]));
+                    .map(address -> address.split("/", 2)[0])
+                    .distinct()
+                    .toList());
   }
 
   private Optional<String> cell(List<String> row, String column) {

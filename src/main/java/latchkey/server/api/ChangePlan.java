@@ -174,7 +174,7 @@ final class ChangePlan {
     }
     Prefix prefix = Specs.prefix(Specs.required(spec.address(), "address"));
     Device there = before.deviceAt(prefix);
-    return there != null && there.prefix().equals(prefix) && !given.contains(there.name())
+    return there != null && there.addresses().contains(prefix) && !given.contains(there.name())
         ? there.sealedSecrets()
         : List.of();
   }
@@ -206,9 +206,11 @@ final class ChangePlan {
 
   private void put(Device device, String at) {
     claim(RecordKind.DEVICE, device.name(), at);
-    String other = addresses.putIfAbsent(device.prefix(), at);
-    if (other != null) {
-      throw Refused.invalid("The device at " + other + " has the same address.");
+    for (Prefix address : device.addresses()) {
+      String other = addresses.putIfAbsent(address, at);
+      if (other != null) {
+        throw Refused.invalid("The device at " + other + " has the same address.");
+      }
     }
     edits.add(new Edit.PutDevice(device));
   }

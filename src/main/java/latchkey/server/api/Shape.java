@@ -9,6 +9,7 @@ import latchkey.model.Device;
 import latchkey.model.Enrolment;
 import latchkey.model.Grant;
 import latchkey.model.Names;
+import latchkey.model.Prefix;
 import latchkey.model.Role;
 
 /** The fields of one kind of record, as the API names and writes them. */
@@ -55,7 +56,10 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
                   "second_secret", device -> device.sealedSecrets().stream().skip(1).toList()),
               new Shown<>("require_message_authenticator", Device::requiresMessageAuthenticator),
               new Shown<>("disconnect_port", Device::disconnectPort),
-              new Shown<>("no_fallback", Device::noFallback)));
+              new Shown<>("no_fallback", Device::noFallback),
+              new Shown<>(
+                  "other_addresses",
+                  device -> device.otherAddresses().stream().map(Prefix::toString).toList())));
 
   static final Shape<Role> ROLE =
       new Shape<>(

@@ -178,6 +178,10 @@ final class Specs {
     if (noFallback && !Feature.NO_FALLBACK.isOnAt(level)) {
       throw Refused.invalid("'no_fallback' needs feature level 2. Run: latchkey upgrade");
     }
+    List<String> others = listed(spec.otherAddresses(), "other_addresses");
+    if (!others.isEmpty() && !Feature.OTHER_ADDRESSES.isOnAt(level)) {
+      throw Refused.invalid("A second address needs feature level 3. Run: latchkey upgrade");
+    }
     return new Device(
         required(spec.name(), "name"),
         prefix(required(spec.address(), "address")),
@@ -187,7 +191,8 @@ final class Specs {
         deviceSecrets.of(spec, storedSecrets, secretForNew),
         requireNonNullElse(spec.requireMessageAuthenticator(), true),
         requireNonNullElse(spec.disconnectPort(), 0),
-        noFallback);
+        noFallback,
+        others.stream().map(Specs::prefix).toList());
   }
 
   /** An interface's address with its mask would make every neighbour pass for this device. */

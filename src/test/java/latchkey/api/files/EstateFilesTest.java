@@ -286,6 +286,20 @@ class EstateFilesTest {
   }
 
   @Test
+  void aDualStackDeviceHasBothAddresses() throws IOException {
+    String export =
+        """
+        Name,Platform,Region,IP Address,IPv4 Address,IPv6 Address
+        r1,ios,west,2001:db8::1/64,192.0.2.1/24,2001:db8::1/64
+        """;
+
+    DeviceSpec device = request("a.csv", export).devices().getFirst();
+
+    assertThat(device.address()).isEqualTo("2001:db8::1");
+    assertThat(device.otherAddresses()).containsExactly("192.0.2.1");
+  }
+
+  @Test
   void csvThatCannotBeReadSaysWhy() throws IOException {
     assertThat(errors("a.csv", "host,ip\nr1,192.0.2.1\n"))
         .singleElement()

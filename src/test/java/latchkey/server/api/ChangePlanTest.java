@@ -31,8 +31,10 @@ import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Marks;
 import latchkey.model.Passwords;
+import latchkey.model.Prefix;
 import latchkey.server.api.http.Rejection;
 import latchkey.wire.Bytes;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -138,6 +140,21 @@ class ChangePlanTest {
     assertThat(diff.entries().get(2).before()).containsEntry("address", "192.0.2.3");
     assertThat(diff.warnings())
         .containsExactly("Devices whose secret another device has too: r1, r4.");
+  }
+
+  @Test
+  void aSecondAddressNeedsItsLevelAndIsNoOtherDevices() {
+    String dual = device("r1", "2001:db8::1").replace("}", ", 'other_addresses': ['192.0.2.2']}");
+    level = Feature.OTHER_ADDRESSES.level() - 1;
+    assertThatThrownBy(() -> apply("'devices': [%s]", dual)).hasMessageContaining("upgrade");
+    level = Level.NEWEST;
+
+    apply("'devices': [%s]", dual);
+
+    assertThat(estate.isAt("r1", Prefix.parse("192.0.2.2"))).isTrue();
+    assertThatThrownBy(() -> apply("'devices': [%s]", R2)).hasMessageContaining("share 192.0.2.2");
+    apply("'devices': [%s, %s]", R2, R1);
+    assertThat(estate.isAt("r2", Prefix.parse("192.0.2.2"))).isTrue();
   }
 
   @Test

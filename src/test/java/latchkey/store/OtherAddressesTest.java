@@ -1,0 +1,154 @@
+package latchkey.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import latchkey.feed.Delta;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Grant;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Principal;
+import latchkey.model.Refusal;
+import latchkey.model.Role;
+import latchkey.store.Traffic.Box;
+import latchkey.store.Traffic.Shell;
+import latchkey.wire.Bytes;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** A box with several addresses has one set of lines, which follows each of them through edits. */
+class OtherAddressesTest {
+  private static final List<Prefix> HOSTS = InventoryEdit.HOSTS.subList(0, 3);
+  private static final int USERS = 12;
+
+  /** With every address that its box was said to have when it opened. */
+  private record Stolen(Shell shell, List<Prefix> addresses) {}
+
+  private TwoShards shards = new TwoShards();
+  private Traffic traffic = new Traffic(shards);
+
+  @Test
+  void aGoodShellMayUseEitherAddressAndOutlivesTheLossOfOne() {
+    found();
+    put(device("a", "west", HOSTS.subList(0, 1)));
+    Shell shell = logIn(HOSTS.get(0), "u0", Optional.empty()).orElseThrow();
+
+    put(device("a", "west", HOSTS.subList(0, 2)));
+    assertThat(commandFrom(HOSTS.get(1), shell)).isEmpty();
+    put(device("a", "west", HOSTS.subList(1, 2)));
+    assertThat(commandFrom(HOSTS.get(1), shell)).isEmpty();
+  }
+
+  @Test
+  void noEditOfAddressesRevivesARevokedShell() {
+    for (int seed = 0; seed < 400; seed++) {
+      var random = new Random(seed);
+      found();
+      var stolen = new ArrayList<Stolen>();
+      for (int step = 0; step < USERS / HOSTS.size(); step++) {
+        shards.publish(new Delta.Edited(anyInventory(random)));
+        if (random.nextInt(3) == 0) {
+          shards.restartFromSnapshots();
+        }
+        if (random.nextInt(4) > 0) {
+          shards.handOver();
+        }
+        for (Prefix address : HOSTS) {
+          Device record = shards.directory.view().estate().deviceAt(address);
+          if (record != null) {
+            Shell shell = logIn(address, "u" + stolen.size(), Optional.empty()).orElseThrow();
+            traffic.revoke(List.of(shell));
+            stolen.add(
+                new Stolen(
+                    shell, record.prefix().isHost() ? record.addresses() : List.of(address)));
+          }
+        }
+        for (Stolen each : stolen) {
+          tempt(each, seed);
+        }
+      }
+    }
+  }
+
+  private void tempt(Stolen stolen, int seed) {
+    var name = stolen.shell().name;
+    for (Prefix address : stolen.addresses()) {
+      if (shards.directory.view().estate().deviceAt(address) != null) {
+        logIn(address, name.principal(), Optional.of(name.number()));
+        assertThat(commandFrom(address, stolen.shell())).as("seed %d", seed).isPresent();
+      }
+    }
+  }
+
+  /** Each address goes to one of two records or to neither, and there may be a network. */
+  private static List<Edit> anyInventory(Random random) {
+    var addresses = new ArrayList<>(HOSTS);
+    Collections.shuffle(addresses, random);
+    int first = random.nextInt(HOSTS.size() + 1);
+    int second = first + random.nextInt(HOSTS.size() - first + 1);
+    return List.of(
+        edit("a", "west", addresses.subList(0, first)),
+        edit("b", TwoShards.REGIONS.get(random.nextInt(2)), addresses.subList(first, second)),
+        edit("net", "east", random.nextBoolean() ? List.of(InventoryEdit.WIDE) : List.of()));
+  }
+
+  private static Edit edit(String name, String region, List<Prefix> addresses) {
+    return addresses.isEmpty()
+        ? new Edit.RemoveDevice(name)
+        : new Edit.PutDevice(device(name, region, addresses));
+  }
+
+  private static Device device(String name, String region, List<Prefix> addresses) {
+    return new Device(
+        name,
+        addresses.getFirst(),
+        Platform.NXOS,
+        region,
+        List.of(),
+        List.of(new Bytes(new byte[1])),
+        true,
+        0,
+        false,
+        addresses.subList(1, addresses.size()));
+  }
+
+  private void found() {
+    shards = new TwoShards();
+    traffic = new Traffic(shards);
+    var edits = new ArrayList<Edit>();
+    IntStream.range(0, USERS)
+        .mapToObj(n -> new Principal("u" + n, Principal.Kind.JOB, List.of(), false))
+        .forEach(it -> edits.add(new Edit.PutPrincipal(it)));
+    edits.add(new Edit.PutRole(new Role("operator", 15, List.of())));
+    edits.add(new Edit.PutGrant(new Grant("all", List.of("*"), List.of("*"), "operator")));
+    shards.publish(new Delta.Raised(Level.NEWEST));
+    shards.publish(new Delta.Edited(edits));
+  }
+
+  private void put(Device device) {
+    shards.publish(new Delta.Edited(List.of(new Edit.PutDevice(device))));
+    shards.handOver();
+  }
+
+  private Optional<Shell> logIn(Prefix address, String user, Optional<Long> number) {
+    var box = new Box(address);
+    return traffic.logIn(box, homeOf(box), user, number, "0");
+  }
+
+  private Optional<Refusal> commandFrom(Prefix address, Shell shell) {
+    shell.box.address = address;
+    return traffic.command(shell, traffic.servers().getFirst(), homeOf(shell.box));
+  }
+
+  private TwoShards.Home homeOf(Box box) {
+    return requireNonNull(traffic.homeOf(box, traffic.servers().getFirst()));
+  }
+}
