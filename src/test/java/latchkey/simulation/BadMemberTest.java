@@ -10,6 +10,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -188,12 +189,25 @@ class BadMemberTest {
 
   @InWorlds
   void aChangeThatADyingLeaderToldOnlyItsOwnRegionSoonReachesTheOthers(long seed) {
+    for (long muteAfterMs = 20; muteAfterMs < 400; muteAfterMs += 70) {
+      assertOthersCatchUp(seed, muteAfterMs);
+    }
+  }
+
+  /**
+   * For one of the delays, the entry has left for the followers, and the news of its commit has
+   * not.
+   */
+  private static void assertOthersCatchUp(long seed, long muteAfterMs) {
     var world = World.threeRegions(seed);
     Member leader = world.leaderOf(world.directory());
     Server near = world.servers(leader.region()).getFirst();
     long index = leader.status().markIndex() + 1;
 
     world.history().marks(List.of(Mark.revoke(Subject.principal(BOB)))).sendTo(near);
+    world.runFor(Duration.ofMillis(muteAfterMs));
+    String region = leader.region().label();
+    leader.machine().isolate(other -> !other.identity().region().equals(region), true, false);
     world.runUntil(() -> near.view().index() == index);
     leader.kill();
     world.runFor(ofSeconds(1));
