@@ -23,6 +23,9 @@ servers asked another region's shard to catch up with an index that it could get
 whenever any member has not answered the last round. Asking always would have been simpler, but would let a far witness start each download that the local member
 is about to offer.
 
+A member that asks a peer on a witness's behalf passes the answer on only once it has applied as much itself. At first it did not wait. In seed 600250579 it
+could apply nothing, because its own witness was down, so the asking region had a majority that named an index which it could fetch from nobody, and gave no leases.
+
 ## Fresh tokens refused for good
 
 After a heal past the ceiling, 84 fresh tokens were refused for good. A server elsewhere had minted them as soon as it could reach the

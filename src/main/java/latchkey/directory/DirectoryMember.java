@@ -129,7 +129,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               .thenApply(_ -> new Applied(markIndex(), state.mirror().view().chain()));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
-      case DirectoryRequest.AskAPeer() -> firstPeerToApply(0, 0, Refusal.NO_MAJORITY);
+      case DirectoryRequest.AskAPeer() ->
+          firstPeerToApply(0, 0, Refusal.NO_MAJORITY).thenCompose(this::onceAppliedHere);
       case DirectoryRequest.CheckMajority() ->
           replica.barrier().thenApply(_ -> new Majority(replica.nowMs(), markIndex()));
       case DirectoryRequest.ReadLocks(Subject subject) ->
@@ -176,6 +177,22 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     replica.barrier(); // The next entry is what tells the followers of this commit.
     return firstPeerToApply(saved.index(), MAX_PATIENCE_MS, Refusal.UNKNOWN_OUTCOME)
         .thenApply(_ -> saved);
+  }
+
+  /**
+   * The witness can fetch only from this member. An index that it could not fetch would leave its
+   * region with no lease, where it should count as cut and serve (P7).
+   */
+  private CompletableFuture<PeerApplied> onceAppliedHere(PeerApplied peer) {
+    return progress
+        .await(() -> markIndex() >= peer.applied().index(), PEER_TIMEOUT_MS)
+        .thenApply(
+            reached -> {
+              if (!reached) {
+                throw new Refused(Refusal.NO_MAJORITY);
+              }
+              return peer;
+            });
   }
 
   private CompletableFuture<PeerApplied> firstPeerToApply(
