@@ -20,7 +20,7 @@ JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Pat
 
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
 BUGS: dict[str, list[tuple[str, str, str]]] = {
-    "no-receipt": [("store/Tokens", "receipt == null ? null : receipt.answer(redeem)", "null")],
+    "no-receipt": [("store/Tokens", "receipts.put(receipt.hash(), receipt) == null", "false")],
     "no-receipt-for-a-refusal": [
         (
             "store/Tokens",
@@ -35,7 +35,9 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
             "true",
         )
     ],
-    "snapshot-drops-receipts": [("store/Tokens", "receipts.put(receipt.hash(), receipt)", "{}")],
+    "snapshot-drops-receipts": [
+        ("store/Tokens", "RECEIPTS.readAll(in).forEach(this::keep);", "RECEIPTS.readAll(in);")
+    ],
     "a-spent-step-signs-in-again": [
         ("directory/CodeSteps", "step <= lastStep &&", "step < lastStep &&"),
         ("directory/CodeSteps", "matched <= lastStep", "matched < lastStep"),

@@ -33,7 +33,7 @@ final class LinesMigration {
       logins =
           logins.with(
               new LineLogins.Named(
-                  login.token(), login.openedAtMs(), login.expiresAtMs(), revoked, false));
+                  login.token(), login.openedAtMs(), login.expiresAtMs(), revoked, false, 0));
       expiresAtMs = Math.max(expiresAtMs, login.expiresAtMs());
       count = login.stopped() ? count : count.with(shellOf(login, nowMs));
     }

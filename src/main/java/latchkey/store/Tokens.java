@@ -133,13 +133,16 @@ final class Tokens {
    */
   @Nullable Redemption decided(StoreCommand.Redeem redeem) {
     Receipt receipt = receipts.get(redeem.hash());
-    return receipt == null ? null : receipt.answer(redeem);
+    return receipt == null || mayBeAnUnknownCopy(receipt, redeem) ? null : receipt.answer(redeem);
   }
 
   Redemption redeem(StoreCommand.Redeem redeem, long nowMs) {
     Redemption earlier = decided(redeem);
     if (earlier != null) {
       return earlier;
+    }
+    if (receipts.containsKey(redeem.hash())) {
+      throw new Refused(Refusal.NO_LEASE);
     }
     Unspent token = unspent.get(redeem.hash());
     // These refusals can never turn out otherwise, so they need no receipt.
@@ -212,7 +215,21 @@ final class Tokens {
     return receipt.redemption(false, Optional.of(lines.get().summary(line, nowMs)));
   }
 
+  /** Such a server knows a request only by the name in its inventory, which may be an old one. */
+  private boolean isFromTheFirstLevel(StoreCommand.Redeem redeem) {
+    return redeem.sender().isEmpty() && Feature.REPEATABLE_REFUSALS.isOnAt(mirror.level());
+  }
+
+  private boolean mayBeAnUnknownCopy(Receipt receipt, StoreCommand.Redeem redeem) {
+    return isFromTheFirstLevel(redeem)
+        && redeem.standing() == Standing.UNSURE
+        && !receipt.request().equals(redeem.request());
+  }
+
   private Redemption refuseMisuse(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
+    if (isFromTheFirstLevel(redeem)) {
+      throw new Refused(Refusal.NO_LEASE);
+    }
     if (token.misused().size() >= MAX_MISUSES) {
       spend(token, redeem, Refusal.UNKNOWN_TOKEN, nowMs);
     } else if (redeem.sender().isPresent()) {

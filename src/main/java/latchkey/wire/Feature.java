@@ -32,6 +32,9 @@ public enum Feature {
   /** A job's logout expires its logins, and bars nothing. */
   JOB_LOGOUT(3),
 
+  /** A shard gives no refusal that it cannot repeat to a server which is still at level 1. */
+  REPEATABLE_REFUSALS(3),
+
   /** A numbered name is spelt so that its device takes it. */
   NAMES_THAT_FIT(3),
 

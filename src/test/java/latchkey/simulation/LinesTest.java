@@ -372,6 +372,22 @@ class LinesTest {
   }
 
   @InWorlds
+  void aTokenGetsPastEachLoginOnItsPortFromBeforeItsMint(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var second = west.connect(alice, ROUTER, "tty-a");
+    var first = west.open(west.connect(alice, ROUTER, "tty-a"));
+    var third = west.connect(alice, ROUTER, "tty-a");
+    west.open(second);
+    assertThat(west.revoke(first)).isEqualTo(SAVED);
+
+    assertThat(third.redeem()).isEqualTo(ACCEPTED);
+
+    assertThat(third.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void everySpellingOfANumberedNameIsTheSameLine(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

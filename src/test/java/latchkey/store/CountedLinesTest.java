@@ -76,6 +76,16 @@ class CountedLinesTest {
   }
 
   @Test
+  void aServerAtTheFirstLevelGetsNoRefusalThatAnotherCopyWouldContradict() {
+    Session session = shard.mint("alice", leaf);
+    assertThatThrownBy(session::redeemUnderAnOldName).hasMessage(Refusal.NO_LEASE.message());
+
+    assertThat(session.redeem(0, JUMP_HOST).refusal()).isEmpty();
+
+    assertThatThrownBy(session::redeemUnderAnOldName).hasMessage(Refusal.NO_LEASE.message());
+  }
+
+  @Test
   void aCrowdedLineIsBarredByAMarkOnALoginThatItNoLongerNamesAndByNoOtherSignIn() {
     SignIn job = shard.signIn("alice");
     Session first = shard.logIn(job, leaf, JUMP_HOST);

@@ -75,6 +75,14 @@ final class Shard {
                   hash(), hash(), line, Standing.CURRENT, LIFETIME_MS, Optional.of(sender)));
     }
 
+    /** As a server that is still at the first level, and knows the box by another name. */
+    Object redeemUnderAnOldName() {
+      var old = Line.of("old-name", line.kind(), "", line.loginName(), JUMP_HOST, "tty2");
+      return state.apply(
+          new StoreCommand.Redeem(
+              hash(), Digest.of("old"), old, Standing.UNSURE, LIFETIME_MS, Optional.empty()));
+    }
+
     /** Its box's requests are from now on those of this record. */
     Session movedTo(Device record) {
       device = record;

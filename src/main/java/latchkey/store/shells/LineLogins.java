@@ -24,20 +24,26 @@ public record LineLogins(
     boolean unnamedRevoked,
     @Since(3) long unnamedUntilMs) {
 
-  /** One login. Once revoked it stays so, even after its mark is pruned. */
+  /**
+   * One login. Once revoked it stays so, even after its mark is pruned.
+   *
+   * @param lastMint on a port of its own, this shard's newest mint when it opened; or else 0
+   */
   public record Named(
       Minted token,
       long openedAtMs,
       long expiresAtMs,
       boolean revoked,
-      @Since(3) boolean loggedOut) {
+      @Since(3) boolean loggedOut,
+      @Since(3) long lastMint) {
     /** A logout is taken to have ended them as soon as they began. */
     public long rightsUntilMs() {
       return loggedOut ? openedAtMs : expiresAtMs;
     }
 
+    /** For another shard, whose mints have other numbers. */
     Named asRevoked() {
-      return new Named(token, openedAtMs, expiresAtMs, true, loggedOut);
+      return new Named(token, openedAtMs, expiresAtMs, true, loggedOut, 0);
     }
 
     private Named after(NewMarks marks) {
@@ -45,7 +51,7 @@ public record LineLogins(
       boolean out = loggedOut || marks.logOut(token.signIn());
       return hit == revoked && out == loggedOut
           ? this
-          : new Named(token, openedAtMs, expiresAtMs, hit, out);
+          : new Named(token, openedAtMs, expiresAtMs, hit, out, lastMint);
     }
   }
 

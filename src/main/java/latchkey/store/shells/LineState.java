@@ -62,7 +62,7 @@ public record LineState(
 
   /** Whether the token with this place among the mints may log in. */
   public boolean admits(LineKind kind, long mint) {
-    return kind == LineKind.UNASKED || !isBarred() || isReplacedBy(kind, mint);
+    return kind == LineKind.UNASKED || !leftBeside(kind, mint).anyRevoked();
   }
 
   /** This very object if the marks change nothing. */
@@ -71,13 +71,15 @@ public record LineState(
     return checked.equals(logins) ? this : with(checked);
   }
 
-  public LineState logIn(LineKind kind, Opening opening) {
+  public LineState logIn(LineKind kind, Opening opening, Doubts doubts) {
     assert admits(kind, opening.mint());
     long nowMs = opening.nowMs();
     long untilMs = nowMs + opening.lifetimeMs();
+    long ownMint = doubts.cautious() && kind == LineKind.OWN_PORT ? opening.lastMint() : 0;
     LineState before = isReplacedBy(kind, opening.mint()) ? closed(nowMs) : this;
     return new LineState(
-        before.logins.with(new LineLogins.Named(opening.token(), nowMs, untilMs, false, false)),
+        leftBeside(kind, opening.mint())
+            .with(new LineLogins.Named(opening.token(), nowMs, untilMs, false, false, ownMint)),
         before.count.tidied(nowMs).with(Shell.opened(opening.token().serial(), nowMs, untilMs)),
         Math.max(before.expiresAtMs, untilMs),
         opening.lastMint(),
@@ -187,6 +189,13 @@ public record LineState(
    */
   private boolean isReplacedBy(LineKind kind, long mint) {
     return kind == LineKind.OWN_PORT && mint > lastMint;
+  }
+
+  /** The logins that may still have a shell if this token logs in. */
+  private LineLogins leftBeside(LineKind kind, long mint) {
+    return isReplacedBy(kind, mint)
+        ? LineLogins.NONE
+        : logins.without(login -> login.lastMint() != 0 && mint > login.lastMint());
   }
 
   /** A RADIUS record that repeats its login's Class is the one kind that says whose it is. */

@@ -116,7 +116,7 @@ public final class Shells {
     LineState before = table.stateOf(device, line);
     boolean besideUnknown =
         line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
-    LineState after = before.logIn(line.kind(), compact(opening));
+    LineState after = before.logIn(line.kind(), compact(opening), doubtsOn(device, line));
     table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
   }
 
