@@ -1,0 +1,78 @@
+# Running the tests in lanes
+
+## The problem
+
+CI took 2,305 s on 32 CPUs, and has to take under 1,200. Each class of cluster tests ran alone, because two at once on shared CPUs had
+made answers late: 11 of 58,027 in the independent check. Most classes use three or four CPUs, so the machine mostly idled.
+
+## What each job costs
+
+These were measured one at a time on virtual machines of 8 CPUs, at commits between d929af4 and 423ddb0. The five classes that need
+outside clients ran on 8 CPUs of a busy machine.
+
+| Job | Seconds | CPUs busy | Result on 8 CPUs |
+|---|--:|--:|---|
+| The build, without the linter | 70 to 100 | 45% | |
+| The linter, on 2 CPUs | 58 | 98% | |
+| Unit and simulation tests | 221 | 59% | |
+| `DrillIT` | 336 | 86% | **Two of four failed**: the load ran 0.96 s late, and 3 good commands were denied |
+| The independent check under faults | about 270 | | **Failed**: 32 of 58,572 commands waited over 2 s |
+| `UpgradeIT`, from both releases, once they are built | 331 | 68% | Passed |
+| `MaintenanceIT` | 208 | 70% | Passed. On 4 CPUs, 31 logins waited over 2 s |
+| Fifteen smaller classes | 25 to 89 each, 720 in all | 37 to 60% | Passed |
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Failsafe's `forkCount`, with each fork pinning itself | All lanes would be equally wide. Four lanes of 8 fail, as above, and two of 16 need about 1,300 s. Not built |
+| Fixed lanes with fixed lists of classes | A new class must be listed or it is left out, and one slow class idles the rest. Not built |
+| A pool of CPUs, where the biggest job that fits starts next (c18bc1b) | Chosen. The two jobs that failed on 8 get 16 and 24. With the times above, the schedule comes to 910 s after the build |
+
+Each job is a run of Maven with one goal, which costs 3 to 4 s. The linter compiles into a folder of its own, so it is a job like any
+other. The earlier releases are built by whichever test first needs them, on that test's CPUs.
+
+Run alone, Failsafe puts `target/classes` on the class path and not the jar. Labs would then start without the ahead-of-time cache,
+so the POM names the jar.
+
+## Small machines
+
+The independent check used to shrink by itself below 12 CPUs, and nothing in a green run said so. We wanted to delete the light form.
+
+Our guess was that the optimizing compilers of 18 JVMs took the missing CPU, so we turned them off. That leaves the load and the limits
+alone, and makes the product's own code slower.
+
+| On 8 CPUs | With the optimizing compiler | Without |
+|---|---|---|
+| `DrillIT`'s three drills on one lab | One failed | All passed, in one run of the final code |
+| Its case with two load processes and 27 JVMs | Load 959 ms late | 919 ms late |
+| The independent check's commands that waited over 2 s | 32 | 11, and 7 in a second run |
+
+The guess was half right. The rest is the lab's own cost: nine store members used 3.3 CPUs at 40 logins a second. Most late answers were
+denials at a server that was cut off, which come after a hold of 1.5 s and so have only 0.5 s to spare.
+
+So the full check cannot pass there. It is now the same on every machine, CI always runs it, and a small machine reports it as skipped. The
+light form stayed, under a name of its own, because a small machine would otherwise have no run under faults at all. It met every deadline
+on 4 CPUs with faults beginning after 6 s, so the 12 s that c08466d had given it were not needed.
+
+## Comparing releases
+
+`ReleasesAgreeIT` sorted each snapshot's bytes, since a hash table's order is its own affair. We expected to need a canonical form. But
+two state machines that apply the same log and swap snapshots at the same moments fill their tables in the same order, and 120 runs agreed
+byte for byte. So the test compares exact bytes, and every command's answer too.
+
+Members of one simulated group restore at different moments, and there the exact bytes differed in 21 of the first 103 seeds. The
+simulation's `REPLICAS_AGREE` therefore still compares only which bytes a state holds.
+
+Today's simulation sends only what today's servers send. To replay what 0.2.0 really logged, the test compiles that release's own simulation.
+
+## The Raft model, reread
+
+0616642 and e51e609 changed the model together with the product.
+
+| Change | Verdict |
+|---|---|
+| A follower stands after one time-out and a look, not after one to two time-outs | Kept. It is what JRaft does with our timer |
+| A leader that hears nobody stops sending, and urges a follower to stand | Kept. The product does so, and its replica still believes in itself for a while |
+| A transfer of the lead never fails | Put back to one in four. The real one can time out |
+| Everything from an isolation's last second arrives | Now only if the whole isolation was shorter than a second, since a link gives up a silent connection |
