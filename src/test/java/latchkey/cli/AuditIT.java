@@ -140,6 +140,8 @@ class AuditIT {
           .append(Records.unnumbered("west-server-9", dayMs + hour * 3_600_000L, fields))
           .append('\n');
     }
+    String secret = Records.command("older", "gone-2") + ",\"command\":\"enable secret hunter2\"";
+    lines.append(Records.unnumbered("west-server-9", dayMs + 48 * 3_600_000L, secret)).append('\n');
     Path file = Files.writeString(dir.resolve("old"), lines);
     Files.move(file, lab.auditDir("west-server-0").resolve("audit-000000001.jsonl"));
 
@@ -165,6 +167,18 @@ class AuditIT {
                 + " command=\"a \\u001B[2J\\u202E\\n\"\n");
     assertThat(run(0, "audit --device gone-1 --since 1h")).isEqualTo("No records found.\n");
     assertThat(run(2, "audit --since yesterday")).contains("give a time like");
+    assertThat(run(0, "audit --device gone-2"))
+        .contains("enable secret [secret]")
+        .doesNotContain("hunter2");
+  }
+
+  @Test
+  void aMarkIsFoundByItsAuthorAndAnUnknownEventIsAnError() throws Exception {
+    run(0, "revoke job-9 --no-report");
+
+    assertThat(run(0, "audit --user admin --event mark"))
+        .containsPattern("subject=principal:job-9 .*sign_in=\\S+:admin");
+    assertThat(run(1, "audit --event login")).contains("no such event", "redeem");
   }
 
   /** A lab's servers keep four closed files. */
