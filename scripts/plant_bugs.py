@@ -144,7 +144,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         )
     ],
     "a-jobs-logout-expires-nothing": [
-        ("store/shells/MarksSince", "return marks.hasLoggedOut(signIn);", "return false;")
+        ("store/shells/MarksSince", "return marks.loggedOutAt(signIn) > index;", "return false;")
     ],
     "a-jobs-logout-expires-other-runs": [
         ("store/shells/LineLogins", "untilMs = Math.max(untilMs, login.expiresAtMs());", "")

@@ -54,9 +54,13 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return refusal == null && hasLoggedOut(signIn) ? Refusal.REVOKED : refusal;
   }
 
-  /** Only a job's sign-in can have. */
   public boolean hasLoggedOut(SignIn signIn) {
-    return signIn.keySerial() != 0 && credentials.indexOf(LOGOUT + signIn.subject().id()) != 0;
+    return loggedOutAt(signIn) != 0;
+  }
+
+  /** The index of its logout, which only a job's sign-in can have; or 0. */
+  public long loggedOutAt(SignIn signIn) {
+    return signIn.keySerial() == 0 ? 0 : credentials.indexOf(LOGOUT + signIn.subject().id());
   }
 
   /** The same as {@link #against(SignIn)}, but for its own logout. */

@@ -70,6 +70,18 @@ class RevokedShellsTest {
   }
 
   @InWorlds
+  void norDoesOneThatIsGuessedToBeThatOfAShellWithNoStartRecord(long seed) {
+    var west = World.threeRegions(seed).region(WEST);
+    var stolen = west.connect(west.signIn(BACKUP), SWITCH);
+    assertThat(stolen.redeem()).isEqualTo(ACCEPTED);
+    assertThat(west.revoke(stolen)).isEqualTo(SAVED);
+
+    assertThat(stolen.strayStop("task_id=77", "service=shell")).isEqualTo(DONE);
+
+    staysDenied(stolen, west, SWITCH);
+  }
+
+  @InWorlds
   void theStopOfALoginsSecondShellDoesNotCountForItsFirst(long seed) {
     var west = World.threeRegions(seed).region(WEST);
     var stoppedAfter = west.logIn(BACKUP, SWITCH).another();

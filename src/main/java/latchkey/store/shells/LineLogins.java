@@ -119,7 +119,7 @@ public record LineLogins(
         unnamedRevoked
             || (anyToken && marks.mayHitAnyToken())
             || signIns.stream().anyMatch(marks::mayHitATokenOf);
-    boolean allOut = !signIns.isEmpty() && signIns.stream().allMatch(marks::logOut);
+    boolean allOut = marks.logOutTheLastOf(signIns);
     var after =
         new LineLogins(checked, signIns, anyToken, revoked, allOut ? LONG_AGO_MS : unnamedUntilMs);
     return after.equals(this) ? this : after;

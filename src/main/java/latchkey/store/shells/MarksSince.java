@@ -1,5 +1,6 @@
 package latchkey.store.shells;
 
+import java.util.List;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
@@ -18,9 +19,16 @@ public record MarksSince(Marks marks, long index, String principal, String devic
     return marks.names(token) || (wereMissed() && issuedAt < marks.horizon());
   }
 
+  /** An older logout must change nothing: a member that has restarted looks at every line again. */
   @Override
   public boolean logOut(SignIn signIn) {
-    return marks.hasLoggedOut(signIn);
+    return marks.loggedOutAt(signIn) > index;
+  }
+
+  @Override
+  public boolean logOutTheLastOf(List<SignIn> signIns) {
+    return signIns.stream().allMatch(marks::hasLoggedOut)
+        && signIns.stream().anyMatch(this::logOut);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package latchkey.store.shells;
 
+import java.util.List;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
 
@@ -9,6 +10,9 @@ public interface NewMarks {
 
   /** Whether they end the rights of this sign-in's logins without revoking them. */
   boolean logOut(SignIn signIn);
+
+  /** Whether they log out the last of these that had not. */
+  boolean logOutTheLastOf(List<SignIn> signIns);
 
   /** Whether they may hit some token that this sign-in minted for the device. */
   boolean mayHitATokenOf(SignIn signIn);

@@ -273,6 +273,11 @@ record SmallWorld(
     }
 
     @Override
+    public boolean logOutTheLastOf(List<SignIn> signIns) {
+      return !revokes && signIns.equals(List.of(token.signIn()));
+    }
+
+    @Override
     public boolean mayHitATokenOf(SignIn signIn) {
       return revokes;
     }
