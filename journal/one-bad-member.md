@@ -162,3 +162,9 @@ would have gone stale after four hours. We could have reworded P4 and P8, or ref
 So the witness now has the member ask a peer (727a708). That is a second member's answer, given after the round was sent, which is all that a lease rests on. Asking the leader to prove
 its majority would have cost a log entry for each round, and would fail in every election. One scenario had used exactly this state to keep a region stale, and now also cuts
 the way to that member.
+
+## A transfer that fails
+
+Once the model let one transfer in four fail, seed 700510578 denied a command from another region. The leader's disk hung, it resigned after 345 ms, and its
+followers were left to an ordinary election, which had not ended a second later. The leader now also asks its successor to stand 100 ms after it resigns.
+If the transfer has worked, that request is of an old term and is ignored.

@@ -57,7 +57,7 @@ public final class Health {
     /** The end of its log. */
     Position log();
 
-    /** Asks another follower of that term to stand at once. */
+    /** Asks a follower of that term to stand at once. */
     void urgeToStand(String peer, long term);
   }
 
@@ -341,6 +341,8 @@ public final class Health {
         ailingAtMs = nowMs;
         recovering = true;
         member.resign(term, best.peer());
+        // A transfer can be refused or stall. One that has worked makes this a word of an old term.
+        loop.schedule(electionMs / 4, () -> member.urgeToStand(best.peer(), term));
         LOG.warn("{} hands the lead to {}, because {}", self, best.peer(), ailment);
         return;
       }
