@@ -1,8 +1,10 @@
 package latchkey.simulation.random;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -30,11 +32,15 @@ final class Movers {
   /** Boxes with a change on its way. The admin of each waits until that is saved. */
   private final Set<Box> moving = new HashSet<>();
 
+  /** The newest record that each network has been sent. */
+  private final Map<Prefix, Device> networks = new HashMap<>();
+
   Movers(Stage stage, List<Terminals> terminals, Operators operators) {
     this.stage = stage;
     this.operators = operators;
     chance = stage.chance;
     boxes = terminals.stream().map(at -> at.box).toList();
+    boxes.forEach(box -> noteIfNetwork(box.record()));
   }
 
   void start(RandomRun.Mode mode) {
@@ -79,7 +85,8 @@ final class Movers {
       }
       case 4 -> {
         Runnable addAgain = () -> move(Kind.ADD_AGAIN, List.of(), new Part(covered, old));
-        send(Kind.REMOVE, removal, covered, () -> stage.later(chance.between(1, 5000), addAgain));
+        Kind kind = isHost ? leaveToItsNetwork(box) : Kind.REMOVE;
+        send(kind, removal, covered, () -> stage.later(chance.between(1, 5000), addAgain));
       }
       default -> {
         if (isHost) {
@@ -90,6 +97,29 @@ final class Movers {
           move(Kind.CARVE_OUT, List.of(), new Part(List.of(box), own));
         }
       }
+    }
+  }
+
+  /**
+   * If a network is around the box, it inherits, and keeps its coarse records for all its boxes.
+   */
+  private Kind leaveToItsNetwork(Box box) {
+    for (Device network : networks.values()) {
+      if (network.prefix().contains(Prefix.of(box.address()))) {
+        boxes.stream()
+            .filter(other -> network.prefix().contains(Prefix.of(other.address())))
+            .forEach(other -> other.mayInheritFrom(box));
+        if (network.platform().lineKind() != box.record().platform().lineKind()) {
+          return Kind.REMOVE_INTO_OTHER_LINES;
+        }
+      }
+    }
+    return Kind.REMOVE;
+  }
+
+  private void noteIfNetwork(Device record) {
+    if (!record.prefix().isHost()) {
+      networks.put(record.prefix(), record);
     }
   }
 
@@ -116,6 +146,7 @@ final class Movers {
     for (Part part : parts) {
       edits.add(new Edit.PutDevice(part.record));
       moved.addAll(part.boxes);
+      noteIfNetwork(part.record);
       part.boxes.forEach(box -> box.mayBecome(part.record));
     }
     send(
@@ -141,7 +172,7 @@ final class Movers {
     operators.send(
         change,
         () -> {
-          if (kind != Kind.REMOVE) {
+          if (kind != Kind.REMOVE && kind != Kind.REMOVE_INTO_OTHER_LINES) {
             stage.history.moves.stream()
                 .filter(earlier -> earlier == move || earlier.boxes.equals(moved))
                 .forEach(known -> known.setKnown(chance.nowMs()));

@@ -55,8 +55,12 @@ public final class Box {
    * Nobody can tell whether the two moved with their records, so each may have the other's shells.
    */
   public void maySwapWith(Box other) {
+    mayInheritFrom(other);
+    other.mayInheritFrom(this);
+  }
+
+  public void mayInheritFrom(Box other) {
     sources.addAll(other.sources);
-    other.sources.addAll(sources);
   }
 
   /** The names of the records whose shells may be remembered under one of its own. */

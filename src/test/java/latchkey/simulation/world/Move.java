@@ -11,6 +11,8 @@ public final class Move {
     PLATFORM(true, false),
     PLATFORM_WITH_OTHER_LINES(true, true),
     REMOVE(true, false),
+    /** The box is left to a network whose lines are of another kind. */
+    REMOVE_INTO_OTHER_LINES(true, true),
     ADD_AGAIN(false, false),
     NEW_ADDRESS(false, false),
     SWAP_ADDRESSES(false, true),
