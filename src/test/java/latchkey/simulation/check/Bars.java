@@ -135,7 +135,10 @@ final class Bars {
     return move.kind.tangles
         && logins.stream()
             .filter(login -> login.mint().attempt().markIndex() < move.change.index())
-            .anyMatch(login -> lineOf(login).emptiedMs(login) >= move.change.firstSentMs());
+            .anyMatch(
+                login ->
+                    lineOf(login).emptiedMs(login) >= move.change.firstSentMs()
+                        || lineOf(login).mayHaveOutlivedItsSession(login));
   }
 
   /** Whether the store may know of the login's line only that it is this principal's. */

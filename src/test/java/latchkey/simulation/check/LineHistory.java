@@ -84,6 +84,14 @@ final class LineHistory {
     return login.firstSentMs() + loginLifetimeMs - SLACK_MS;
   }
 
+  /**
+   * Whether its box let a shell run past its session time, at which the store stops following it.
+   */
+  boolean mayHaveOutlivedItsSession(Login login) {
+    return login.mint().device().platform().enforcesSessionTime()
+        && earliestExpiryMs(login) + SHORTEST_SESSION_MS <= emptiedMs(login);
+  }
+
   /** Whether a store that is short of memory may have stopped following the login's shells. */
   boolean mayBeCoarsened(Login login, long byMs) {
     return isShortOfMemory && earliestExpiryMs(login) <= Math.min(byMs, emptiedMs(login));
