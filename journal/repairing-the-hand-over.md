@@ -70,6 +70,13 @@ Of 4,500 seeds that all move devices, 13 failed after the repair, and none permi
 - One was a restart record that, once held back, came after a late start record and ended the wrong shell. A late restart could always do that.
 - The others had nothing to do with moves.
 
+The next 9,000 seeds, and another sweep beside them, gave three more numbered names that the checks could not explain. Each followed from a stated limit.
+A box that is removed inside a network takes its bars to the network, whose coarse records are for all of its boxes. If the two differ in their
+kind of line, the shells are stranded as by a change of platform. And a shell that outlives its session time is dropped with a coarse trace, which its late stop
+cannot end. We widened the checks' existing causes to these cases. Coarse records for each box would remove the first, for more memory.
+
+Two seeds found that replicas differed. An inherited line had not met an old logout, and only a member that had restarted looked at it again.
+
 ## Moving live shells between shards
 
 Resharding can use the step that a renumbering uses: lines are copied with their marks applied and keep their rights, while records are held back.
