@@ -21,9 +21,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
+import latchkey.api.ExplainReply;
 import latchkey.api.Json;
 import latchkey.api.Problem.Flaw;
 import latchkey.api.RecordKind;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
@@ -140,6 +142,27 @@ class ChangePlanTest {
     assertThat(diff.entries().get(2).before()).containsEntry("address", "192.0.2.3");
     assertThat(diff.warnings())
         .containsExactly("Devices whose secret another device has too: r1, r4.");
+  }
+
+  @Test
+  void anExplanationSaysWhatJunosWillDoAndNotOnlyWhatTheRuleSays() {
+    apply(
+        """
+        'principals': [{'name': 'j', 'kind': 'job'}], 'devices': [%s],
+        'roles': [{'name': 'r', 'privilege': 1, 'rules': [{'deny': 'show log'}, {'permit': 'ping|show [a-z]+'}]}],
+        'grants': [{'name': 'g', 'principal_groups': ['*'], 'device_groups': ['*'], 'role': 'r'}]
+        """,
+        R1.replace("ios", "junos"));
+    var explanation =
+        new Explanation(
+            new View(1, level, estate, Marks.NONE, Map.of()),
+            estate.accounts().get("j").principal(),
+            estate.devices().get("r1"));
+
+    assertThat(explanation.of("ping").permit()).isTrue();
+    assertThat(explanation.of("show arp"))
+        .extracting(ExplainReply::permit, ExplainReply::rule, ExplainReply::unsent)
+        .containsExactly(false, 2, true);
   }
 
   @Test
