@@ -133,9 +133,19 @@ final class Succession {
   }
 
   private void take(@Nullable Device heir, Origin origin) {
-    if (heir != null && !isInheritedByName(heir.name(), origin.from())) {
+    if (heir != null
+        && (!isInheritedByName(heir.name(), origin.from()) || becomesABox(heir, origin))) {
       taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin);
     }
+  }
+
+  /** In a network each address is a box of its own, and only the first is inherited by name. */
+  private boolean becomesABox(Device heir, Origin origin) {
+    Place old = before.lastPlaceOf(heir.name());
+    return byBox
+        && !heir.prefix().isHost()
+        && old != null
+        && !old.prefix().equals(origin.from().place().prefix());
   }
 
   /** What a record left at an earlier address may since have been ended by another box's word. */

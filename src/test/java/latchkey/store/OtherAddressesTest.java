@@ -49,7 +49,7 @@ class OtherAddressesTest {
 
   @Test
   void noEditOfAddressesRevivesARevokedShell() {
-    for (int seed = 0; seed < 400; seed++) {
+    for (int seed = 0; seed < 1000; seed++) {
       var random = new Random(seed);
       found();
       var stolen = new ArrayList<Stolen>();
@@ -88,16 +88,18 @@ class OtherAddressesTest {
     }
   }
 
-  /** Each address goes to one of two records or to neither, and there may be a network. */
+  /** Each address goes to one of two records or to neither, and one record may be a network. */
   private static List<Edit> anyInventory(Random random) {
     var addresses = new ArrayList<>(HOSTS);
     Collections.shuffle(addresses, random);
     int first = random.nextInt(HOSTS.size() + 1);
     int second = first + random.nextInt(HOSTS.size() - first + 1);
+    List<Prefix> wide = List.of(InventoryEdit.WIDE);
+    int network = random.nextInt(4);
     return List.of(
-        edit("a", "west", addresses.subList(0, first)),
+        edit("a", "west", network == 0 ? wide : addresses.subList(0, first)),
         edit("b", TwoShards.REGIONS.get(random.nextInt(2)), addresses.subList(first, second)),
-        edit("net", "east", random.nextBoolean() ? List.of(InventoryEdit.WIDE) : List.of()));
+        edit("net", "east", network == 1 ? wide : List.of()));
   }
 
   private static Edit edit(String name, String region, List<Prefix> addresses) {
