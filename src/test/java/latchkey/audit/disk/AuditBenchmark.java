@@ -1,0 +1,187 @@
+package latchkey.audit.disk;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.audit.Channel;
+import latchkey.audit.Copies;
+import latchkey.audit.Health;
+import latchkey.audit.HolderService;
+import latchkey.link.Authority;
+import latchkey.link.Credentials;
+import latchkey.link.Identity;
+import latchkey.link.LinkListener;
+import latchkey.link.NettyLoop;
+import latchkey.link.TlsLink;
+import latchkey.model.Layout;
+import latchkey.model.Settings;
+import latchkey.server.audit.AuditWriter;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Times the audit log alone: one server and three members in one JVM, with real files and TLS. It
+ * writes the records of a log again, on a schedule that no answer moves.
+ *
+ * <p>Arguments: an empty folder, a plain audit file, records a second, and the feature level.
+ */
+public final class AuditBenchmark {
+  private static final int WARM_UP_S = 15;
+  private static final int MEASURED_S = 15;
+  private static final long TICK_NS = 50_000;
+  private static final long FILE_BYTES = 128 << 20;
+  private static final Set<String> ADDED = Set.of("v", "time", "server", "event", "run", "seq");
+  private static final Layout LAYOUT =
+      new Layout(Stream.of("west", "central", "east").map(it -> new Layout.Region(it, 1)).toList());
+
+  private record Event(String name, String[] fields) {}
+
+  private final Authority authority = Authority.create("benchmark");
+  private final Map<String, InetSocketAddress> addresses = new HashMap<>();
+  private final Path dir;
+  private final int level;
+
+  private AuditBenchmark(Path dir, int level) {
+    this.dir = dir;
+    this.level = level;
+  }
+
+  public static void main(String[] args) throws Exception {
+    List<Event> events = read(Path.of(args[1]));
+    var benchmark = new AuditBenchmark(Path.of(args[0]), Integer.parseInt(args[3]));
+    AuditWriter writer = benchmark.startRegion();
+    int rate = Integer.parseInt(args[2]);
+    load(writer, events, rate, WARM_UP_S);
+    Map<String, Double> before = cpuSeconds();
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocated = threads.getTotalThreadAllocatedBytes();
+    int[] waitsUs = load(writer, events, rate, MEASURED_S);
+    allocated = threads.getTotalThreadAllocatedBytes() - allocated;
+    var cores = new TreeMap<String, Double>();
+    cpuSeconds()
+        .forEach((name, s) -> cores.put(name, (s - before.getOrDefault(name, 0.0)) / MEASURED_S));
+    cores.forEach((name, share) -> System.out.printf("%s %.2f  ", name, share));
+    System.out.printf(
+        "%n%.2f cores, p50 %.2f ms, p99 %.2f ms, %d bytes allocated and %.1f kept for a record%n",
+        cores.values().stream().mapToDouble(it -> it).sum(),
+        waitsUs[waitsUs.length / 2] / 1e3,
+        waitsUs[waitsUs.length / 100 * 99] / 1e3,
+        allocated / waitsUs.length,
+        benchmark.keptBytes());
+    System.exit(0);
+  }
+
+  private AuditWriter startRegion() throws IOException {
+    var members = new LinkedHashMap<Identity, LinkListener>();
+    for (String id : LAYOUT.members(LAYOUT.witnessOf("west"))) {
+      var member = new Identity(id, Identity.Kind.STORE, "west");
+      var listener = new LinkListener(credentials(member), () -> level);
+      addresses.put(id, listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+      members.put(member, listener);
+    }
+    for (var member : members.entrySet()) {
+      Shelf shelf = shelf(member.getKey());
+      Channel watching = channel(member.getKey(), "audit-watch");
+      var service =
+          new HolderService(
+              "west", shelf, copies(member.getKey(), watching, shelf), () -> false, 1);
+      member.getValue().serveAudit(new NettyLoop("audit-member"), service);
+    }
+    var server = new Identity("west-server-0", Identity.Kind.SERVER, "west");
+    Channel keeping = channel(server, "audit-copies");
+    Copies copies = copies(server, keeping, shelf(server));
+    return new AuditWriter(server.id(), copies::keep, () -> Health.Room.OK);
+  }
+
+  private Copies copies(Identity self, Channel keeping, Shelf shelf) throws IOException {
+    boolean member = self.kind() == Identity.Kind.STORE;
+    Channel watching = member ? keeping : channel(self, "audit-watch");
+    var copies =
+        new Copies(self, LAYOUT, Settings.parse(Map.of()), keeping, watching, shelf, member);
+    copies.start();
+    return copies;
+  }
+
+  private Shelf shelf(Identity self) {
+    var shelf = new Shelf(dir.resolve(self.id()), FILE_BYTES, Space::of);
+    shelf.start(new Retention() {});
+    return shelf;
+  }
+
+  private Channel channel(Identity self, String name) throws IOException {
+    var loop = new NettyLoop(name);
+    return new Channel(loop, new TlsLink(loop, credentials(self), addresses), () -> level);
+  }
+
+  private Credentials credentials(Identity self) throws IOException {
+    return new Credentials(List.of(authority.certificate()), authority.issue(self));
+  }
+
+  /** Of the server's second archive, or 0 if there is none yet. */
+  private double keptBytes() throws IOException {
+    Path archive = dir.resolve("west-server-0/audit-000000002.jsonl.zst");
+    return Files.exists(archive)
+        ? (double) Files.size(archive) / Archive.extentOf(archive).ranges().count()
+        : 0;
+  }
+
+  /** The waits, in order of size. */
+  private static int[] load(AuditWriter writer, List<Event> events, int rate, int seconds) {
+    var waitsUs = new AtomicIntegerArray(rate * seconds);
+    long startNs = System.nanoTime();
+    for (int i = 0; i < waitsUs.length(); i++) {
+      long dueNs = startNs + i * 1_000_000_000L / rate;
+      while (System.nanoTime() < dueNs) {
+        LockSupport.parkNanos(TICK_NS);
+      }
+      int number = i;
+      Event event = events.get(i % events.size());
+      waitsUs.set(i, Integer.MAX_VALUE);
+      writer
+          .record(event.name(), event.fields())
+          .thenRun(() -> waitsUs.set(number, (int) ((System.nanoTime() - dueNs) / 1000)));
+    }
+    writer.record("account").join();
+    return IntStream.range(0, waitsUs.length()).map(waitsUs::get).sorted().toArray();
+  }
+
+  private static List<Event> read(Path file) throws IOException {
+    var events = new ArrayList<Event>();
+    for (String line : Files.readAllLines(file)) {
+      JsonNode record = JsonMapper.shared().readTree(line);
+      String[] fields =
+          record.properties().stream()
+              .filter(it -> !ADDED.contains(it.getKey()))
+              .flatMap(it -> Stream.of(it.getKey().intern(), it.getValue().asString()))
+              .toArray(String[]::new);
+      events.add(new Event(record.get("event").asString(), fields));
+    }
+    return events;
+  }
+
+  private static Map<String, Double> cpuSeconds() {
+    var threads = ManagementFactory.getThreadMXBean();
+    var seconds = new HashMap<String, Double>();
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().startsWith("audit")) {
+        String family = thread.getName().replaceAll("-[0-9]+", "");
+        seconds.merge(family, threads.getThreadCpuTime(thread.threadId()) / 1e9, Double::sum);
+      }
+    }
+    return seconds;
+  }
+}
