@@ -76,10 +76,10 @@ public final class ServerNode {
             node.id(),
             metrics,
             requests));
-    broker.whenOpen().join();
     if (WARMS_UP) {
       warmUp(broker, region);
     }
+    broker.whenOpen().join();
     node.own(DevicePorts.open(devicePorts(), broker, requests));
     broker.pressure().startSlowly();
     devicePortsOpen = true;

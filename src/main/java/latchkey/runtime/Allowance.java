@@ -3,14 +3,15 @@ package latchkey.runtime;
 import java.util.function.LongSupplier;
 
 /**
- * The rate at which new work may start. It halves while older work is late, and grows while that is
- * prompt until it limits nothing. For one thread at a time.
+ * The rate at which new work may start. While older work is late it is a share of the recent rate,
+ * the smaller the later. While that is prompt it grows, until it limits nothing. For one thread at
+ * a time.
  */
 final class Allowance {
   /** Work that waits this long shows an overload. */
-  static final long LATE_MS = 100;
+  private static final long LATE_MS = 100;
 
-  /** A backlog that is shrinking needs no further cut, unless it is this long. */
+  /** From here on only the least rate is allowed. */
   private static final long VERY_LATE_MS = 400;
 
   private static final long STEP_MS = 100;
@@ -75,11 +76,13 @@ final class Allowance {
     double recentPerS = taken * 1000.0 / elapsedMs;
     usualPerS += (recentPerS - usualPerS) * Math.min(1, elapsedMs / USUAL_OVER_MS);
     long lateMs = backlogMs.getAsLong();
-    if (lateMs >= VERY_LATE_MS || (lateMs >= LATE_MS && lateMs >= lastBacklogMs)) {
-      perS = Math.max(leastPerS, Math.min(perS, recentPerS) / 2);
-    } else if (lateMs < Backlog.PROMPT_MS) {
-      double growth = Math.pow(GROWTH_PER_STEP, (double) elapsedMs / STEP_MS);
-      perS = Math.min(UNLIMITED_PER_S, Math.max(perS, usualPerS / 2) * growth);
+    if (lateMs >= LATE_MS) {
+      double share = Math.max(0, VERY_LATE_MS - lateMs) / (double) (VERY_LATE_MS - LATE_MS);
+      perS = Math.max(leastPerS, share * Math.max(usualPerS, Math.min(perS, recentPerS) / 2));
+    } else {
+      double growth = lateMs < Backlog.PROMPT_MS ? GROWTH_PER_STEP : 1;
+      perS = Math.max(perS, usualPerS) * Math.pow(growth, (double) elapsedMs / STEP_MS);
+      perS = Math.min(perS, UNLIMITED_PER_S);
     }
     lastBacklogMs = lateMs;
     steppedAtMs = nowMs;

@@ -20,6 +20,7 @@ import latchkey.feed.Want;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Names;
 import latchkey.model.Settings;
@@ -62,9 +63,15 @@ public final class Broker {
   private final Arrivals arrivals;
   private final Intake intake;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
-  private final CompletableFuture<Void> opening = new CompletableFuture<>();
+  private final CompletableFuture<Void> opening;
 
-  private Broker(Core core, LineCache cache, Executor passwordPool, BooleanSupplier portsOpen) {
+  private Broker(
+      Core core,
+      LineCache cache,
+      Executor passwordPool,
+      BooleanSupplier portsOpen,
+      CompletableFuture<Void> opening) {
+    this.opening = opening;
     this.portsOpen = portsOpen;
     this.core = core;
     this.cache = cache;
@@ -100,14 +107,15 @@ public final class Broker {
             new Core(around, keyring, audit, mirror, portsOpen),
             new LineCache(around.loop(), mirror.touches()),
             passwordPool,
-            portsOpen);
+            portsOpen,
+            new CompletableFuture<>());
     around.loop().execute(broker::follow);
     return broker;
   }
 
   /** This server, for requests that are to be recorded elsewhere. */
   public Broker auditedTo(Audit audit) {
-    return new Broker(new Core(core, audit), cache, passwordPool, () -> true);
+    return new Broker(new Core(core, audit), cache, passwordPool, () -> true, opening);
   }
 
   public SignIns signIns() {
@@ -207,6 +215,11 @@ public final class Broker {
         reportedStanding(),
         core.mirror.index(),
         ConfirmationAge.isNever(ageMs) ? core.settings.stalenessCeiling().toMillis() : ageMs);
+  }
+
+  /** Caches the region's busy lines, and gives those that it found within this time. */
+  public CompletableFuture<List<Line>> preload(long withinMs) {
+    return Preload.run(core, cache, withinMs);
   }
 
   public Intake intake() {

@@ -24,6 +24,7 @@ import latchkey.store.shells.LineState;
 import latchkey.store.shells.Report;
 import latchkey.store.shells.ShellListing;
 import latchkey.store.shells.Shells;
+import latchkey.store.shells.TrackedLine;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
@@ -112,6 +113,16 @@ final class CountedLines implements Lines {
           throw Refused.invalid("No server sends that.");
     }
     return Done.DONE;
+  }
+
+  BusyLines busyBefore(long number, long nowMs) {
+    List<TrackedLine> newest = shells.linesBefore(number, LiveLines.MAX_LINES);
+    return new BusyLines(
+        newest.stream()
+            .map(tracked -> new BusyLines.Live(tracked.line(), summary(tracked.line(), nowMs)))
+            .filter(live -> live.summary().refusal().isEmpty())
+            .toList(),
+        newest.size() < LiveLines.MAX_LINES ? 0 : newest.getLast().number());
   }
 
   Done inherit(StoreCommand.Inherit inherit, long newestMint, long nowMs) {

@@ -53,6 +53,11 @@ public final class StoreClient {
     return group.call(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
   }
 
+  public CompletableFuture<BusyLines> busyLines(long markIndex, long before, long timeoutMs) {
+    return group.call(
+        new StoreRequest.ReadBusyLines(markIndex, before), BusyLines.class, timeoutMs);
+  }
+
   public CompletableFuture<LoginPage> logins(
       long markIndex, LoginQuery query, long after, int limit) {
     var request = new StoreRequest.ListLogins(markIndex, query, after, limit);

@@ -112,7 +112,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     boolean server = caller.kind() == Identity.Kind.SERVER;
     boolean ownWitness = shard.isWitness() && caller.region().equals(around.self().region());
     return switch (request) {
-      case StoreRequest.Decide _, StoreRequest.ReadLines _, StoreRequest.ListLogins _ -> server;
+      case StoreRequest.Decide _,
+          StoreRequest.ReadLines _,
+          StoreRequest.ReadBusyLines _,
+          StoreRequest.ListLogins _ ->
+          server;
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Fetch _ ->
@@ -133,6 +137,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           decide(caller, markIndex, command);
       case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
           atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
+      case StoreRequest.ReadBusyLines(long markIndex, long before) ->
+          atIndex(markIndex, () -> completedFuture(busyBefore(before)));
       case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
@@ -225,6 +231,14 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                         .filter(summary -> summary.refusal().isEmpty())
                         .filter(_ -> !state.isMisnamed(line, markIndex)))
             .toList());
+  }
+
+  /** Hundreds of servers may start at once, and none of them needs this. */
+  private BusyLines busyBefore(long number) {
+    mintGate.noteRequest();
+    return state.lines() instanceof CountedLines counted && mintGate.backlogMs() == 0
+        ? counted.busyBefore(number, replica.nowMs())
+        : BusyLines.NONE;
   }
 
   private <T> CompletableFuture<T> atIndex(long markIndex, Supplier<CompletableFuture<T>> then) {

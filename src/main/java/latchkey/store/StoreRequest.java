@@ -55,4 +55,8 @@ sealed interface StoreRequest {
   /** Gives {@link Done}. */
   @Since(3)
   record Tell(ServerNote note) implements StoreRequest {}
+
+  /** Gives {@link BusyLines}, from the lines whose numbers are below this one. */
+  @Since(3)
+  record ReadBusyLines(long markIndex, long before) implements StoreRequest {}
 }

@@ -41,6 +41,9 @@ public enum Feature {
   /** A guess empties no line on a port of its own, and a record in doubt ends no other shell. */
   CAUTIOUS_GUESSES(3),
 
+  /** A server that is starting reads its region's busy lines in bulk. */
+  BUSY_LINES(3),
+
   /** Members say how long their work takes. */
   MEMBER_TIMES(2),
 

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.THROTTLED;
 import static latchkey.simulation.world.Population.ALICE;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import latchkey.model.Line;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
@@ -127,6 +129,26 @@ class OverloadTest {
     shells.forEach(shell -> shell.stopAt(west.server()).awaitYes());
     world.runFor(ofSeconds(700));
     assertThat(west.tryMint(job, ROUTER)).isEqualTo(MINTED);
+  }
+
+  @InWorlds
+  void aNewServerReadsTheLiveLinesInBulkAndMarksStillEndThem(long seed) {
+    var world = World.threeRegions(seed);
+    var old = world.server(WEST, 0);
+    var fresh = world.server(WEST, 1);
+    var ofAlice = old.logIn(ALICE, ROUTER);
+    old.logIn(BOB, ROUTER);
+    assertThat(old.revoke(BOB)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(fresh.server().preload().awaitYes()).extracting(Line::user).containsExactly(ALICE);
+
+    var cached = ofAlice.runAt(fresh.server(), "show version");
+    assertThat(cached.await()).isEqualTo(PERMITTED);
+    assertThat(cached.endedMs()).isEqualTo(cached.beganMs());
+    assertThat(old.revoke(ALICE)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(fresh.run(ofAlice, "show version")).isEqualTo(REVOKED);
   }
 
   private static void restartShard(World world) {

@@ -14,10 +14,12 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.Device;
+import latchkey.model.Line;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Standing;
 import latchkey.model.Token;
+import latchkey.server.Asker;
 import latchkey.server.Broker;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.tacacs.AccountingRequest;
@@ -48,15 +50,25 @@ public final class WarmUp implements Clients {
   /** The JVM compiles a rehearsed method at its 128th call. */
   private static final int ROUNDS = 200;
 
-  private static final int LIMIT_MS = 4000;
+  /** A session mostly waits for the store, so several are played at once. */
+  private static final int ROUNDS_AT_ONCE = 10;
+
+  /** From the lease. By then devices could be served, so more would keep them waiting. */
+  private static final int SESSIONS_LIMIT_MS = 1500;
+
+  private static final int PRELOAD_LIMIT_MS = 500;
+  private static final int PERMITS = 1000;
+  private static final int REPLY_LIMIT_MS = 2000;
   private static final Caller NOBODY = new Caller("(warm-up)", "0", "192.0.2.1");
+
+  private static final Arguments COMMAND =
+      Arguments.of("service=shell", "cmd=show", "cmd-arg=clock", "cmd-arg=<cr>");
 
   private final SecureRandom random = new SecureRandom();
   private final byte[] key = new byte[16];
   private final Broker broker;
   private final RequestMetrics unseen = new RequestMetrics(new PrometheusRegistry());
   private final Device device;
-  private final long endNs = System.nanoTime() + MILLISECONDS.toNanos(LIMIT_MS);
 
   private WarmUp(Broker broker, String region) {
     this.broker = broker;
@@ -76,7 +88,7 @@ public final class WarmUp implements Clients {
   }
 
   /**
-   * Returns when that is done, within 4 s, or at once if the server has no lease.
+   * Returns when the device ports should open, which is about 2 s after the lease at the latest.
    *
    * @param broker one whose audit log is not the server's own
    */
@@ -85,13 +97,18 @@ public final class WarmUp implements Clients {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (TacacsListener listener = TacacsListener.open(anyPort, warmUp, Integer.MAX_VALUE, 1)) {
       var port = new InetSocketAddress(anyPort.getAddress(), listener.port());
-      int done = 0;
-      while (done < ROUNDS
-          && warmUp.leftMs() > 0
-          && broker.status().standing() != Standing.UNSURE) {
-        warmUp.exchange(port, warmUp.session(done++));
-      }
-      LOG.info("Warmed up with {} of {} rounds", done, ROUNDS);
+      int alone = warmUp.playAlone(port);
+      broker.whenOpen().join();
+      long readyNs = System.nanoTime();
+      int withTheStore = warmUp.playWithTheStore(port);
+      int lines = warmUp.preload();
+      LOG.info(
+          "Warmed up with {} rounds alone, and then in {} ms with {} of {} sessions and {} busy lines",
+          alone,
+          (System.nanoTime() - readyNs) / 1_000_000,
+          withTheStore,
+          ROUNDS,
+          lines);
     }
   }
 
@@ -116,33 +133,80 @@ public final class WarmUp implements Clients {
     LOG.debug("In the warm-up: {}", problem);
   }
 
+  /** While the server waits for its marks and its lease. */
+  private int playAlone(InetSocketAddress port) throws IOException {
+    int done = 0;
+    for (; done < ROUNDS && !broker.whenOpen().isDone(); done++) {
+      exchange(
+          port,
+          List.of(
+              AuthenticationStart.pap(NOBODY, "no token"),
+              new AuthorizationRequest(NOBODY, Arguments.of("service=none")),
+              new AccountingRequest(AccountingRequest.STOP, NOBODY, COMMAND)),
+          inMs(REPLY_LIMIT_MS));
+    }
+    return done;
+  }
+
+  private int playWithTheStore(InetSocketAddress port) throws IOException {
+    long endNs = inMs(SESSIONS_LIMIT_MS);
+    int done = 0;
+    while (done < ROUNDS && leftMs(endNs) > 1 && hasLease()) {
+      var requests = new ArrayList<Body>();
+      for (int i = 0; i < ROUNDS_AT_ONCE; i++) {
+        requests.addAll(session(done++));
+      }
+      exchange(port, requests, endNs);
+    }
+    return done;
+  }
+
+  /** Only a real line reaches a permit. The answers go to nobody. */
+  private int preload() {
+    List<Line> lines = hasLease() ? broker.preload(PRELOAD_LIMIT_MS).join() : List.of();
+    for (Line line : lines.subList(0, Math.min(PERMITS, lines.size()))) {
+      Device real = broker.view().estate().devices().get(line.device());
+      if (real != null && real.prefix().isHost()) {
+        var asker =
+            new Asker(real, real.prefix(), line.user(), line.port(), line.remoteAddress(), line);
+        broker.authorizer().command(asker, "show clock");
+      }
+    }
+    return lines.size();
+  }
+
+  private boolean hasLease() {
+    return broker.status().standing() != Standing.UNSURE;
+  }
+
   private List<Body> session(int number) {
     String task = "task_id=" + number;
     Token token = Token.generate(broker.layout().homeOf(device), random);
     var shell = Arguments.of(task, "service=shell");
-    var command = Arguments.of("service=shell", "cmd=show", "cmd-arg=clock", "cmd-arg=<cr>");
+
     return List.of(
         AuthenticationStart.pap(NOBODY, token.text()),
         new AuthorizationRequest(NOBODY, Arguments.of("service=shell", "cmd=")),
         new AccountingRequest(AccountingRequest.START, NOBODY, shell),
-        new AuthorizationRequest(NOBODY, command),
-        new AccountingRequest(AccountingRequest.STOP, NOBODY, command),
+        new AuthorizationRequest(NOBODY, COMMAND),
+        new AccountingRequest(AccountingRequest.STOP, NOBODY, COMMAND),
         new AccountingRequest(AccountingRequest.STOP, NOBODY, shell));
   }
 
   /** Sends them all, each on a connection of its own, and then waits for the answers. */
-  private void exchange(InetSocketAddress port, List<Body> requests) throws IOException {
+  private void exchange(InetSocketAddress port, List<Body> requests, long endNs)
+      throws IOException {
     var sockets = new ArrayList<Socket>();
     try {
       for (Body request : requests) {
         var socket = new Socket(Proxy.NO_PROXY);
         sockets.add(socket);
-        socket.connect(port, Math.max(1, leftMs()));
+        socket.connect(port, leftMs(endNs));
         Header header = Header.opening(request, random.nextInt(), false);
         socket.getOutputStream().write(Packet.seal(header, request, key).toBytes());
       }
       for (Socket socket : sockets) {
-        socket.setSoTimeout(Math.max(1, leftMs()));
+        socket.setSoTimeout(leftMs(endNs));
         socket.getInputStream().readAllBytes();
       }
     } catch (SocketTimeoutException timeIsUp) {
@@ -154,7 +218,12 @@ public final class WarmUp implements Clients {
     }
   }
 
-  private int leftMs() {
-    return (int) ((endNs - System.nanoTime()) / 1_000_000);
+  private static long inMs(int delayMs) {
+    return System.nanoTime() + MILLISECONDS.toNanos(delayMs);
+  }
+
+  /** At least 1, since a socket takes 0 for no limit. */
+  private static int leftMs(long endNs) {
+    return (int) Math.max(1, (endNs - System.nanoTime()) / 1_000_000);
   }
 }

@@ -108,6 +108,10 @@ final class LineTable {
     return devicesInOrder.tailMap(number, true).values();
   }
 
+  List<TrackedLine> linesBefore(long number, int limit) {
+    return lines.before(number, limit);
+  }
+
   List<TrackedLine> linesAfter(long number, int limit) {
     return lines.after(number, limit);
   }

@@ -56,6 +56,23 @@ public final class NumberedTable<T> {
     return found;
   }
 
+  /** At most {@code limit} values, from the one before this number backward. */
+  public List<T> before(long number, int limit) {
+    var found = new ArrayList<T>();
+    for (var page : pages.headMap(number >> PAGE_BITS, true).reversed().entrySet()) {
+      for (int at = PAGE_SIZE - 1; at >= 0; at--) {
+        if (found.size() == limit) {
+          return found;
+        }
+        Object value = page.getValue().slots[at];
+        if (value != null && (page.getKey() << PAGE_BITS) + at < number) {
+          found.add(cast(value));
+        }
+      }
+    }
+    return found;
+  }
+
   /** Every value as it is now. Any thread may ask for them later. */
   public Supplier<List<T>> freeze() {
     var frozen = new ArrayList<@Nullable Object[]>(pages.size());

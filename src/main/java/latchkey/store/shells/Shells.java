@@ -45,6 +45,11 @@ public final class Shells {
     return table.weights;
   }
 
+  /** The newest first. */
+  public List<TrackedLine> linesBefore(long number, int limit) {
+    return table.linesBefore(number, limit);
+  }
+
   public ShellListing listing() {
     return new ShellListing(table, numbering);
   }

@@ -21,6 +21,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.link.Identity;
 import latchkey.model.Device;
+import latchkey.model.Line;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -119,6 +120,11 @@ public final class Server extends Node {
                 .mint(by.credential(), device.name(), "test")
                 .handle((_, failure) -> failure == null ? "ok" : Refused.reasonOf(failure).code()),
         _ -> Outcome.DONE);
+  }
+
+  /** Reads the busy lines, as a real server does before it opens its ports. */
+  public Attempt<List<Line>> preload() {
+    return ask(broker -> broker.preload(500), _ -> Outcome.DONE);
   }
 
   public View view() {

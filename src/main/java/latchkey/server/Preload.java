@@ -1,0 +1,65 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Layout;
+import latchkey.model.Line;
+import latchkey.store.BusyLines;
+import latchkey.store.StoreClient;
+import latchkey.wire.Feature;
+
+/** Fills a new server's cache with its region's newest lines, which are the busy ones (P14). */
+final class Preload {
+  /** Of a thousand lines each. */
+  private static final int MOST_PAGES = 16;
+
+  private final Core core;
+  private final LineCache cache;
+  private final long endMs;
+  private final List<Line> found = new ArrayList<>();
+  private int pagesLeft = MOST_PAGES;
+
+  private Preload(Core core, LineCache cache, long withinMs) {
+    this.core = core;
+    this.cache = cache;
+    endMs = core.loop.monotonicMs() + withinMs;
+  }
+
+  /** Gives the lines that it has cached. It never fails, since a miss only costs time. */
+  static CompletableFuture<List<Line>> run(Core core, LineCache cache, long withinMs) {
+    return Feature.BUSY_LINES.isOnAt(core.view().level())
+        ? core.loop.call(new Preload(core, cache, withinMs)::readAll)
+        : completedFuture(List.of());
+  }
+
+  private CompletableFuture<List<Line>> readAll() {
+    Layout layout = core.around.layout();
+    int region = layout.indexOf(core.around.self().region());
+    return CompletableFuture.allOf(
+            core.shards.entrySet().stream()
+                .filter(shard -> shard.getKey().region() == region)
+                .map(shard -> read(shard.getValue(), Long.MAX_VALUE))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> found);
+  }
+
+  private CompletableFuture<?> read(StoreClient shard, long before) {
+    long askedAtMs = core.loop.monotonicMs();
+    if (before == 0 || pagesLeft-- <= 0 || askedAtMs >= endMs) {
+      return completedFuture(found);
+    }
+    return shard
+        .busyLines(core.mirror.index(), before, endMs - askedAtMs)
+        .thenCompose(
+            page -> {
+              for (BusyLines.Live live : page.lines()) {
+                cache.put(live.line(), live.summary(), askedAtMs);
+                found.add(live.line());
+              }
+              return read(shard, page.next());
+            });
+  }
+}
