@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private final URI server;
   private final Consumer<ClientConnection> onFree;
+  private boolean used;
   private @Nullable Channel channel;
   private @Nullable CompletableFuture<Response> pending;
 
@@ -46,8 +47,15 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
   }
 
   void carry(Request request, CompletableFuture<Response> response) {
+    used = true;
     pending = response;
     channel().writeAndFlush(encode(request), channel().voidPromise());
+  }
+
+  void closeIfUnused() {
+    if (!used) {
+      channel().close();
+    }
   }
 
   /** Closes the connection. The request in flight may have arrived. */

@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pool {
   private static final int MAX_DIALS = 8;
+
+  /**
+   * A server closes a connection that has no request after 10 s, and a first one could race that.
+   */
+  private static final int UNUSED_MS = 6_000;
+
   private static final int DIAL_TIMEOUT_MS = 3_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 6_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 30; // a whole inventory's diff
@@ -129,6 +135,7 @@ final class Pool {
   }
 
   private void secure(Channel channel, int port, ClientConnection connection) {
+    loop.schedule(connection::closeIfUnused, UNUSED_MS, TimeUnit.MILLISECONDS);
     SslHandler handler = tls.newHandler(channel.alloc(), server.getHost(), port);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
     if (urgent) {

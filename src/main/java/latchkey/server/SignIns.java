@@ -44,6 +44,9 @@ public final class SignIns {
   /** A few seconds of hashing may wait. It is the first work to be held back in an overload. */
   private static final Throttle.Limits HASHING = new Throttle.Limits(4, 256, 2, 5000, 3000);
 
+  /** Hashing yields the CPU, so on a full machine it may outlast a client. */
+  private static final long HASH_LIMIT_MS = 6000;
+
   private final Core core;
   private final Throttle hashes;
   private final Executor passwordPool;
@@ -254,14 +257,16 @@ public final class SignIns {
 
   /** Runs slow hashing on its own pool, in its sender's turn, and continues on the loop. */
   <T> CompletableFuture<T> offLoop(String sender, Supplier<T> hashing) {
-    return hashes
-        .enter(sender)
-        .thenCompose(
-            admitted ->
-                admitted
-                    ? CompletableFuture.supplyAsync(hashing, passwordPool)
-                        .whenComplete((_, _) -> hashes.leave())
-                    : failedFuture(new Refused(Refusal.OVERLOADED)))
+    CompletableFuture<T> hashed =
+        hashes
+            .enter(sender)
+            .thenCompose(
+                admitted ->
+                    admitted
+                        ? CompletableFuture.supplyAsync(hashing, passwordPool)
+                            .whenComplete((_, _) -> hashes.leave())
+                        : failedFuture(new Refused(Refusal.OVERLOADED)));
+    return core.failingAfter(HASH_LIMIT_MS, Refusal.OVERLOADED, hashed)
         .whenCompleteAsync((_, _) -> {}, core.loop);
   }
 

@@ -35,6 +35,7 @@ public enum Outcome {
   NO_LEASE,
   NO_STORE,
   NO_AUDIT,
+  OVERLOADED,
   NO_MAJORITY,
   UNKNOWN_OUTCOME,
 

@@ -111,7 +111,7 @@ public final class Server extends Node {
     broker.pressure().watch(backlogMs);
   }
 
-  /** Gives "ok" or the refusal's code. For any other request, being shed fails the run. */
+  /** Gives "ok" or the refusal's code, and leaves nothing in the history. */
   public Attempt<String> mintOrShed(SignedIn by, Device device) {
     return ask(
         broker ->

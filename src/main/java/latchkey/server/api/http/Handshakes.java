@@ -8,16 +8,18 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import latchkey.api.Urgency;
 import latchkey.runtime.Throttle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does the public-key work of TLS on threads of its own, and only as fast as the server has room
@@ -30,7 +32,11 @@ final class Handshakes implements AutoCloseable {
   private static final int MAX_WAITING = 4096;
   private static final int LEAST_PER_S = 20;
   private static final long PATIENCE_MS = 5000;
-  private static final long BRIEF_MS = 250;
+
+  /** A client that is turned away dials again, so a wait is what slows it down. */
+  private static final long BRIEF_MS = 2000;
+
+  private static final int MAX_HELLO_BYTES = 32 << 10;
 
   /** Reserved handshakes start at this rate, and after this wait they join the others. */
   private static final int RESERVED_PER_S = 30;
@@ -76,62 +82,107 @@ final class Handshakes implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  /** One connection's. It goes before the TLS handler, and runs that handler's slow steps. */
-  final class Shaker extends ChannelInboundHandlerAdapter implements Executor {
+  /**
+   * One connection's only handler until its turn comes, so that one which waits or is turned away
+   * costs little. Afterwards it runs the TLS handler's slow steps.
+   */
+  final class Doorway extends ChannelInboundHandlerAdapter implements Executor {
     private final Channel channel;
     private final String sender;
-    private final AtomicInteger steps = new AtomicInteger();
-    private volatile boolean hinted;
+    private final Consumer<Doorway> addHandlers;
+    private final ByteBuf hello = Unpooled.buffer(0, MAX_HELLO_BYTES);
+    private boolean hinted;
 
-    Shaker(Channel channel, String sender) {
+    /** The throttle that has let this connection in, until its first step has taken that turn. */
+    private @Nullable Throttle turn;
+
+    private int steps;
+
+    Doorway(Channel channel, String sender, Consumer<Doorway> addHandlers) {
       this.channel = channel;
       this.sender = sender;
+      this.addHandlers = addHandlers;
     }
 
-    /** The client's hello lists its protocols in the clear. */
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-      hinted = ByteBufUtil.indexOf(Unpooled.wrappedBuffer(HINT), (ByteBuf) bytes) >= 0;
-      context.fireChannelRead(bytes);
-      if (!context.isRemoved()) {
-        context.pipeline().remove(this);
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      boolean first = !hello.isReadable();
+      try {
+        hello.writeBytes((ByteBuf) message);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+      if (first) {
+        // The client's hello lists its protocols in the clear.
+        hinted = ByteBufUtil.indexOf(Unpooled.wrappedBuffer(HINT), hello) >= 0;
+        awaitTurn(throttle -> channel.eventLoop().execute(() -> letIn(throttle)));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      channel.close();
+    }
+
+    private void letIn(Throttle throttle) {
+      turn = throttle;
+      if (channel.isActive()) {
+        addHandlers.accept(this);
+        channel.pipeline().remove(this).fireChannelRead(hello).fireChannelReadComplete();
+      }
+      if (turn != null) {
+        turn = null;
+        throttle.leave();
       }
     }
 
     @Override
     public void execute(Runnable step) {
-      if (steps.getAndIncrement() % MOST_STEPS != 0) {
+      Throttle own = turn;
+      turn = null;
+      if (steps++ % MOST_STEPS != 0) {
         threads.execute(() -> runUnlessGone(step));
-      } else if (hinted || wasUrgent(sender)) {
-        String as = hinted ? Urgency.PROTOCOL + sender : sender;
-        runIn(reserved, as, step, () -> runIn(ordinary, sender, step, this::turnAway));
+      } else if (own != null) {
+        runAndLeave(step, own);
       } else {
-        runIn(ordinary, sender, step, this::turnAway);
+        awaitTurn(throttle -> runAndLeave(step, throttle));
       }
     }
 
-    private void runIn(Throttle throttle, String as, Runnable step, Runnable otherwise) {
-      Runnable runAndLeave =
-          () -> {
-            try {
-              runUnlessGone(step);
-            } finally {
-              throttle.leave();
-            }
-          };
+    private void awaitTurn(Consumer<Throttle> then) {
+      Runnable asOrdinary = () -> enter(ordinary, sender, then, this::turnAway);
+      if (hinted || wasUrgent(sender)) {
+        enter(reserved, hinted ? Urgency.PROTOCOL + sender : sender, then, asOrdinary);
+      } else {
+        asOrdinary.run();
+      }
+    }
+
+    private void enter(Throttle throttle, String as, Consumer<Throttle> then, Runnable otherwise) {
       throttle
           .enter(as)
           .thenAccept(
               admitted -> {
                 if (admitted) {
-                  threads.execute(runAndLeave);
+                  then.accept(throttle);
                 } else {
                   otherwise.run();
                 }
               });
     }
 
-    /** Past the TLS handler, which would wait for its step so as to say goodbye. */
+    private void runAndLeave(Runnable step, Throttle throttle) {
+      threads.execute(
+          () -> {
+            try {
+              runUnlessGone(step);
+            } finally {
+              throttle.leave();
+            }
+          });
+    }
+
+    /** Past any TLS handler, which would wait for its step so as to say goodbye. */
     private void turnAway() {
       ChannelHandlerContext first = channel.pipeline().firstContext();
       if (first != null) {

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -22,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import latchkey.link.CertifiedKey;
@@ -35,6 +37,9 @@ public final class HttpsListener implements AutoCloseable {
   private static final int MAX_LINE_BYTES = 2048;
   private static final int MAX_HEADER_BYTES = 8192;
   private static final int SWEEPS_PER_LIMIT = 10;
+
+  /** The kernel's queue knows no fairness, so connections must not wait there. */
+  private static final int ACCEPTS_PER_TURN = 4096;
 
   private final Occupancy<ServerConnection> connections;
   private final Map<EventExecutor, Stalls> stalls = new ConcurrentHashMap<>();
@@ -68,6 +73,9 @@ public final class HttpsListener implements AutoCloseable {
             .group(threads)
             .channelFactory((ChannelFactory<ServerSocketChannel>) Transport::newServerSocket)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -117,8 +125,15 @@ public final class HttpsListener implements AutoCloseable {
       connections.remove(sender, connection);
       return;
     }
-    var shaker = handshakes.new Shaker(channel, sender);
+
     channel.closeFuture().addListener(closed -> connections.remove(sender, connection));
+    channel
+        .pipeline()
+        .addLast(
+            handshakes.new Doorway(channel, sender, steps -> secure(channel, connection, steps)));
+  }
+
+  private void secure(Channel channel, ServerConnection connection, Executor steps) {
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
@@ -126,8 +141,7 @@ public final class HttpsListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            shaker,
-            new SslHandler(tls.newEngine(), shaker),
+            new SslHandler(tls.newEngine(), steps),
             connection.firstByteWatch(),
             new HttpServerCodec(decoding),
             connection);
