@@ -2,6 +2,8 @@ package latchkey.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +15,20 @@ public final class Download {
     CompletableFuture<Page> page(String source, Want want);
   }
 
+  private record Asked(String source, Want want) {}
+
+  /** Each is about 256 KiB, and hundreds of servers may ask one member at once. */
+  private static final int NEARBY_PARTS_AHEAD = 5;
+
   private final class Transfer {
     final String offerer;
     String source;
     long target;
+
+    /** Parts of an image that were asked for before their turn. */
+    final Map<Asked, CompletableFuture<Page>> ahead = new HashMap<>();
+
+    int partCount;
 
     Transfer(String offerer, long target) {
       this.offerer = offerer;
@@ -27,9 +39,12 @@ public final class Download {
     void next() {
       Want want = mirror.want();
       source = sourceFor(want);
-      fetch
-          .page(source, want)
-          .thenCompose(page -> this == running ? accept.apply(page) : completedFuture(null))
+      pageFor(want)
+          .thenCompose(
+              page -> {
+                partCount = page instanceof Page.Part part ? part.count() : 0;
+                return this == running ? accept.apply(page) : completedFuture(null);
+              })
           .whenComplete(
               (_, failure) -> {
                 if (this != running) {
@@ -46,6 +61,22 @@ public final class Download {
               });
     }
 
+    /** One part at a time, an image would take a hundred round trips between busy threads. */
+    private CompletableFuture<Page> pageFor(Want want) {
+      CompletableFuture<Page> page = ahead.remove(new Asked(source, want));
+      if (page == null) {
+        ahead.clear();
+        page = fetch.page(source, want);
+      }
+      int end = want.image() == 0 ? 0 : Math.min(partCount, want.part() + 1 + partsAhead);
+      for (int part = want.part() + 1; part < end; part++) {
+        ahead.computeIfAbsent(
+            new Asked(source, new Want(want.after(), want.image(), part)),
+            asked -> fetch.page(asked.source(), asked.want()));
+      }
+      return page;
+    }
+
     /** An image comes from one source, so a change of source starts it again. */
     private String sourceFor(Want want) {
       if (near == null) {
@@ -60,6 +91,7 @@ public final class Download {
   private final Fetch fetch;
   private final Function<Page, CompletableFuture<?>> accept;
   private final @Nullable String near;
+  private final int partsAhead;
   private long nearIndex;
   private @Nullable Transfer running;
 
@@ -74,6 +106,7 @@ public final class Download {
       Function<Page, CompletableFuture<?>> accept,
       @Nullable String near) {
     this.near = near;
+    partsAhead = near == null ? NEARBY_PARTS_AHEAD : 0;
     this.mirror = mirror;
     this.fetch = fetch;
     this.accept = accept;

@@ -54,9 +54,9 @@ public final class WarmUp implements Clients {
   private static final int ROUNDS_AT_ONCE = 10;
 
   /** From the lease. By then devices could be served, so more would keep them waiting. */
-  private static final int SESSIONS_LIMIT_MS = 1500;
+  private static final int SESSIONS_LIMIT_MS = 3000;
 
-  private static final int PRELOAD_LIMIT_MS = 500;
+  private static final int PRELOAD_LIMIT_MS = 1500;
   private static final int PERMITS = 1000;
   private static final int REPLY_LIMIT_MS = 2000;
   private static final Caller NOBODY = new Caller("(warm-up)", "0", "192.0.2.1");
@@ -88,7 +88,8 @@ public final class WarmUp implements Clients {
   }
 
   /**
-   * Returns when the device ports should open, which is about 2 s after the lease at the latest.
+   * Returns when the device ports should open, which is about a second after the lease, and at most
+   * five.
    *
    * @param broker one whose audit log is not the server's own
    */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshakes implements AutoCloseable {
   private static final int MAX_WAITING = 4096;
-  private static final int LEAST_PER_S = 20;
+  private static final int LEAST_PER_S = 5;
   private static final long PATIENCE_MS = 5000;
 
   /** A client that is turned away dials again, so a wait is what slows it down. */
@@ -39,7 +39,7 @@ final class Handshakes implements AutoCloseable {
   private static final int MAX_HELLO_BYTES = 32 << 10;
 
   /** Reserved handshakes start at this rate, and after this wait they join the others. */
-  private static final int RESERVED_PER_S = 30;
+  private static final int RESERVED_PER_S = 10;
 
   private static final long RESERVED_WAIT_MS = 200;
   private static final int MAX_URGENT_SENDERS = 256;
