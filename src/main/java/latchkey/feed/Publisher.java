@@ -61,7 +61,7 @@ public final class Publisher implements Mirror.Listener {
 
   /** The next page for a follower. It holds no deltas if the follower is not behind. */
   public Page page(Want want) {
-    if (want.after() >= mirror.index() || tail.containsKey(want.after() + 1)) {
+    if (want.after() >= mirror.index() || replays(want.after())) {
       return deltas(want.after(), PAGE_BYTES);
     }
     for (Offer offer : offers) {
@@ -86,7 +86,7 @@ public final class Publisher implements Mirror.Listener {
   public Page.Deltas deltas(long after, int maxBytes) {
     var deltas = new ArrayList<byte[]>();
     int bytes = 0;
-    for (Link link = tail.get(after + 1);
+    for (Link link = replays(after) ? tail.get(after + 1) : null;
         link != null && bytes < maxBytes;
         link = tail.get(after + 1 + deltas.size())) {
       deltas.add(link.delta());
@@ -98,6 +98,11 @@ public final class Publisher implements Mirror.Listener {
   /** Whether this mirror is known to have had another view at that index. */
   public boolean contradicts(long index, long otherChain) {
     return Chain.differ(chainAt(index), otherChain);
+  }
+
+  /** One that has nothing yet takes an image far sooner than it replays a long history. */
+  private boolean replays(long after) {
+    return tail.containsKey(after + 1) && (after > 0 || tailBytes <= IMAGE_LAG_BYTES);
   }
 
   private long chainAt(long index) {

@@ -90,6 +90,9 @@ final class Witness {
     boolean behind = poll.markIndex() < state.mirror.index();
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
+    // Each poll costs a commit, and a server that is starting may be thousands of changes behind.
+    boolean starting = caller.kind() == Identity.Kind.SERVER && poll.standing() == Standing.UNSURE;
+    int newsBytes = starting ? Publisher.PAGE_BYTES : NEWS_BYTES;
     long seen = newsCount();
     return news.await(
             () -> !replica.isLeader() || behind || eager || newsCount() != seen, MAX_HOLD_MS)
@@ -98,7 +101,7 @@ final class Witness {
             _ ->
                 new Renewal(
                     state.mirror.index(),
-                    publisher.deltas(poll.markIndex(), NEWS_BYTES),
+                    publisher.deltas(poll.markIndex(), newsBytes),
                     rounds.leaseEndMs() - arrivedAtMs,
                     confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
                     rounds.isCut(confirmationAgeMs()),
