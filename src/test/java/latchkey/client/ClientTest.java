@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -81,6 +82,26 @@ class ClientTest {
     revoke(client);
     revoke(client);
     assertThat(asked).containsExactly("IS_DOWN", "SAVES", "SAVES");
+  }
+
+  @Test
+  void aClientThatIsToldToWaitAsksAgainIfItsTimeoutAllows() {
+    Response busy = new Response(503, problem(503, Outcome.REFUSED).join().body(), 1);
+    var sentNs = new ArrayList<Long>();
+    Transport busyOnce =
+        (server, request) -> {
+          sentNs.add(System.nanoTime());
+          return sentNs.size() == 1 ? completedFuture(busy) : answer(server, request);
+        };
+    var servers = List.of(URI.create("SAVES"));
+
+    assertThat(revoke(new Client(busyOnce, servers)).outcome()).isEqualTo(Outcome.SAVED);
+    assertThat(Duration.ofNanos(sentNs.get(1) - sentNs.get(0)))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+
+    sentNs.clear();
+    assertThat(revoke(new Client(busyOnce, servers, Duration.ofMillis(900))).outcome())
+        .isEqualTo(Outcome.REFUSED);
   }
 
   private static ChangeReply revoke(Client client) {

@@ -14,8 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +39,28 @@ class ConnectionTest {
     assertThat(wire.reply()).isEqualTo(KEPT);
     assertThat(wire.lastReply().has(Header.SINGLE_CONNECT)).isTrue();
     assertThat(wire.closed).isFalse();
+  }
+
+  @Test
+  void onlyARecordIsTakenFromADeviceThatHasGivenUp() throws Exception {
+    device.disk.complete(KEPT);
+    wire.waitedMs = Exchanges.LEAST_PATIENCE_MS;
+    assertThat(wire.feed(opening(SHOW, 1, true)).reply()).isEqualTo(PERMIT);
+
+    wire.peerClosed = true;
+    assertThat(wire.feed(opening(SHOW, 2, true)).replies).isEmpty();
+    assertThat(wire.feed(opening(STOP, 3, true)).reply()).isEqualTo(KEPT);
+  }
+
+  @Test
+  void aCommandThatWaitedInTheKernelIsDeniedBeforeItsDeviceWouldRunIt() {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.waitedMs = 2790;
+
+    wire.feed(opening(SHOW, 1, true));
+
+    assertThat(never).succeedsWithin(Duration.ofMillis(1500)).isEqualTo(device.outOfTime());
   }
 
   @Test

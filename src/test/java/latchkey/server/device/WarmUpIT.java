@@ -32,7 +32,7 @@ class WarmUpIT {
 
       new Socket(tacacs.getAddress(), tacacs.getPort()).close();
       assertThat(Files.readString(lab.log(server.id())).substring(logged))
-          .containsPattern("Warmed up with [1-9]");
+          .containsPattern("with [1-9][0-9]* of 200 sessions");
       assertThat(Path.of(server.auditDir(), "audit.jsonl")).content().doesNotContain("warm-up");
     }
   }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import latchkey.client.HttpsTransport;
 import latchkey.client.NoAnswerException;
@@ -24,6 +25,8 @@ import latchkey.client.Transport.Request;
 import latchkey.link.Authority;
 import latchkey.link.NettyLoop;
 import latchkey.link.Pem;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.runtime.Series;
 import latchkey.runtime.Throttle;
 import org.junit.jupiter.api.AfterEach;
@@ -39,7 +42,7 @@ class HttpsListenerTest {
   @TempDir Path dir;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final NettyLoop loop = new NettyLoop("throttles");
-  private volatile long backlogMs;
+  private UnaryOperator<Throttle.Limits> handshakeLimits = UnaryOperator.identity();
   private HttpsListener listener;
 
   @AfterEach
@@ -106,6 +109,31 @@ class HttpsListenerTest {
     assertThat(converse(ECHO + "Content-Length: 3\r\n\r\nabc" + CLOSING))
         .containsOnlyOnce("HTTP/1.1")
         .endsWith("abc");
+  }
+
+  @Test
+  void handshakesAreKeptForUrgentClientsAndThenForTheirAddresses() throws Exception {
+    var none = new Throttle.Limits(0, 10, 0, 50, 50);
+    handshakeLimits = each -> each.patienceMs() > 1000 ? none : each;
+    start(PATIENT);
+    try (var transport = transportTrusting(AUTHORITY)) {
+      assertThat(noAnswer(() -> status(transport, "/echo", "good", 1)).sent()).isFalse();
+
+      var probe = new Request("/readyz", null, null, Duration.ofSeconds(30));
+      assertThat(transport.send(url(), probe).join().status()).isEqualTo(200);
+      assertThat(converse("GET /readyz HTTP/1.1\r\nConnection: close\r\n\r\n")).endsWith("ready");
+    }
+  }
+
+  @Test
+  void aBusyServerSaysHowLongToWait() throws Exception {
+    start(PATIENT);
+    try (var transport = transportTrusting(AUTHORITY)) {
+      var busy =
+          transport.send(url(), new Request("/busy", null, null, Duration.ofSeconds(30))).join();
+      assertThat(busy.status()).isEqualTo(503);
+      assertThat(busy.retryAfterS()).isEqualTo(1);
+    }
   }
 
   @Test
@@ -196,6 +224,8 @@ class HttpsListenerTest {
     var endpoints =
         List.of(
             Endpoint.get("/hello", _ -> completedFuture(Reply.text("hello"))),
+            Endpoint.get("/readyz", _ -> completedFuture(Reply.text("ready"))),
+            Endpoint.get("/busy", _ -> failedFuture(new Refused(Refusal.OVERLOADED))),
             Endpoint.get("/silence", _ -> new CompletableFuture<>()),
             Endpoint.post(
                 "/echo", call -> call.bearer().equals("good") ? 100 : 0, HttpsListenerTest::echo));
@@ -206,7 +236,7 @@ class HttpsListenerTest {
             tls,
             endpoints,
             limits,
-            each -> new Throttle(loop, each, () -> backlogMs),
+            each -> new Throttle(loop, handshakeLimits.apply(each), () -> 0),
             metrics);
   }
 
