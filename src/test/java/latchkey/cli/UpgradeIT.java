@@ -86,7 +86,10 @@ class UpgradeIT {
 
       try (var marked = load(true, length);
           var sharing = load(false, length)) {
+        Instant began = Instant.now();
         upgrade();
+        System.out.printf(
+            "Upgraded in %s, of a load of %s%n", Duration.between(began, Instant.now()), length);
         Thread.sleep(AT_THE_NEW_LEVEL);
         boolean allUnderLoad = marked.isRunning() && sharing.isRunning();
 
