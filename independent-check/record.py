@@ -17,6 +17,8 @@ CANNOT_DECIDE = re.compile("Try again|cut off")
 CUTS = ("cut", "cut_link")
 HALF_FAILURES = ("slow_disk", "isolate", "starve")  # the process goes on running
 SERVING = ("current", "cut")
+# For each event of the audit log, besides accounting: the field that says which success it records.
+AUDITED_IDS = {"sign_in": "sign_in", "mint": "token", "redeem": "token", "change": "request_id"}
 TASK_PREFIX = "check-"  # begins each accounting record's task id, so that a log can be searched
 
 
@@ -98,7 +100,8 @@ class Record:
     run: Run
     calls: list = field(default_factory=list)
     faults: list = field(default_factory=list)
-    audited: set | None = None  # (server, op, request) of each accounting record in the audit logs
+    # From the audit log: (server, op, request) of each accounting record, (event, id) of the others.
+    audited: set | None = None
 
 
 def to_json(entry):
@@ -140,4 +143,6 @@ def _audited(folder):
             for entry in map(json.loads, lines):
                 if task := re.search(TASK_PREFIX + "([0-9a-f]+)", entry.get("details", "")):
                     found.add((entry["server"], entry["record"], task[1]))
+                elif entry.get("outcome") == "ok" and entry["event"] in AUDITED_IDS:
+                    found.add((entry["event"], entry.get(AUDITED_IDS[entry["event"]])))
     return found if paths else None

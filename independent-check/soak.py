@@ -57,8 +57,9 @@ def _prepare(fleet: Fleet, folder: Path, plan: Plan) -> Users:
 
 
 def _gather_audit(users: Users, folder: Path) -> None:
-    """Asks for the accounting records as an admin would, so a lost machine's count too."""
+    """Asks for the records as an admin would, so a lost machine's count too."""
     users.sign_in_as_admin()
     with open(folder / "audit.jsonl", "w", encoding="utf-8") as gathered:
-        for entry in users.audit_records("account"):
-            print(json.dumps(entry), file=gathered)
+        for event in ("account", *record.AUDITED_IDS):
+            for entry in users.audit_records(event):
+                print(json.dumps(entry), file=gathered)

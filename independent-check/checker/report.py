@@ -2,7 +2,7 @@
 
 import collections
 
-from checker import bad_machines, cuts, devices, feed, revocations, service, single_use
+from checker import audit, bad_machines, cuts, devices, feed, revocations, service, single_use
 from checker.history import History
 from record import to_json
 
@@ -31,6 +31,7 @@ RULES = [
     devices.lifetimes,
     devices.replies,
     devices.accounting,
+    audit.successes,
 ]
 SHOWN_VIOLATIONS, SHOWN_ENTRIES, SHOWN_CHARACTERS = 5, 8, 500
 

@@ -165,7 +165,8 @@ class Devices(Story):
 
     def test_an_acknowledged_record_must_be_in_that_servers_audit_log(self):
         self.call(2, "start", device="router", token="t", request="r")
-        self.record.audited = {("west-server", "start", "r")}
+        login = {("sign_in", "s"), ("mint", "t"), ("redeem", "t")}
+        self.record.audited = {*login, ("west-server", "start", "r")}
         self.holds("A1")
-        self.record.audited = {("east-server", "start", "r")}
+        self.record.audited = {*login, ("east-server", "start", "r")}
         self.breaks("A1")
