@@ -21,6 +21,7 @@ final class LoadProcesses implements AutoCloseable {
   private static final List<String> PAUSELESS =
       List.of(
           "-XX:-UseG1GC",
+          "-XX:-UseSerialGC",
           "-XX:+UseZGC",
           "-XX:SoftMaxHeapSize=" + Math.min(768 << 20, Runtime.getRuntime().maxMemory() / 2));
 
