@@ -1,5 +1,6 @@
 package latchkey.server.api;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -157,6 +158,15 @@ final class ChangeEndpoints implements AutoCloseable {
             }));
   }
 
+  /** A retry is planned against an estate that has the change already. */
+  private static Diff ofARetry(Diff diff) {
+    var warnings = new ArrayList<>(requireNonNullElse(diff.warnings(), List.<String>of()));
+    warnings.addFirst(
+        "An earlier attempt saved this change, so the diff shows only what differs now. The audit log has its edits.");
+    return new Diff(
+        diff.added(), diff.changed(), diff.removed(), diff.unchanged(), diff.entries(), warnings);
+  }
+
   private CompletableFuture<ChangeReply> reseal(Call call) {
     ResealRequest request = Bodies.read(call.body(), ResealRequest.class);
     return edit(
@@ -215,7 +225,13 @@ final class ChangeEndpoints implements AutoCloseable {
             plan.edits(),
             plan.auditRecords(),
             call.source())
-        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), diff, null))
+        .thenApply(
+            saved ->
+                new ChangeReply(
+                    Outcome.SAVED,
+                    saved.index(),
+                    saved.index() > basis.index() ? diff : ofARetry(diff),
+                    null))
         .exceptionallyCompose(
             failure -> {
               Refused refused = Refused.in(failure);

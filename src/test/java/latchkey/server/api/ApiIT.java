@@ -210,7 +210,10 @@ class ApiIT {
     JsonNode first = call(200, "/v1/changes", admin, prune);
 
     assertThat(first.findValuesAsString("name")).contains("old");
-    assertThat(call(200, "/v1/changes", admin, prune).get("index")).isEqualTo(first.get("index"));
+    JsonNode retry = call(200, "/v1/changes", admin, prune);
+    assertThat(retry.get("index")).isEqualTo(first.get("index"));
+    assertThat(retry.at("/diff/warnings").toString()).contains("An earlier attempt");
+    assertThat(first.at("/diff/warnings").toString()).doesNotContain("An earlier attempt");
     assertThat(code(409, "/v1/changes", admin, prune.replace("new", "other")))
         .isEqualTo("conflict");
   }
