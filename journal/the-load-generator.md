@@ -61,3 +61,109 @@ refusal rightly takes 3 s, so the load throttled itself and gave up on its own q
 marks now always have 48. The drill sends more than before, and no check changed.
 
 A separate model review: stricter, since it only raises the floor of the window.
+
+## Making it an instrument (0.3.0)
+
+At a548f32 a peak drill on 32 virtual CPUs gave the load 10.9 cores, ran 1.8 s late at p99, reported 165 ms for the median
+command, and went unjudged. The goals were 5 cores, a p99 lateness under 10 ms, and 1.5 times the peak on time.
+**The load is now on time, and it is hardly cheaper.** All these machines shared their hosts, and a core did up to twice as much in a quiet minute
+as in a busy one, so compare figures only within one table.
+
+### The floor
+
+Three quarters of the load's samples are in the kernel. Of 120,000 exchanges a second, 96,000 make a connection, and on
+loopback the caller runs both ends of its handshake and the delivery of its request. A C client of thirty lines, against a server that only
+answers, shows what that costs with no drill at all. These are microseconds of the client's CPU for one exchange.
+
+| Client | µs | |
+|---|---|---|
+| `socket`, `bind`, `connect`, `epoll_ctl`, `send`, `recv`, `close`, as the drill did | 62 to 72 | 6.0 to 6.9 cores at the peak |
+| The same, closing with a reset | 63 to 67, beside 68 | Not worth having alone |
+| **One socket used again**: `connect` to `AF_UNSPEC`, then `bind` and `connect`, watched by edges | 45 to 48 | Chosen. In a quiet minute, 37 beside 53 |
+| That, with Reno in place of BBR | 45 to 48 | Nothing |
+| That, with the handshake's last ACK sent along with the request | 44 to 45 | It would also spare the server a wake-up that real devices cause |
+
+So the connections alone take 3.6 to 4.5 cores, before any kept connection, mint, MD5 or history. Five cores for the whole load would need a TCP of our
+own on a raw socket, which needs root and tests less of what devices do. It was not built. Steering loopback's receive work to other CPUs would only
+move the cost out of the load's account.
+
+### Each change by itself
+
+These are runs of the peak for 70 s on 8 slow virtual CPUs, which the lab fills at either scale. The cost is the device threads' CPU for each
+exchange, from 45 s to 55 s. Each row is one run.
+
+| Change | Scale 0.08: cost | Lateness, p99 | Scale 0.15: lateness, p99 |
+|---|---|---|---|
+| Before | 86 µs | 3,834 ms | 16,581 ms |
+| Use sockets again (40fa655) | 71 µs | 1,663 ms | 10,879 ms |
+| 350 sessions a second for a thread, not 125; read answers after 4 timers, not 32 (b15c911) | | | 16,318 ms |
+| Raise the load's priority (398c9a4) | | | 276 ms |
+| 170 sessions for a thread (e9f0d90), with the two rows above | 78 µs | 25 ms | |
+| ZGC in the load's processes (4175512) | 82 µs | 2.3 ms | |
+
+- **The lateness was never mostly a matter of cost.** Linux shares CPUs out by session first. A load process with eight busy threads weighed as much as one idle
+  follower, so on a full machine it starved. We had given each its own session for that very reason, and had not thought of raising the session's weight. It needs the right to
+  raise a priority. Lowering the lab instead needs none, but would starve the lab beside any other work on the machine.
+- **Fewer threads were a wrong guess.** We expected 40 µs for an exchange, and sleeping and waking to be the waste. Nine threads were 95% busy at the peak on a full machine, and 1.8 s late.
+  They did cost less: 70 µs for an exchange, where eighteen threads on 32 CPUs take about 100.
+- **G1 set the p99.** Open sessions survive many collections, and its pauses were 60 to 180 ms every 3 s at the peak. ZGC costs about the same CPU and 300 MB more for each process. It cannot use the
+  ahead-of-time cache, so only the lab's load processes get it.
+- **Being on time costs CPU.** A late thread works in batches, and one that is on time wakes for nearly every answer. That ate most of what the sockets had gained.
+- **Skew.** With a steep skew, one thread had a sixth of all sessions or more. A device with over 20 sessions a second is now played by every thread (876f644), each with terminals and
+  task ids of its own. At the peak's skew there is no such device. One that keeps a connection stays whole, since a kept connection is cheap and dividing it would test something else.
+
+### Where it stands (514978f)
+
+Each row is one run of 70 s on 32 virtual CPUs, with the load's cores taken from 50 s to 58 s. The servers of that commit refused many mints, so the load sent fewer exchanges than the workload offers.
+**A full 1.5 times the peak has therefore not been shown**: all its mints were on time, and under half of its commands existed.
+
+| Run | Sessions completed | Exchanges a second | Cores | Lateness, p99 | Time that the host took away |
+|---|---|---|---|---|---|
+| The peak at a548f32 | | 120,000 | 11.9 | 1,827 ms | 1% |
+| The peak | 60% | 75,000 | 9.4 | 6.5 ms | 12% |
+| The peak, with `device_skew` 3 | 93% | 110,000 | 11.5 | 12.4 ms | 1% |
+| 1.5 times the peak | 42% | 79,000 | 11.1 | 3.7 ms | 5% |
+
+Under that skew, the six device threads of a process were between 58.5% and 60.5% busy. On 8 CPUs, the three drills of `DrillIT` that start their own lab ran 3.8 to 4.3 ms late at p99.
+
+The next thing to try is to wake only on ticks, and to take each answer's time from the kernel (`SO_TIMESTAMPNS`), so that reading it late adds nothing to a wait. That should bring back the
+batches, and so about 70 µs, or 8.5 cores. A login would have to go on waking its thread, since each of its steps waits for the last.
+
+### What a denial shows (d929af4)
+
+The P9 check took any FAIL for the mark being enforced, so denials under overload made 123,000 later permits look like lifted marks. Merely ignoring those denials would have
+weakened the checker: they had been excused by the mark, and only the false P9 failed the run. So a denial that says the server could not judge, or that comes from a region which was cut off before
+the mark, is now a `wrong_denial`, and is no sighting. We list the reasons that show nothing, and not those that do, so a reason that we do not know still accuses.
+
+We then planted a bug: a restarted server permits revoked and barred lines. `cut-and-storm.json` found 5,845 violations of P9, and **none by the path that we had changed**. That path needs a mark
+saved within 2 s before the cut, on a login that is still probed after the restart, and the load seldom made one. It now always tries to (71ff769). The same plant then gave 6,470, of which 109 were by that path.
+
+### Knowing overload (21ab1a7)
+
+A refused mint is right under overload and wrong without it, so the checker must know which it is.
+
+| Option | Why not |
+|---|---|
+| The server says so | It would excuse every refusal |
+| The workload says so | A workload cannot know what a machine can do, and servers that are pinned by hand would always fail |
+| The CPUs are 75% busy | On 32 CPUs that is the ordinary peak, where a refusal must still fail the run |
+| **The CPUs that the region may use have less than √n / 4 spare** | Chosen. It is the usual rule for when queues form, and fits one pinned CPU and a whole machine |
+
+A client waits once for `Retry-After`, and then gives its session up. With more patience, a refusal would hardly show in the share that completes, and the backlog would keep the
+servers overloaded for that long after the load fell.
+
+`bench/overload.json` at scale 0.6, on a slow machine with an early version of the servers' side of P14, gave a million cases of P14, and 56 late permits at five times the rate. None of its
+238,582 refused mints counted against it. In the peak runs above the CPUs were 12 to 15% idle, and the refusals failed the run.
+
+### Commits that change what the checker counts
+
+| Commit | Stricter | More lenient |
+|---|---|---|
+| d929af4 | A denial that the mark cannot explain is wrong. A server that cannot judge gives P9 no case | Such a denial no longer makes a later permit break P9 or P8, nor counts in the time to deny |
+| 980d453 | A revoked Linux shell bars its name from every address | So a denial there is explained, and a live login there covers an expired one |
+| 21ab1a7 | P14: a good command that is late, or that a restarted server leaves unanswered once its port is open | A refused mint or sign-in is excused under overload and in the warm-up, for P7, P10 and P12 too |
+| b37a196 | A logout must kill tokens and expire logins | A logged-out login is an expired one. The verdict on a line with signs follows its platform, in both directions |
+| 59534b3, 514978f | More of that grammar. Logged-out shells do not count as `revoked_and_expired_cases` | More of that grammar |
+
+The grammar was compared with the broker's on 62 awkward lines, for both roles and five platforms. They differ on two: `| e x` on Linux, and `| i a >x` on IOS and IOS XR. The broker denies
+both, so a workload with those lines would fail.
