@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.DONE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -18,6 +19,7 @@ import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
@@ -101,6 +103,22 @@ class MovesTest {
     put(west, SWITCH);
 
     assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aCloseThatARenameHasOvertakenSaysThatItLiftedNoBar(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell shell = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(shell)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    var listing = Listing.of(shell.login(), west.server());
+    listing.attempt().await();
+    Device renamed = record("renamed", SWITCH.prefix(), WEST);
+    west.apply(new Edit.RemoveDevice(SWITCH.name()), new Edit.PutDevice(renamed));
+    world.runFor(ofSeconds(2));
+
+    assertThat(listing.closeAt(west.server()).await()).isEqualTo(CONFLICT);
   }
 
   private static Device record(String name, Prefix address, Region region) {

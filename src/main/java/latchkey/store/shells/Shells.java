@@ -9,6 +9,7 @@ import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Lineage;
 import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -229,6 +230,12 @@ public final class Shells {
   public void close(Line line, Scope scope, Seen seen, long nowMs) {
     int generation = table.generationOf(line.device());
     requireAsSeen(seen.generation() == generation || seen.generation() == Seen.ANY_GENERATION);
+    Lineage lineage = table.lineageOf(line.device());
+    if (lineage != null && lineage.succeeded() && table.has(Feature.HAND_OVER_BY_BOX)) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "Another record has taken over this device's lines. List them again, and close them there.");
+    }
     DeviceLines device = table.own(line.device());
     switch (scope) {
       case LINE -> {
