@@ -59,6 +59,7 @@ And a device that is renumbered while an earlier hand-over is still due has its 
 [It](../docs/shells.md#exploring-edits) runs the real state machines, feed, snapshots and fetching. One story takes about 10 ms. We replay each from the start,
 since copying a state through a snapshot would hide the faults that depend on a member not having restarted. At level 2 it finds both kinds of wrong answer
 within two edits, and a test keeps that so. On the repair it found nothing but the second cost above, and one fault of its own.
+At 63194e6 all 120,538 sequences of three edits, each with 23 faults, were clean. That took about 6 core-hours.
 
 ## What the random runs then found
 
@@ -76,6 +77,9 @@ kind of line, the shells are stranded as by a change of platform. And a shell th
 cannot end. We widened the checks' existing causes to these cases. Coarse records for each box would remove the first, for more memory.
 
 Two seeds found that replicas differed. An inherited line had not met an old logout, and only a member that had restarted looked at it again.
+
+Then 10,008 seeds and 10,008 that all move devices gave three failures, and no wrong permit. One was a slow member. In one, a host was added again inside a
+network, which is a box leaving that network and had not been labelled so. One was a fault: a close that a rename overtook closed the old copy and reported success.
 
 ## Moving live shells between shards
 

@@ -84,7 +84,9 @@ final class Movers {
             new Part(covered, changed));
       }
       case 4 -> {
-        Runnable addAgain = () -> move(Kind.ADD_AGAIN, List.of(), new Part(covered, old));
+        boolean inANetwork = isHost && old.prefix().toString().startsWith(Population.NETWORKS);
+        Kind again = inANetwork ? Kind.CARVE_OUT : Kind.ADD_AGAIN;
+        Runnable addAgain = () -> move(again, List.of(), new Part(covered, old));
         Kind kind = isHost ? leaveToItsNetwork(box) : Kind.REMOVE;
         send(kind, removal, covered, () -> stage.later(chance.between(1, 5000), addAgain));
       }
