@@ -36,7 +36,6 @@ public final class Copies {
   private final Loop loop;
   private final Holder own;
   private final Channel watching;
-  private final Loop keeping;
   private final boolean searched;
   private final Claims claims;
   private final Coverage coverage;
@@ -70,7 +69,6 @@ public final class Copies {
       boolean searched) {
     this.self = self;
     this.settings = settings;
-    this.keeping = keeping.loop();
     this.watching = watching;
     this.own = own;
     this.searched = searched;
@@ -92,9 +90,12 @@ public final class Copies {
     }
   }
 
-  /** Completes once two machines have synced the batch, or one below the level. */
+  /**
+   * For the keeping loop alone. Completes there once two machines have synced the batch, or one
+   * below the level.
+   */
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    return keeping.call(() -> keeper.keep(batch, vital));
+    return keeper.keep(batch, vital);
   }
 
   public Health health() {

@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -20,6 +19,7 @@ import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
+import latchkey.runtime.Loop;
 import latchkey.server.audit.AuditWriter;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class MemberAudit {
   private static final long FILE_BYTES = 128 << 20;
 
-  private record Own(Shelf shelf, AuditWriter writer) {}
+  private record Own(Shelf shelf, Loop loop) {}
 
   private final Node node;
   private @Nullable Own own;
@@ -46,21 +46,15 @@ final class MemberAudit {
 
   /** Returns once the record is on disk. A step that cannot be audited does not happen. */
   void record(String event, String operator, String what) {
-    try (var writer = new AuditWriter(node.id(), own().shelf()::keep, () -> Health.Room.OK)) {
+    Own log = own();
+    try (var writer =
+        new AuditWriter(node.id(), log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
       writer.recordVital(event, "operator", operator, "detail", what).join();
     } catch (IOException | CompletionException e) {
       String why =
           "cannot write the audit log in " + node.config.auditDir() + ": " + e.getMessage();
       throw new UncheckedIOException(new IOException(why, e));
     }
-  }
-
-  /**
-   * Writes, in a run of this member's own, a record that a server left unwritten. It completes once
-   * two machines have synced it, and never blocks.
-   */
-  CompletableFuture<Void> makeGood(long wallMs, String event, String... fields) {
-    return own().writer().recordLate(wallMs, event, fields);
   }
 
   /** A folder that cannot be used is logged, and stops nothing else that the member does. */
@@ -101,10 +95,8 @@ final class MemberAudit {
       Channel lane = AuditLane.open(node, "audit-own");
       Shelf shelf = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space::of));
       shelf.start(new Keeping(lane));
-      Copies copies = AuditLane.copies(node, lane, lane, shelf, false);
-      copies.start();
-      own =
-          new Own(shelf, node.own(new AuditWriter(node.id(), copies::keep, () -> Health.Room.OK)));
+      AuditLane.copies(node, lane, lane, shelf, false).start();
+      own = new Own(shelf, lane.loop());
     }
     return own;
   }

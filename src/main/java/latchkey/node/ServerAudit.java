@@ -59,11 +59,14 @@ final class ServerAudit implements Trail, Retention {
     } catch (IOException e) {
       throw new IOException("cannot open the audit log in " + dir + ": " + e, e);
     }
-    copies = AuditLane.copies(node, AuditLane.open(node, "audit-copies"), lane, shelf, false);
+    Channel keeping = AuditLane.open(node, "audit-copies");
+    copies = AuditLane.copies(node, keeping, lane, shelf, false);
     var collector = options.syslog().map(Endpoint::resolve).orElse(null);
     Syslog syslog = collector == null ? null : new Syslog(collector, node.id());
     writer =
-        node.own(new AuditWriter(node.id(), copies::keep, () -> copies.health().room(), syslog));
+        node.own(
+            new AuditWriter(
+                node.id(), keeping.loop(), copies::keep, () -> copies.health().room(), syslog));
     search = new ClusterSearch(node.config.layout(), AuditLane.open(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters = node.own(new Exporters(options, node.id(), this, dir, blank, metrics));
@@ -85,6 +88,11 @@ final class ServerAudit implements Trail, Retention {
   /** For any thread. */
   ServerNote note() {
     return new ServerNote(Release.NAME, copies.health().ownDiskIsBad(), exporters.lags());
+  }
+
+  /** A log that does all the work of writing, but keeps nothing. */
+  AuditWriter discarding(String server) {
+    return AuditWriter.discarding(server, lane.loop());
   }
 
   @Override

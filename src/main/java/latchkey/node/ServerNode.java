@@ -77,7 +77,7 @@ public final class ServerNode {
             metrics,
             requests));
     if (WARMS_UP) {
-      warmUp(broker, region);
+      warmUp(log, broker, region);
     }
     broker.whenOpen().join();
     node.own(DevicePorts.open(devicePorts(), broker, requests));
@@ -89,8 +89,8 @@ public final class ServerNode {
   }
 
   /** A server that cannot finish this still serves, if slowly at first. */
-  private void warmUp(Broker broker, String region) {
-    try (AuditWriter log = AuditWriter.discarding(node.id())) {
+  private void warmUp(ServerAudit audit, Broker broker, String region) {
+    try (AuditWriter log = audit.discarding(node.id())) {
       WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
     } catch (IOException e) {
       LOG.info("The warm-up ended early: {}", e.getMessage());

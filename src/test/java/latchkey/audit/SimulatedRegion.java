@@ -74,8 +74,9 @@ final class SimulatedRegion {
     String fields = Records.command("alice", "r1");
     Stored record = Records.of(server.id, "run", nextSeq++, scheduler.wallMs(), fields);
     return server
-        .copies
-        .keep(Batch.of(List.of(record)), vital)
+        .machine
+        .process()
+        .call(() -> server.copies.keep(Batch.of(List.of(record)), vital))
         .whenComplete(
             (_, failure) -> {
               longestWaitMs = Math.max(longestWaitMs, scheduler.nowMs() - startMs);

@@ -24,6 +24,7 @@ import latchkey.config.SyslogTlsOptions;
 import latchkey.export.Certificates;
 import latchkey.export.Exporters;
 import latchkey.lab.Folders;
+import latchkey.link.NettyLoop;
 import latchkey.runtime.Series;
 import latchkey.server.audit.AuditWriter;
 
@@ -46,7 +47,8 @@ final class ExportBenchmark {
     try (Daemon sink =
             args[0].equals("kafka") ? new KafkaBroker(dir, files) : new Rsyslog(dir, files);
         var shelf = new Shelf(dir.resolve("audit"), 128 << 20, Space::of);
-        var writer = new AuditWriter("s", shelf::keep, () -> Health.Room.OK, null);
+        var loop = new NettyLoop("audit");
+        var writer = new AuditWriter("s", loop, shelf::keep, () -> Health.Room.OK, null);
         var exporters =
             new Exporters(options(sink, files), "s", new Own(shelf), dir, false, metrics)) {
       sink.start();

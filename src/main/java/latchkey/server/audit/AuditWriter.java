@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,17 +15,15 @@ import latchkey.runtime.Loop;
 import latchkey.server.Audit;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a process's events into numbered batches. Callers only queue, and one thread formats. */
+/** Turns a process's events into numbered batches. Callers only queue, and a loop formats. */
 public final class AuditWriter implements Audit, Closeable {
-  /** Where batches go. It must not block. */
+  /** Where batches go. It is called on the loop, and must not block. */
   public interface Destination {
     CompletableFuture<?> keep(Batch batch, boolean vital);
   }
 
   /** About two seconds of a whole carrier's peak. */
   private static final long MAX_UNKEPT_BYTES = 48L << 20;
-
-  private static final int BATCH_BYTES = 1 << 20;
 
   /** No name, id or address is longer. A stranger's longer value is left out. */
   private static final int STRANGERS_VALUE_LENGTH = 256;
@@ -40,25 +37,26 @@ public final class AuditWriter implements Audit, Closeable {
   private final LongAdder turnedAway = new LongAdder();
   private final LongAdder suppressed = new LongAdder();
 
-  public AuditWriter(String server, Destination destination, Supplier<Health.Room> room) {
-    this(server, destination, room, null);
-  }
-
   /**
    * @param syslog a collector that gets a copy of each record. It is closed with this writer
    */
   public AuditWriter(
-      String server, Destination destination, Supplier<Health.Room> room, @Nullable Syslog syslog) {
+      String server,
+      Loop loop,
+      Destination destination,
+      Supplier<Health.Room> room,
+      @Nullable Syslog syslog) {
     lines = new JsonLines(server);
     this.destination = destination;
     this.room = room;
     this.syslog = syslog;
-    commit = new GroupCommit<>(this::write, MAX_UNKEPT_BYTES);
+    commit = new GroupCommit<>(loop, this::write, MAX_UNKEPT_BYTES);
   }
 
   /** A log that does all the work of writing, but keeps nothing. */
-  public static AuditWriter discarding(String server) {
-    return new AuditWriter(server, (_, _) -> completedFuture(null), () -> Health.Room.OK, null);
+  public static AuditWriter discarding(String server, Loop loop) {
+    return new AuditWriter(
+        server, loop, (_, _) -> completedFuture(null), () -> Health.Room.OK, null);
   }
 
   /** From now on, says every few seconds how many strangers' records were only counted. */
@@ -82,13 +80,6 @@ public final class AuditWriter implements Audit, Closeable {
   @Override
   public CompletableFuture<Void> recordVital(String event, String... fields) {
     return submit(entry(event, fields, true));
-  }
-
-  /**
-   * A vital record of something that happened earlier, and that another process failed to write.
-   */
-  public CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
-    return submit(new Entry(wallMs, event, fields, true));
   }
 
   @Override
@@ -152,19 +143,8 @@ public final class AuditWriter implements Audit, Closeable {
     return commit.submit(entry, entry.bytes());
   }
 
-  private CompletableFuture<Void> write(List<Entry> group) {
-    var batches = new ArrayList<CompletableFuture<?>>();
-    for (int from = 0, to = 0; from < group.size(); from = to) {
-      for (long bytes = 0; to < group.size() && bytes < BATCH_BYTES; to++) {
-        bytes += group.get(to).bytes();
-      }
-      batches.add(writeBatch(group.subList(from, to)));
-    }
-    return CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new));
-  }
-
   /** Syslog comes first, so that it has the records that failing disks lose. */
-  private CompletableFuture<?> writeBatch(List<Entry> entries) {
+  private CompletableFuture<?> write(List<Entry> entries) {
     JsonLines.Block block = lines.format(entries);
     for (int i = 0; syslog != null && i < entries.size(); i++) {
       syslog.send(lines.time(entries.get(i)), entries.get(i).event(), block.line(i));

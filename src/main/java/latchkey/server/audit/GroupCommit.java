@@ -1,37 +1,40 @@
 package latchkey.server.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands what many threads submit to one writer, in order and in groups, so that one sync serves
- * them all. A submitter never waits: when too much is not yet stored, it is refused.
+ * Hands what many threads submit to one writer on a loop, in order and in groups. A group is what
+ * arrived while the one before it was being stored. A submitter never waits: when too much is not
+ * yet stored, it is refused.
  */
 final class GroupCommit<T> implements AutoCloseable {
-  /** Starts to store a group. Later groups are handed over while it is still under way. */
+  /** Starts to store a group. It must not block. */
   interface Writer<T> {
-    CompletableFuture<Void> write(List<T> group);
+    CompletableFuture<?> write(List<T> group);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
 
-  /** Between groups. It caps syncs at 500 a second, however fast the disk is. */
-  private static final long PAUSE_NS = MILLISECONDS.toNanos(2);
+  /** A group goes after this long, though nobody waits for it, or the one before it is slow. */
+  static final long LONGEST_OPEN_MS = 20;
 
-  /** How long a group that nobody waits for stays open. A sync costs much CPU time. */
-  private static final long UNAWAITED_NS = MILLISECONDS.toNanos(20);
+  /** It also goes at this size, so that no group holds up the loop for long. */
+  private static final long FULL_BYTES = 1 << 20;
 
+  private static final int AT_ONCE = Integer.getInteger("k", 1);
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
   private static final class Group<T> {
@@ -40,10 +43,17 @@ final class GroupCommit<T> implements AutoCloseable {
     long bytes;
   }
 
+  private final Loop loop;
   private final Writer<T> writer;
   private final long maxQueuedBytes;
-  private Group<T> queued = new Group<>();
+  private Group<T> open = new Group<>();
+  private int underWay;
+  private boolean startIsDue;
+  private boolean timerIsSet;
   private boolean closed;
+
+  /** Groups that have been closed, and that the loop has yet to come to. */
+  private final Deque<Group<T>> ready = new ArrayDeque<>();
 
   /** Of the items that are queued, or with the writer. */
   private long unstoredBytes;
@@ -51,38 +61,23 @@ final class GroupCommit<T> implements AutoCloseable {
   private long lost;
   private long lostAtLastSuccess;
 
-  GroupCommit(Writer<T> writer, long maxQueuedBytes) {
+  GroupCommit(Loop loop, Writer<T> writer, long maxQueuedBytes) {
+    this.loop = loop;
     this.writer = writer;
     this.maxQueuedBytes = maxQueuedBytes;
-    Thread.ofPlatform().name("audit").daemon().start(this::run);
   }
 
-  /** Completes, once the item is stored, and fails if it may not be. */
-  synchronized CompletableFuture<Void> submit(T item, long bytes) {
-    if (!add(item, bytes)) {
-      return CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
-    }
+  /** Completes once the item is stored, and fails if it may not be. */
+  CompletableFuture<Void> submit(T item, long bytes) {
     var waiter = new CompletableFuture<Void>();
-    queued.waiters.add(waiter);
-    if (queued.waiters.size() == 1) {
-      notifyAll();
-    }
-    return waiter;
+    return offer(item, bytes, waiter)
+        ? waiter
+        : CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
   }
 
   /** Queues an item that nobody waits for. False if it is refused. */
-  synchronized boolean add(T item, long bytes) {
-    if (closed || unstoredBytes >= maxQueuedBytes) {
-      lose(1, closed ? "it is closed" : "its disks are too slow");
-      return false;
-    }
-    queued.items.add(item);
-    queued.bytes += bytes;
-    unstoredBytes += bytes;
-    if (queued.items.size() == 1) {
-      notifyAll();
-    }
-    return true;
+  boolean add(T item, long bytes) {
+    return offer(item, bytes, null);
   }
 
   /** How many items were refused, or may not have been stored. */
@@ -90,11 +85,12 @@ final class GroupCommit<T> implements AutoCloseable {
     return lost;
   }
 
-  /** Waits for what is queued to be stored, unless the disks hang. */
+  /** Waits for what is queued to be stored, unless the disks hang. Not for the loop. */
   @Override
   public synchronized void close() {
     closed = true;
-    notifyAll();
+    closeGroup();
+    loop.execute(this::start);
     long endNs = System.nanoTime() + CLOSE_PATIENCE.toNanos();
     try {
       while (unstoredBytes > 0 && endNs - System.nanoTime() > 0) {
@@ -105,48 +101,96 @@ final class GroupCommit<T> implements AutoCloseable {
     }
   }
 
-  private void run() {
-    try {
-      for (Group<T> group = take(); !group.items.isEmpty(); group = take()) {
-        commit(group);
-        LockSupport.parkNanos(PAUSE_NS);
+  /** The loop is woken outside the lock, since that is a system call. */
+  private boolean offer(T item, long bytes, @Nullable CompletableFuture<Void> waiter) {
+    boolean starts;
+    boolean setsTimer;
+    synchronized (this) {
+      if (closed || unstoredBytes >= maxQueuedBytes) {
+        lose(1, closed ? "it is closed" : "its disks are too slow");
+        return false;
       }
-    } catch (InterruptedException e) {
-      LOG.error("The audit writer was interrupted", e);
+      open.items.add(item);
+      open.bytes += bytes;
+      unstoredBytes += bytes;
+      if (waiter != null) {
+        open.waiters.add(waiter);
+      }
+      if (open.bytes >= FULL_BYTES) {
+        closeGroup();
+      }
+      starts = !startIsDue && (!ready.isEmpty() || isAwaited());
+      startIsDue |= starts;
+      setsTimer = !timerIsSet && !startIsDue;
+      timerIsSet |= setsTimer;
+    }
+    if (starts) {
+      loop.execute(this::start);
+    } else if (setsTimer) {
+      loop.schedule(LONGEST_OPEN_MS, this::timeUp);
+    }
+    return true;
+  }
+
+  private boolean isAwaited() {
+    return underWay < AT_ONCE && !open.waiters.isEmpty();
+  }
+
+  private void closeGroup() {
+    if (!open.items.isEmpty()) {
+      ready.add(open);
+      open = new Group<>();
     }
   }
 
-  private synchronized Group<T> take() throws InterruptedException {
-    while (queued.items.isEmpty() && !closed) {
-      wait();
+  private void timeUp() {
+    synchronized (this) {
+      timerIsSet = false;
+      closeGroup();
     }
-    long endNs = System.nanoTime() + UNAWAITED_NS;
-    while (queued.waiters.isEmpty() && !closed && endNs - System.nanoTime() > 0) {
-      NANOSECONDS.timedWait(this, endNs - System.nanoTime());
-    }
-    Group<T> group = queued;
-    queued = new Group<>();
-    return group;
+    start();
   }
 
-  private void commit(Group<T> group) {
-    completedFuture(group.items)
-        .thenCompose(writer::write)
-        .whenComplete(
-            (_, failure) -> {
-              settle(group, failure);
-              for (CompletableFuture<Void> waiter : group.waiters) {
-                if (failure == null) {
-                  waiter.complete(null);
-                } else {
-                  waiter.completeExceptionally(failure);
-                }
-              }
-            });
+  /** Starts one group. Answers to earlier ones come between that and the next. */
+  private void start() {
+    Group<T> group;
+    boolean more;
+    synchronized (this) {
+      if (ready.isEmpty() && (startIsDue || isAwaited())) {
+        closeGroup();
+      }
+      group = ready.poll();
+      underWay += group == null ? 0 : 1;
+      more = group != null && (!ready.isEmpty() || !open.items.isEmpty());
+      startIsDue = more;
+    }
+    if (more) {
+      loop.schedule(0, this::start);
+    }
+    if (group != null) {
+      completedFuture(group.items)
+          .thenCompose(writer::write)
+          .whenComplete((_, failure) -> finish(group, failure));
+    }
   }
 
-  private synchronized void settle(Group<T> group, @Nullable Throwable failure) {
+  private void finish(Group<T> group, @Nullable Throwable failure) {
+    if (settle(group, failure)) {
+      loop.execute(this::start);
+    }
+    for (CompletableFuture<Void> waiter : group.waiters) {
+      if (failure == null) {
+        waiter.complete(null);
+      } else {
+        waiter.completeExceptionally(failure);
+      }
+    }
+  }
+
+  /** Says whether the next group is to start. */
+  private synchronized boolean settle(Group<T> group, @Nullable Throwable failure) {
     unstoredBytes -= group.bytes;
+    underWay--;
     if (failure != null) {
       lose(group.items.size(), String.valueOf(failure.getMessage()));
     } else if (lost > lostAtLastSuccess) {
@@ -156,6 +200,9 @@ final class GroupCommit<T> implements AutoCloseable {
     if (closed) {
       notifyAll();
     }
+    boolean starts = !startIsDue && isAwaited();
+    startIsDue |= starts;
+    return starts;
   }
 
   private void lose(int items, String why) {

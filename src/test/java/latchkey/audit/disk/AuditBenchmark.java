@@ -104,7 +104,7 @@ public final class AuditBenchmark {
     var server = new Identity("west-server-0", Identity.Kind.SERVER, "west");
     Channel keeping = channel(server, "audit-copies");
     Copies copies = copies(server, keeping, shelf(server));
-    return new AuditWriter(server.id(), copies::keep, () -> Health.Room.OK);
+    return new AuditWriter(server.id(), keeping.loop(), copies::keep, () -> Health.Room.OK, null);
   }
 
   private Copies copies(Identity self, Channel keeping, Shelf shelf) throws IOException {

@@ -18,11 +18,14 @@ import java.util.stream.Stream;
 import latchkey.audit.Batch;
 import latchkey.audit.Health;
 import latchkey.audit.Stored;
+import latchkey.link.NettyLoop;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 class AuditWriterTest {
   private final List<Batch> batches = new CopyOnWriteArrayList<>();
+  @AutoClose private final NettyLoop loop = new NettyLoop("audit");
   private Health.Room room = Health.Room.OK;
 
   @Test
@@ -46,14 +49,6 @@ class AuditWriterTest {
     assertThat(lines()).singleElement().asString().matches("[ -~]+");
     assertThat(JsonMapper.shared().readTree(lines().getFirst()).get("user").asString())
         .isEqualTo(text);
-  }
-
-  @Test
-  void aLateRecordHasTheTimeOfWhatItRecords() throws IOException {
-    try (var audit = open()) {
-      audit.recordLate(1234, "mark").join();
-    }
-    assertThat(records().map(Stored::timeMs)).containsExactly(1234L);
   }
 
   @Test
@@ -112,7 +107,8 @@ class AuditWriterTest {
     try (var collector = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
       collector.setSoTimeout(30_000);
       var address = (InetSocketAddress) collector.getLocalSocketAddress();
-      try (var audit = new AuditWriter("s1", this::keep, () -> room, new Syslog(address, "s1"))) {
+      try (var audit =
+          new AuditWriter("s1", loop, this::keep, () -> room, new Syslog(address, "s1"))) {
         audit.record("account", "command", "x ".repeat(10_000));
         audit.record("mint", "device", "r1");
       }
@@ -124,7 +120,7 @@ class AuditWriterTest {
   }
 
   private AuditWriter open() throws IOException {
-    return new AuditWriter("west-server-0", this::keep, () -> room, null);
+    return new AuditWriter("west-server-0", loop, this::keep, () -> room, null);
   }
 
   private CompletableFuture<Void> keep(Batch batch, boolean vital) {

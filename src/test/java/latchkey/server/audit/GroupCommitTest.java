@@ -4,67 +4,116 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
+import latchkey.link.Identity;
+import latchkey.runtime.Loop;
+import latchkey.simulation.machine.Network;
+import latchkey.simulation.machine.Scheduler;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GroupCommitTest {
-  private final BlockingQueue<List<String>> groups = new LinkedBlockingQueue<>();
-  private final Semaphore syncs = new Semaphore(0);
+  private final Scheduler scheduler = new Scheduler(1);
+  private final Loop loop =
+      new Network(scheduler, 80)
+          .add(new Identity("s", Identity.Kind.SERVER, "west"), 0)
+          .startProcess();
+  private final List<List<String>> groups = new ArrayList<>();
+  private final List<CompletableFuture<Void>> syncs = new ArrayList<>();
 
   @Test
-  void whatArrivesDuringASyncSharesTheNextAndTheExcessIsRefusedAtOnce() throws Exception {
-    try (var commit = new GroupCommit<String>(this::write, 3)) {
-      var first = commit.submit("a", 1);
-      assertThat(groups.take()).containsExactly("a");
-      var second = commit.submit("b", 1);
-      commit.submit("c", 1);
-      assertThat(commit.submit("d", 1)).isCompletedExceptionally();
-      assertThat(first).isNotDone();
+  void whatArrivesDuringASyncSharesTheNextAndTheExcessIsRefusedAtOnce() {
+    var commit = new GroupCommit<String>(loop, this::write, 3);
+    var first = commit.submit("a", 1);
+    scheduler.runFor(1);
+    var second = commit.submit("b", 1);
+    scheduler.runFor(5);
+    commit.submit("c", 1);
+    assertThat(commit.submit("d", 1)).isCompletedExceptionally();
+    assertThat(groups).containsExactly(List.of("a"));
+    assertThat(first).isNotDone();
 
-      syncs.release();
-      assertThat(groups.take()).containsExactly("b", "c");
-      assertThat(first).isCompleted();
-      assertThat(second).isNotDone();
-      syncs.release();
-      second.join();
-    }
+    sync(0);
+    assertThat(groups).containsExactly(List.of("a"), List.of("b", "c"));
+    assertThat(first).isCompleted();
+    assertThat(second).isNotDone();
+    sync(1);
+    assertThat(second).isCompleted();
   }
 
   @Test
-  void anItemThatNobodyWaitsForIsWrittenByItselfAndInOrder() throws Exception {
-    syncs.release(4);
-    try (var commit = new GroupCommit<String>(this::write, 4)) {
-      commit.add("alone", 1);
-      assertThat(groups.take()).containsExactly("alone");
+  void anItemThatNobodyWaitsForIsWrittenByItselfAndInOrder() {
+    var commit = new GroupCommit<String>(loop, this::write, 4);
+    commit.add("alone", 1);
+    scheduler.runFor(GroupCommit.LONGEST_OPEN_MS / 2);
+    assertThat(groups).isEmpty();
+    scheduler.runFor(GroupCommit.LONGEST_OPEN_MS);
+    sync(0);
+    commit.add("a", 1);
+    commit.submit("b", 1);
+    scheduler.runFor(1);
+    assertThat(groups).containsExactly(List.of("alone"), List.of("a", "b"));
+  }
 
-      commit.add("a", 1);
-      commit.submit("b", 1).join();
-      commit.add("last", 1);
-    }
-    assertThat(groups.stream().flatMap(List::stream)).containsExactly("a", "b", "last");
+  @Test
+  void aHungGroupHoldsUpLaterOnesOnlyBriefly() {
+    var commit = new GroupCommit<String>(loop, this::write, 4);
+    commit.submit("hangs", 1);
+    scheduler.runFor(1);
+    var later = commit.submit("later", 1);
+    scheduler.runFor(GroupCommit.LONGEST_OPEN_MS + 1);
+    sync(1);
+    assertThat(later).isCompleted();
   }
 
   @Test
   void aFailedWriteFailsItsGroupOnly() {
-    syncs.release(2);
-    try (var commit = new GroupCommit<String>(this::write, 2)) {
-      assertThatThrownBy(commit.submit("too much", 1)::join).hasMessageContaining("No space");
-      assertThat(commit.submit("fits", 1).join()).isNull();
-      assertThat(commit.lost()).isEqualTo(1);
+    var commit = new GroupCommit<String>(loop, this::write, 2);
+    var failed = commit.submit("too much", 1);
+    scheduler.runFor(1);
+    var next = commit.submit("fits", 1);
+    syncs.getFirst().completeExceptionally(new IOException("No space left on device"));
+    scheduler.runFor(1);
+    sync(1);
+    assertThatThrownBy(failed::join).hasMessageContaining("No space");
+    assertThat(next).isCompleted();
+    assertThat(commit.lost()).isEqualTo(1);
+  }
+
+  @Test
+  void whateverTheSizesAndDelaysEveryItemIsWrittenOnceInOrderAndSoon() {
+    var commit = new GroupCommit<String>(loop, this::write, Long.MAX_VALUE);
+    var sent = new ArrayList<String>();
+    for (int step = 0; step < 3000; step++) {
+      long bytes = scheduler.oneIn(4) ? 700_000 : 1;
+      sent.add("#" + step);
+      if (scheduler.oneIn(2)) {
+        commit.submit(sent.getLast(), bytes);
+      } else {
+        commit.add(sent.getLast(), bytes);
+      }
+      if (scheduler.oneIn(3)) {
+        syncs.forEach(sync -> sync.complete(null));
+      }
+      if (scheduler.oneIn(3)) {
+        scheduler.runFor(scheduler.between(0, 8));
+      }
+      if (scheduler.oneIn(20)) {
+        scheduler.runFor(GroupCommit.LONGEST_OPEN_MS + 5);
+        assertThat(groups.stream().flatMap(List::stream).toList()).isEqualTo(sent);
+      }
     }
+  }
+
+  private void sync(int group) {
+    syncs.get(group).complete(null);
+    scheduler.runFor(1);
   }
 
   private CompletableFuture<Void> write(List<String> group) {
     groups.add(group);
-    syncs.acquireUninterruptibly();
-    return group.contains("too much")
-        ? CompletableFuture.failedFuture(new IOException("No space left on device"))
-        : CompletableFuture.completedFuture(null);
+    syncs.add(new CompletableFuture<>());
+    return syncs.getLast();
   }
 }
