@@ -20,16 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param seq counts from 1 in each run
  */
 public record Stored(String json, long timeMs, String server, String run, long seq) {
-  /** The fields that hold an id such as {@code token:SERIAL:PRINCIPAL:DEVICE}. */
-  private static final List<String> IDS =
-      List.of("sign_in", "key", "token", "subject", "invitation");
-
   private static final String START = "{\"v\":1,\"time\":\"";
   private static final String SERVER = "\",\"server\":\"";
   private static final String RUN = ",\"run\":\"";
   private static final String SEQ = "\",\"seq\":\"";
   private static final String END = "\"}";
   private static final int TIME_LENGTH = "2027-01-05T09:14:03.512Z".length();
+
+  /** Where the fields that follow the time start. */
+  static final int FIELDS_AT = START.length() + TIME_LENGTH + 1;
 
   /** Null unless the line is a whole record with a number. */
   public static @Nullable Stored parse(String line) {
@@ -86,55 +85,35 @@ public record Stored(String json, long timeMs, String server, String run, long s
 
   /** Names the event, and each principal and device that the record is about. Some may repeat. */
   public void keys(Consumer<Key> keys) {
-    for (int at = START.length() + TIME_LENGTH + 1; json.startsWith(",\"", at); ) {
-      int nameEnd = json.indexOf("\":\"", at);
-      if (nameEnd < 0) {
-        return;
+    new KeyFinder() {
+      @Override
+      protected void found(Key.Kind kind, String text, int from, int to, boolean folds) {
+        String name = text.substring(from, to);
+        keys.accept(new Key(kind, folds ? Names.fold(name) : name));
       }
-      String value = valueAt(nameEnd + 3);
-      keysOf(json.substring(at + 2, nameEnd), value, keys);
-      at = nameEnd + 4 + value.length();
-    }
+    }.scan(json);
   }
 
   Ranges.Range range() {
     return new Ranges.Range(server, run, seq, seq + 1);
   }
 
-  private static void keysOf(String name, String value, Consumer<Key> keys) {
-    switch (name) {
-      case "event" -> keys.accept(new Key(Key.Kind.EVENT, value));
-      case "device" -> keys.accept(new Key(Key.Kind.DEVICE, value));
-      case "user", "principal" -> {
-        int number = value.indexOf('+'); // alice+1 is one of alice's names
-        keys.accept(
-            new Key(Key.Kind.USER, Names.fold(number < 0 ? value : value.substring(0, number))));
+  /** The place of the first quote that is not escaped, or else {@code limit}. */
+  static int endOfValue(String text, int start, int limit) {
+    for (int quote = start - 1; (quote = text.indexOf('"', quote + 1, limit)) >= 0; ) {
+      int escapes = quote;
+      while (escapes > start && text.charAt(escapes - 1) == '\\') {
+        escapes--;
       }
-      default -> {
-        if (IDS.contains(name)) {
-          keysOfId(value.split(":", 5), keys);
-        }
+      if ((quote - escapes) % 2 == 0) {
+        return quote;
       }
     }
-  }
-
-  private static void keysOfId(String[] parts, Consumer<Key> keys) {
-    if (parts.length == 2) {
-      keysOf(parts[0], parts[1], keys);
-    } else if (parts.length > 2) {
-      keys.accept(new Key(Key.Kind.USER, parts[2]));
-    }
-    if (parts.length == 4) {
-      keys.accept(new Key(Key.Kind.DEVICE, parts[3]));
-    }
+    return limit;
   }
 
   private String valueAt(int start) {
-    int end = start;
-    while (end < json.length() && json.charAt(end) != '"') {
-      end += json.charAt(end) == '\\' ? 2 : 1;
-    }
-    return json.substring(start, Math.min(end, json.length()));
+    return json.substring(start, endOfValue(json, start, json.length()));
   }
 
   private static boolean isRecord(String line) {

@@ -175,26 +175,29 @@ final class Archive implements Pages {
   static final class Writer implements AutoCloseable {
     private final OutputStream out;
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true);
-    private final KeyIndex index = new KeyIndex();
+    private final KeyIndex index;
     private final List<Extent> extents = new ArrayList<>();
     private final List<Long> starts = new ArrayList<>(List.of(0L));
 
     Writer(OutputStream out) {
+      this(out, List.of(), new KeyIndex());
+    }
+
+    /** Goes on from pages that somebody else has indexed and written. */
+    Writer(OutputStream out, List<Page> written, KeyIndex index) {
       this.out = out;
+      this.index = index;
+      for (Page page : written) {
+        extents.add(page.extent());
+        starts.add(page.end());
+      }
     }
 
     void addPage(String lines) throws IOException {
-      List<Stored> records = Stored.parseAll(lines);
-      index.add(records);
-      extents.add(Extent.of(records));
+      index.scan(lines);
+      index.endPage();
+      extents.add(Extent.of(Stored.parseAll(lines)));
       append(lines.getBytes(ISO_8859_1), out);
-    }
-
-    /** Indexes a page that is compressed already, and is written by somebody else. */
-    void notePage(Page page, byte[] lines) {
-      index.add(Stored.parseAll(new String(lines, ISO_8859_1)));
-      extents.add(page.extent());
-      starts.add(page.end());
     }
 
     /** {@code sorted} makes a file that only {@link Feature#AUDIT_SEGMENTS} can read. */

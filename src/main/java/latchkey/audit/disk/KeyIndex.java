@@ -1,19 +1,18 @@
 package latchkey.audit.disk;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import latchkey.audit.Key;
-import latchkey.audit.Stored;
+import latchkey.audit.KeyFinder;
 import latchkey.wire.Codec;
 
 /**
  * Which pages of a file have which keys. A key is known by a hash of 22 bits, whose first 8 name
  * one of the index's parts, so a search reads only that part.
  */
-final class KeyIndex {
+final class KeyIndex extends KeyFinder {
   static final int PARTS = 256;
 
   private static final int HASH_BITS = 22;
@@ -26,29 +25,52 @@ final class KeyIndex {
 
   private static final Codec<Part> PART = Codec.of(Part.class);
 
-  private final LongStream.Builder hashesAndPages = LongStream.builder();
+  /** Each is a hash in the upper half, and a page in the lower. */
+  private long[] entries = new long[1024];
+
+  private int count;
   private int pages;
 
-  /** Adds the next page. */
-  void add(List<Stored> records) {
-    var keys = new HashSet<Key>();
-    records.forEach(record -> record.keys(keys::add));
-    keys.forEach(key -> hashesAndPages.add((long) hash(key) << Integer.SIZE | pages));
+  /** A bit for each hash of the open page, and where its entries start. */
+  private final long[] inPage = new long[(1 << HASH_BITS) / Long.SIZE];
+
+  private int pageStart;
+
+  @Override
+  protected void found(Key.Kind kind, String text, int from, int to, boolean folds) {
+    int nameHash = 0;
+    for (int at = from; at < to; at++) {
+      char letter = text.charAt(at);
+      nameHash = 31 * nameHash + (folds && letter >= 'A' && letter <= 'Z' ? letter | ' ' : letter);
+    }
+    int hash = hash(kind, nameHash);
+    if ((inPage[hash / Long.SIZE] & 1L << hash) == 0) {
+      inPage[hash / Long.SIZE] |= 1L << hash;
+      entries = count < entries.length ? entries : Arrays.copyOf(entries, 2 * count);
+      entries[count++] = (long) hash << Integer.SIZE | pages;
+    }
+  }
+
+  /** What has been {@linkplain #scan scanned} since the last call is the next page. */
+  void endPage() {
+    for (; pageStart < count; pageStart++) {
+      inPage[(int) (entries[pageStart] >>> Integer.SIZE) / Long.SIZE] = 0;
+    }
     pages++;
   }
 
   /** Ends the index, and gives its parts in order. */
   List<byte[]> parts() {
-    long[] sorted = hashesAndPages.build().sorted().toArray();
+    Arrays.sort(entries, 0, count);
     var parts = new ArrayList<byte[]>();
     for (int next = 0; parts.size() < PARTS; ) {
       var gaps = new ArrayList<Gap>();
-      for (long last = 0; next < sorted.length; next++) {
-        long hash = sorted[next] >>> Integer.SIZE;
+      for (long last = 0; next < count; next++) {
+        long hash = entries[next] >>> Integer.SIZE;
         if (hash / HASHES_IN_PART != parts.size()) {
           break;
         }
-        long value = hash % HASHES_IN_PART * pages + (int) sorted[next];
+        long value = hash % HASHES_IN_PART * pages + (int) entries[next];
         gaps.add(new Gap(value - last));
         last = value;
       }
@@ -76,9 +98,13 @@ final class KeyIndex {
     return found;
   }
 
-  /** Part of the stored format. Java's specification fixes the hash of a string. */
   private static int hash(Key key) {
-    int plain = 31 * key.name().hashCode() + key.kind().name().hashCode();
+    return hash(key.kind(), key.name().hashCode());
+  }
+
+  /** Part of the stored format. Java's specification fixes the hash of a string. */
+  private static int hash(Key.Kind kind, int nameHash) {
+    int plain = 31 * nameHash + kind.name().hashCode();
     return (plain * 0x9e3779b9) >>> (Integer.SIZE - HASH_BITS);
   }
 }

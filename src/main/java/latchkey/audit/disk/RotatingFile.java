@@ -1,6 +1,5 @@
 package latchkey.audit.disk;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -40,6 +39,7 @@ final class RotatingFile implements Closeable {
 
   private final Catalogue catalogue;
   private final long maxFileBytes;
+  private final Scratch scratch = new Scratch();
   private @Nullable FileChannel current;
   private @Nullable Inherited inherited;
 
@@ -75,7 +75,7 @@ final class RotatingFile implements Closeable {
       var added = new ArrayList<Page>();
       long at = end;
       for (Batch batch : batches) {
-        var lines = ByteBuffer.wrap(batch.lines().getBytes(ISO_8859_1));
+        var lines = scratch.bytesOf(batch.lines());
         added.add(new Page(at, lines.remaining(), batch.extent()));
         while (lines.hasRemaining()) {
           at += file.write(lines, at);

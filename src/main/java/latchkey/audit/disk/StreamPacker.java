@@ -1,6 +1,5 @@
 package latchkey.audit.disk;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.github.luben.zstd.EndDirective;
@@ -35,7 +34,7 @@ final class StreamPacker implements Packer {
   private static final int WINDOW_LOG = 18;
   private static final int TABLE_LOG = 14;
 
-  /** The whole segment stays in memory until it is indexed. */
+  /** The whole segment stays in memory until it is the live file's archive. */
   private static final long MAX_BYTES = 16 << 20;
 
   /** A whole segment, which had so many bytes before compression. */
@@ -52,6 +51,8 @@ final class StreamPacker implements Packer {
           .setWindowLog(WINDOW_LOG)
           .setHashLog(TABLE_LOG)
           .setChainLog(TABLE_LOG);
+  private final Scratch scratch = new Scratch();
+  private final KeyIndex keys = new KeyIndex();
   private final List<Page> pages = new ArrayList<>();
   private final List<byte[]> frames = new ArrayList<>();
   private ByteBuffer frame = ByteBuffer.allocate(Page.BYTES);
@@ -78,16 +79,17 @@ final class StreamPacker implements Packer {
 
   @Override
   public Piece add(Batch batch) {
-    byte[] lines = batch.lines().getBytes(ISO_8859_1);
+    String lines = batch.lines();
+    keys.scan(lines);
     inPage = inPage.plus(batch.extent());
-    plainBytes += lines.length;
-    plainInPage += lines.length;
+    plainBytes += lines.length();
+    plainInPage += lines.length();
     return compress(lines, plainInPage >= Page.BYTES);
   }
 
   @Override
   public Optional<Piece> endPage() {
-    return plainInPage == 0 ? Optional.empty() : Optional.of(compress(new byte[0], true));
+    return plainInPage == 0 ? Optional.empty() : Optional.of(compress("", true));
   }
 
   @Override
@@ -107,9 +109,9 @@ final class StreamPacker implements Packer {
     return index.thenApply(end -> new Piece(name, pageAt, end, List.of(), Piece.Ending.SEGMENT));
   }
 
-  private Piece compress(byte[] lines, boolean endsPage) {
+  private Piece compress(String lines, boolean endsPage) {
     int from = frame.position();
-    var input = ByteBuffer.wrap(lines);
+    ByteBuffer input = scratch.bytesOf(lines);
     var directive = endsPage ? EndDirective.END : EndDirective.FLUSH;
     while (!zstd.compressByteBufferStream(frame, input, directive)) {
       frame = ByteBuffer.allocate(2 * frame.capacity()).put(frame.flip());
@@ -118,6 +120,7 @@ final class StreamPacker implements Packer {
     byte[] bytes = Arrays.copyOfRange(frame.array(), from, frame.position());
     if (endsPage) {
       pages.add(page);
+      keys.endPage();
       frames.add(Arrays.copyOf(frame.array(), frame.position()));
       frame.clear();
       pageAt = page.end();
@@ -130,10 +133,7 @@ final class StreamPacker implements Packer {
 
   private byte[] index() {
     var out = new ByteArrayOutputStream();
-    try (var writer = new Archive.Writer(out)) {
-      for (int i = 0; i < pages.size(); i++) {
-        writer.notePage(pages.get(i), Frames.salvage(ByteBuffer.wrap(frames.get(i))).bytes());
-      }
+    try (var writer = new Archive.Writer(out, pages, keys)) {
       writer.finish(true);
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
