@@ -131,9 +131,9 @@ public final class AuditBenchmark {
     return new Credentials(List.of(authority.certificate()), authority.issue(self));
   }
 
-  /** Of the server's second archive, or 0 if there is none yet. */
+  /** Of the server's fourth archive, or 0 if there is none yet. */
   private double keptBytes() throws IOException {
-    Path archive = dir.resolve("west-server-0/audit-000000002.jsonl.zst");
+    Path archive = dir.resolve("west-server-0/audit-000000004.jsonl.zst");
     return Files.exists(archive)
         ? (double) Files.size(archive) / Archive.extentOf(archive).ranges().count()
         : 0;
