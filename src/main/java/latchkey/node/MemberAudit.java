@@ -61,7 +61,7 @@ final class MemberAudit {
   void holdCopies(LinkListener listener, BooleanSupplier leads) {
     Path dir = node.config.auditDir().resolve("copies");
     Channel lane = AuditLane.open(node, "audit-watch");
-    Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space::of));
+    Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space.sampled()));
     Copies copies = AuditLane.copies(node, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
     released = file -> copies.isExpired(file) && holds.releases(file.ranges());
@@ -93,7 +93,7 @@ final class MemberAudit {
   private synchronized Own own() {
     if (own == null) {
       Channel lane = AuditLane.open(node, "audit-own");
-      Shelf shelf = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space::of));
+      Shelf shelf = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space.sampled()));
       shelf.start(new Keeping(lane));
       AuditLane.copies(node, lane, lane, shelf, false).start();
       own = new Own(shelf, lane.loop());

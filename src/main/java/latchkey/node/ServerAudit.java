@@ -53,7 +53,7 @@ final class ServerAudit implements Trail, Retention {
     Zstandard.load();
     boolean blank = Files.notExists(dir.resolve(Shelf.LIVE_FILE));
     lane = AuditLane.open(node, "audit-watch");
-    shelf = node.own(new Shelf(dir, (long) options.auditFileMib() << 20, Space::of));
+    shelf = node.own(new Shelf(dir, (long) options.auditFileMib() << 20, Space.sampled()));
     try {
       shelf.open();
     } catch (IOException e) {

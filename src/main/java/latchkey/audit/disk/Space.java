@@ -1,11 +1,15 @@
 package latchkey.audit.disk;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** How full a disk is. Records stop at a reserve, which is left for logs and snapshots. */
 public record Space(long freeBytes, long diskBytes) {
   private static final long MAX_RESERVE_BYTES = 4L << 30;
+  private static final long SAMPLE_NS = MILLISECONDS.toNanos(10);
 
   /** Measures the disk that a folder is on. */
   public interface Gauge {
@@ -18,6 +22,20 @@ public record Space(long freeBytes, long diskBytes) {
       throw new IOException("cannot measure the disk of " + folder);
     }
     return new Space(folder.toFile().getUsableSpace(), diskBytes);
+  }
+
+  /** A gauge for one folder that measures only now and then, and not for each sync. */
+  public static Gauge sampled() {
+    record Sample(Space space, long atNs) {}
+    var last = new AtomicReference<Sample>();
+    return folder -> {
+      Sample sample = last.get();
+      if (sample == null || System.nanoTime() - sample.atNs() > SAMPLE_NS) {
+        sample = new Sample(of(folder), System.nanoTime());
+        last.set(sample);
+      }
+      return sample.space();
+    };
   }
 
   /** What ordinary records may still use. */

@@ -34,7 +34,6 @@ final class GroupCommit<T> implements AutoCloseable {
   /** It also goes at this size, so that no group holds up the loop for long. */
   private static final long FULL_BYTES = 1 << 20;
 
-  private static final int AT_ONCE = Integer.getInteger("k", 1);
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
   private static final class Group<T> {
@@ -132,8 +131,9 @@ final class GroupCommit<T> implements AutoCloseable {
     return true;
   }
 
+  /** Two groups at once cost more CPU and save no time; see journal/audit-group-commit.md. */
   private boolean isAwaited() {
-    return underWay < AT_ONCE && !open.waiters.isEmpty();
+    return underWay == 0 && !open.waiters.isEmpty();
   }
 
   private void closeGroup() {

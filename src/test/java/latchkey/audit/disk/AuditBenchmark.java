@@ -117,7 +117,7 @@ public final class AuditBenchmark {
   }
 
   private Shelf shelf(Identity self) {
-    var shelf = new Shelf(dir.resolve(self.id()), FILE_BYTES, Space::of);
+    var shelf = new Shelf(dir.resolve(self.id()), FILE_BYTES, Space.sampled());
     shelf.start(new Retention() {});
     return shelf;
   }
