@@ -298,6 +298,7 @@ public final class Broker {
     wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
     new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
     openUnlessMoved(core.mirror.want());
+    core.depositors.values().forEach(Depositor::start);
   }
 
   private void openUnlessMoved(Want before) {

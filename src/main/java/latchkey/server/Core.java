@@ -58,6 +58,7 @@ final class Core {
   /** Rechecked whenever the mirror moves. */
   final Gate progress;
 
+  final Map<Layout.Shard, Depositor> depositors = new LinkedHashMap<>();
   final Turns turns;
   final Pressure pressure;
 
@@ -78,6 +79,14 @@ final class Core {
     directory = new DirectoryClient(around);
     around.layout().shards().forEach(shard -> shards.put(shard, new StoreClient(around, shard)));
     witness = requireNonNull(shards.get(around.layout().witnessOf(around.self().region())));
+    shards.forEach(
+        (shard, client) ->
+            depositors.put(
+                shard,
+                new Depositor(
+                    this,
+                    client,
+                    shard.witness().equals(around.layout().witnessOf(around.self().region())))));
   }
 
   /** The same parts, but another audit log. */
@@ -94,6 +103,7 @@ final class Core {
     pressure = other.pressure;
     directory = other.directory;
     shards.putAll(other.shards);
+    depositors.putAll(other.depositors);
     witness = other.witness;
   }
 
@@ -113,6 +123,10 @@ final class Core {
   /** As a mint spells it for this device. */
   String spell(LoginName name, Platform platform) {
     return name.textOn(platform, mirror.level());
+  }
+
+  Depositor depositorOf(Layout.Shard shard) {
+    return requireNonNull(depositors.get(shard));
   }
 
   StoreClient homeOf(Device device) {
@@ -207,7 +221,7 @@ final class Core {
     }
   }
 
-  private static String[] withOutcome(String outcome, String[] fields, List<String> more) {
+  static String[] withOutcome(String outcome, String[] fields, List<String> more) {
     var all = new ArrayList<>(List.of("outcome", outcome));
     Collections.addAll(all, fields);
     all.addAll(more);

@@ -65,6 +65,7 @@ public final class Logins {
               sameness(textOf(asker.address()), asker, protocolId),
               new Bytes(attributes),
               core.settings.rememberedShells());
+      Bytes record = core.depositorOf(token.shard()).recordOf("redeem", fields(asker, "ok", null));
       result =
           naming.ask(
               asker,
@@ -72,7 +73,7 @@ public final class Logins {
               named ->
                   core.turns.call(
                       Turns.Rank.REDEMPTION,
-                      () -> redeem(shard, hash, request, named.line(), sender, startMs)));
+                      () -> redeem(shard, hash, request, named.line(), sender, record, startMs)));
     }
     return result
         .whenComplete(
@@ -81,7 +82,7 @@ public final class Logins {
                 core.audit.note("redeem", fields(asker, Refused.reasonOf(failure).code(), null));
               }
             })
-        .thenCompose(redemption -> audited(asker, redemption, startMs));
+        .thenCompose(redemption -> audited(asker, token, redemption, startMs));
   }
 
   /** Counts a shell's start record. Fails unless the shard has it within 2 s. */
@@ -129,6 +130,7 @@ public final class Logins {
       Digest request,
       Line line,
       StoreCommand.Sender sender,
+      Bytes record,
       long startMs) {
     long lifetimeMs = core.settings.loginLifetime().toMillis();
     // Even with no lease the shard is asked, since a receipt may hold the answer.
@@ -138,7 +140,7 @@ public final class Logins {
             standing -> {
               var redeem =
                   new StoreCommand.Redeem(
-                      hash, request, line, standing, lifetimeMs, Optional.of(sender));
+                      hash, request, line, standing, lifetimeMs, Optional.of(sender), record);
               long leftMs = startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
               return shard.decide(core.mirror.index(), () -> redeem, Redemption.class, leftMs);
             })
@@ -185,8 +187,9 @@ public final class Logins {
     return address.high() + " " + address.low();
   }
 
-  /** A login opens only once its record is kept (P13). */
-  private CompletableFuture<Redemption> audited(Asker asker, Redemption redemption, long startMs) {
+  /** A login opens only once its shard or the audit log holds its record (P13). */
+  private CompletableFuture<Redemption> audited(
+      Asker asker, @Nullable Token token, Redemption redemption, long startMs) {
     Refusal refusal = redemption.refusal().orElse(null);
     String[] fields = fields(asker, refusal == null ? "ok" : refusal.code(), redemption);
     if (refusal == Refusal.NOT_A_TOKEN || refusal == Refusal.UNKNOWN_TOKEN) {
@@ -194,9 +197,15 @@ public final class Logins {
     } else if (refusal != null) {
       core.audit.note("redeem", fields);
     } else {
-      var kept = Stake.LOGIN.record(core, "redeem", fields).thenApply(_ -> redemption);
+      CompletableFuture<?> kept = Stake.LOGIN.record(core, "redeem", fields);
+      if (token != null && redemption.deposited()) {
+        long id = StoreCommand.Redeem.depositId(token.hash());
+        kept = core.depositorOf(token.shard()).settleAfter(id, kept);
+      }
       return core.failingAfter(
-          startMs + LAST_MOMENT_MS - core.loop.monotonicMs(), Refusal.NO_AUDIT, kept);
+          startMs + LAST_MOMENT_MS - core.loop.monotonicMs(),
+          Refusal.NO_AUDIT,
+          kept.thenApply(_ -> redemption));
     }
     return completedFuture(redemption);
   }

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Layout;
 import latchkey.model.LoginName;
 import latchkey.model.Names;
 import latchkey.model.Refusal;
@@ -19,6 +19,7 @@ import latchkey.runtime.Throttle;
 import latchkey.store.Issued;
 import latchkey.store.MintGate;
 import latchkey.store.StoreCommand;
+import latchkey.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Mints tokens, in the device's home shard. Any thread may call it. */
@@ -39,90 +40,110 @@ public final class Mints {
   }
 
   public CompletableFuture<MintedToken> mint(String credential, String device, String source) {
-    Optional<SignIn> signIn = SignIn.verify(credential, core.keyring);
+    SignIn signIn = SignIn.verify(credential, core.keyring).orElse(null);
     String name = Names.fold(device);
-    return core.audited(
-        signIn
-            .map(known -> inTurn(known, name))
-            .orElseGet(() -> failedFuture(new Refused(Refusal.BAD_SIGN_IN))),
-        _ -> Stake.GRANT,
-        "mint",
-        minted -> List.of("token", minted.id()),
-        "sign_in",
-        signIn.map(known -> known.subject().id()).orElse(""),
-        "device",
-        name,
-        "source",
-        source);
-  }
-
-  /** A mint is where new load is chosen, so this is where an overload is turned away (P14). */
-  private CompletableFuture<MintedToken> inTurn(SignIn signIn, String deviceName) {
-    return throttle
-        .enter(signIn.principal())
-        .thenCompose(
-            admitted -> {
-              if (!admitted) {
-                return failedFuture(new Refused(Refusal.OVERLOADED));
+    String[] fields = {
+      "sign_in", signIn == null ? "" : signIn.subject().id(), "device", name, "source", source
+    };
+    CompletableFuture<Issue> issued =
+        signIn == null
+            ? failedFuture(new Refused(Refusal.BAD_SIGN_IN))
+            : new Request(signIn, name, fields).inTurn();
+    return issued
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                core.auditRefusal(Refused.reasonOf(failure), "mint", fields);
               }
-              long latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
-              return core.turns.call(Turns.Rank.MINT, () -> mint(signIn, deviceName, latestMs));
-            });
+            })
+        .thenCompose(issue -> issue.recorded().thenApply(_ -> issue.token()));
   }
 
-  private CompletableFuture<MintedToken> mint(SignIn signIn, String deviceName, long latestMs) {
-    core.requireRoom();
-    return core.lease
-        .require(Core.HOLD_MS)
-        .thenCompose(_ -> core.reach(signIn.epoch()))
-        .thenCompose(
-            _ ->
-                naming.retrying(
-                    estate -> estate.devices().get(deviceName),
-                    Math.min(latestMs, core.loop.monotonicMs() + TIMEOUT_MS),
-                    () -> atItsHome(signIn, deviceName, latestMs)));
-  }
-
-  private CompletableFuture<MintedToken> atItsHome(
-      SignIn signIn, String deviceName, long latestMs) {
-    View view = core.view();
-    Refusal refusal = view.marks().againstUse(signIn, core.lease.timeMs());
-    Device device = view.estate().devices().get(deviceName);
-    if (refusal != null || device == null) {
-      throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);
-    }
-    var attempts = new Attempts(signIn, device);
-    long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());
-    return core.homeOf(device)
-        .decide(view.index(), attempts::next, Issued.class, leftMs)
-        .thenApply(attempts::last);
-  }
+  /** A token that may be revealed once its record is safe (P13). */
+  private record Issue(MintedToken token, CompletableFuture<?> recorded) {}
 
   /** Each attempt has a token of its own, and only the one that was answered is revealed. */
-  private final class Attempts {
+  private final class Request {
     final SignIn signIn;
-    final Device device;
+    final String deviceName;
+    final String[] fields;
     final long serial = core.around.random().nextLong();
+    long latestMs;
     @Nullable Token token;
 
-    Attempts(SignIn signIn, Device device) {
+    Request(SignIn signIn, String deviceName, String[] fields) {
       this.signIn = signIn;
-      this.device = device;
+      this.deviceName = deviceName;
+      this.fields = fields;
     }
 
-    StoreCommand.Mint next() {
-      token = Token.generate(core.around.layout().homeOf(device), core.around.random());
+    /** A mint is where new load is chosen, so this is where an overload is turned away (P14). */
+    CompletableFuture<Issue> inTurn() {
+      return throttle
+          .enter(signIn.principal())
+          .thenCompose(
+              admitted -> {
+                if (!admitted) {
+                  return failedFuture(new Refused(Refusal.OVERLOADED));
+                }
+                latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
+                return core.turns.call(Turns.Rank.MINT, this::underALease);
+              });
+    }
+
+    CompletableFuture<Issue> underALease() {
+      core.requireRoom();
+      return core.lease
+          .require(Core.HOLD_MS)
+          .thenCompose(_ -> core.reach(signIn.epoch()))
+          .thenCompose(
+              _ ->
+                  naming.retrying(
+                      estate -> estate.devices().get(deviceName),
+                      Math.min(latestMs, core.loop.monotonicMs() + TIMEOUT_MS),
+                      this::atItsHome));
+    }
+
+    CompletableFuture<Issue> atItsHome() {
+      View view = core.view();
+      Refusal refusal = view.marks().againstUse(signIn, core.lease.timeMs());
+      Device device = view.estate().devices().get(deviceName);
+      if (refusal != null || device == null) {
+        throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);
+      }
+      Layout.Shard home = core.around.layout().homeOf(device);
+      long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());
+      String id = new Subject(Subject.Kind.TOKEN, signIn.principal(), deviceName, serial).id();
+      String[] record = Core.withOutcome("ok", fields, List.of("token", id));
+      Depositor depositor = core.depositorOf(home);
+      return requireNonNull(core.shards.get(home))
+          .decide(
+              view.index(),
+              () -> attemptAt(home, depositor.recordOf("mint", record)),
+              Issued.class,
+              leftMs)
+          .thenApply(
+              issued -> {
+                var name = new LoginName(signIn.principal(), issued.number());
+                String user = core.spell(name, device.platform());
+                CompletableFuture<?> kept = Stake.GRANT.record(core, "mint", record);
+                return new Issue(
+                    new MintedToken(requireNonNull(token), id, user, issued.expiresAtMs()),
+                    issued.deposited()
+                        ? depositor.settleAfter(StoreCommand.Mint.depositId(serial), kept)
+                        : kept);
+              });
+    }
+
+    StoreCommand.Mint attemptAt(Layout.Shard home, Bytes record) {
+      token = Token.generate(home, core.around.random());
       return new StoreCommand.Mint(
-          token.hash(), serial, signIn, device.name(), core.settings.tokenLifetime().toMillis());
-    }
-
-    MintedToken last(Issued issued) {
-      var subject = new Subject(Subject.Kind.TOKEN, signIn.principal(), device.name(), serial);
-      return new MintedToken(
-          requireNonNull(token),
-          subject.id(),
-          core.spell(new LoginName(signIn.principal(), issued.number()), device.platform()),
-          issued.expiresAtMs());
+          token.hash(),
+          serial,
+          signIn,
+          deviceName,
+          core.settings.tokenLifetime().toMillis(),
+          record);
     }
   }
 }

@@ -6,5 +6,14 @@ import latchkey.wire.Since;
  * A token is in its shard's log.
  *
  * @param number that of the name to log in with
+ * @param deposited whether the shard holds its audit record
  */
-public record Issued(long expiresAtMs, @Since(2) long number) {}
+public record Issued(long expiresAtMs, @Since(2) long number, @Since(3) boolean deposited) {
+  Issued(long expiresAtMs, long number) {
+    this(expiresAtMs, number, false);
+  }
+
+  Issued withDeposit() {
+    return new Issued(expiresAtMs, number, true);
+  }
+}

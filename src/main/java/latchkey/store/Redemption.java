@@ -14,6 +14,7 @@ import latchkey.wire.Since;
  * @param line present if this very request opened the login
  * @param freeNumber if the line is barred, the number of a name that is not
  * @param attributes those that came with the request that opened the login
+ * @param deposited whether the shard holds the login's audit record
  */
 public record Redemption(
     Optional<Refusal> refusal,
@@ -22,11 +23,16 @@ public record Redemption(
     boolean resend,
     Optional<LineSummary> line,
     @Since(2) long freeNumber,
-    @Since(2) Bytes attributes) {
+    @Since(2) Bytes attributes,
+    @Since(3) boolean deposited) {
   static final Bytes NO_ATTRIBUTES = new Bytes(new byte[0]);
 
   public static Redemption refused(Refusal refusal, String tokenId) {
     return new Redemption(
-        Optional.of(refusal), tokenId, 0, false, Optional.empty(), 0, NO_ATTRIBUTES);
+        Optional.of(refusal), tokenId, 0, false, Optional.empty(), 0, NO_ATTRIBUTES, false);
+  }
+
+  Redemption withDeposit() {
+    return new Redemption(refusal, tokenId, privilege, resend, line, freeNumber, attributes, true);
   }
 }

@@ -49,6 +49,10 @@ public final class StoreClient {
         () -> new StoreRequest.Decide(markIndex, command.get()), reply, Lane.LIVE, timeoutMs);
   }
 
+  public CompletableFuture<Unsettled> settle(StoreCommand.Settle settle, long timeoutMs) {
+    return group.call(new StoreRequest.Settle(settle), Unsettled.class, timeoutMs);
+  }
+
   public CompletableFuture<LiveLines> liveLines(long markIndex, List<Line> lines, long timeoutMs) {
     return group.call(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
   }

@@ -46,15 +46,33 @@ public sealed interface StoreCommand {
   /**
    * Gives {@link Issued}. Never send one token twice: a late copy could bring it back after its
    * receipt is forgotten.
+   *
+   * @param record its audit record, for a {@link Deposit}
    */
-  record Mint(Digest hash, long serial, SignIn signIn, String device, long lifetimeMs)
-      implements FromServer {}
+  record Mint(
+      Digest hash,
+      long serial,
+      SignIn signIn,
+      String device,
+      long lifetimeMs,
+      @Since(3) Bytes record)
+      implements FromServer {
+    public Mint(Digest hash, long serial, SignIn signIn, String device, long lifetimeMs) {
+      this(hash, serial, signIn, device, lifetimeMs, Deposit.NO_RECORD);
+    }
+
+    /** The same for every attempt, as the token's id is. */
+    public static long depositId(long serial) {
+      return serial;
+    }
+  }
 
   /**
    * Gives a {@link Redemption}.
    *
    * @param request a hash of all that makes two requests the same
    * @param standing the sender's, and no better than the shard can back with its marks
+   * @param record its audit record if it opens a login, for a {@link Deposit}
    */
   record Redeem(
       Digest hash,
@@ -62,10 +80,25 @@ public sealed interface StoreCommand {
       Line line,
       Standing standing,
       long loginLifetimeMs,
-      @Since(2) Optional<Sender> sender)
+      @Since(2) Optional<Sender> sender,
+      @Since(3) Bytes record)
       implements FromServer {
+    public Redeem(
+        Digest hash,
+        Digest request,
+        Line line,
+        Standing standing,
+        long loginLifetimeMs,
+        Optional<Sender> sender) {
+      this(hash, request, line, standing, loginLifetimeMs, sender, Deposit.NO_RECORD);
+    }
+
     Redeem unsure() {
-      return new Redeem(hash, request, line, Standing.UNSURE, loginLifetimeMs, sender);
+      return new Redeem(hash, request, line, Standing.UNSURE, loginLifetimeMs, sender, record);
+    }
+
+    public static long depositId(Digest hash) {
+      return hash.high();
     }
   }
 
@@ -158,4 +191,11 @@ public sealed interface StoreCommand {
   /** A directory member saw this shard commit an entry at this time, and the log has none. */
   @Since(2)
   record Lost(long entryMs) implements StoreCommand {}
+
+  /**
+   * The audit log has the records of these deposits. Gives {@link Unsettled}: those that have
+   * waited for longer than this.
+   */
+  @Since(3)
+  record Settle(long[] kept, long overdueAfterMs) implements StoreCommand {}
 }

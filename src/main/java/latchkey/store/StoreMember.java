@@ -115,7 +115,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Decide _,
           StoreRequest.ReadLines _,
           StoreRequest.ReadBusyLines _,
-          StoreRequest.ListLogins _ ->
+          StoreRequest.ListLogins _,
+          StoreRequest.Settle _ ->
           server;
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
@@ -140,6 +141,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.ReadBusyLines(long markIndex, long before) ->
           atIndex(markIndex, () -> completedFuture(busyBefore(before)));
       case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
+      case StoreRequest.Settle(StoreCommand.Settle settle) ->
+          state.deposits.wouldChange(settle, replica.nowMs())
+              ? replica.submit(settle)
+              : completedFuture(new Unsettled(List.of()));
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());

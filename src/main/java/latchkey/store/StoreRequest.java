@@ -59,4 +59,7 @@ sealed interface StoreRequest {
   /** Gives {@link BusyLines}, from the lines whose numbers are below this one. */
   @Since(3)
   record ReadBusyLines(long markIndex, long before) implements StoreRequest {}
+
+  @Since(3)
+  record Settle(StoreCommand.Settle command) implements StoreRequest {}
 }

@@ -24,6 +24,7 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   final Mirror mirror = new Mirror();
   final Tokens tokens = new Tokens(mirror, this::lines);
+  final Deposits deposits = new Deposits();
   final Outages outages = new Outages();
   private final PromiseKeeper promises = new PromiseKeeper();
   private final Predicate<Place> isHome;
@@ -91,8 +92,9 @@ final class StoreState implements StateMachine<StoreCommand> {
       counted.catchUp(asked.device(), tokens.newestMint());
     }
     return switch (command) {
-      case StoreCommand.Mint mint -> tokens.mint(mint, nowMs);
-      case StoreCommand.Redeem redeem -> tokens.redeem(redeem, nowMs);
+      case StoreCommand.Mint mint -> mint(mint);
+      case StoreCommand.Redeem redeem -> redeem(redeem);
+      case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
       case StoreCommand.FromServer other -> lines.apply(other, nowMs);
       case StoreCommand.Inherit inherit ->
           ((CountedLines) lines).inherit(inherit, tokens.newestMint(), nowMs);
@@ -108,6 +110,21 @@ final class StoreState implements StateMachine<StoreCommand> {
                       .around(entryMs)
                       .ifPresent(outage -> allowForLostState(outage.markIndex())));
     };
+  }
+
+  private Issued mint(StoreCommand.Mint mint) {
+    Issued issued = tokens.mint(mint, nowMs);
+    long id = StoreCommand.Mint.depositId(mint.serial());
+    return deposits.take(id, mint.record(), "", nowMs) ? issued.withDeposit() : issued;
+  }
+
+  private Redemption redeem(StoreCommand.Redeem redeem) {
+    Redemption it = tokens.redeem(redeem, nowMs);
+    boolean opened = it.refusal().isEmpty() && !it.resend();
+    long id = StoreCommand.Redeem.depositId(redeem.hash());
+    return opened && deposits.take(id, redeem.record(), it.tokenId(), nowMs)
+        ? it.withDeposit()
+        : it;
   }
 
   @Override
@@ -158,7 +175,8 @@ final class StoreState implements StateMachine<StoreCommand> {
         tokens.freeze(),
         lines.freeze(),
         promises.freeze(),
-        outages.freeze());
+        outages.freeze(),
+        deposits.freeze());
   }
 
   @Override
@@ -177,6 +195,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     }
     promises.restore(in);
     outages.restore(in, version - 1);
+    deposits.restore(in, version - 1);
     migrateIfDue();
   }
 

@@ -76,7 +76,8 @@ final class Tokens {
     }
 
     Redemption redemption(boolean resend, Optional<LineSummary> line) {
-      return new Redemption(refusal, tokenId, privilege, resend, line, freeNumber, attributes);
+      return new Redemption(
+          refusal, tokenId, privilege, resend, line, freeNumber, attributes, false);
     }
   }
 

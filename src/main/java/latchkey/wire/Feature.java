@@ -29,6 +29,9 @@ public enum Feature {
   /** A server compresses its records once, and members keep those bytes in segments. */
   AUDIT_SEGMENTS(3),
 
+  /** A shard holds the audit record of a mint or a login until the audit log has it. */
+  DEPOSITS(3),
+
   /** A job's logout expires its logins, and bars nothing. */
   JOB_LOGOUT(3),
 

@@ -1,6 +1,12 @@
 package latchkey.simulation.world;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.Health;
 import latchkey.server.Audit;
@@ -22,18 +28,27 @@ public final class SimulatedAudit implements Audit {
 
   private State state = State.WORKING;
 
+  /** The records of mints and logins that were kept since {@link #remember}. */
+  public final List<Map<String, String>> kept = new ArrayList<>();
+
+  private boolean remembers;
+
+  public void remember() {
+    remembers = true;
+  }
+
   public void become(State next) {
     state = next;
   }
 
   @Override
   public CompletableFuture<Void> record(String event, String... fields) {
-    return answer(state == State.WORKING);
+    return answer(state == State.WORKING, event, fields);
   }
 
   @Override
   public CompletableFuture<Void> recordVital(String event, String... fields) {
-    return answer(state == State.WORKING || state == State.IN_RESERVE);
+    return answer(state == State.WORKING || state == State.IN_RESERVE, event, fields);
   }
 
   @Override
@@ -41,11 +56,20 @@ public final class SimulatedAudit implements Audit {
     return state == State.IN_RESERVE || state == State.BRIMFUL ? Health.Room.FULL : Health.Room.OK;
   }
 
-  private CompletableFuture<Void> answer(boolean kept) {
+  private CompletableFuture<Void> answer(boolean isKept, String event, String[] fields) {
     if (state == State.HUNG) {
       return new CompletableFuture<>();
     }
-    return kept
+    if (isKept && remembers && (event.equals("mint") || event.equals("redeem"))) {
+      var record = new HashMap<>(Map.of("event", event));
+      for (int i = 0; i < fields.length; i += 2) {
+        if (!fields[i + 1].isEmpty()) {
+          assertThat(record.put(fields[i], fields[i + 1])).isNull();
+        }
+      }
+      kept.add(record);
+    }
+    return isKept
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(new IOException("not kept"));
   }

@@ -1,0 +1,168 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import latchkey.store.Deposit;
+import latchkey.store.StoreClient;
+import latchkey.store.StoreCommand;
+import latchkey.wire.Bytes;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+
+/**
+ * Lets one shard's log be the first two copies of a mint's or a login's audit record, so that the
+ * reply waits for the commit alone (P13). Any thread may call it.
+ *
+ * <p>The record goes to the shard inside the command. This server then writes it to the audit log
+ * as usual, and settles the deposit once two machines have synced it. Whatever a server leaves
+ * unsettled, the shard gives to one that asks, which writes it in that server's place.
+ */
+final class Depositor {
+  private record Entry(String server, String event, List<String> fields) {}
+
+  private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
+
+  /** A server that dies leaves what it has kept in this time to be written a second time. */
+  private static final long SETTLE_MS = 100;
+
+  private static final long OVERDUE_MS = 3000;
+  private static final long ASK_MS = 1000;
+
+  /** For another region's shard, which needs this server only if it has none of its own. */
+  private static final long FROM_AFAR_MS = 15_000;
+
+  private static final long STUCK_MS = 1000;
+  private static final long WARY_MS = 5000;
+  private static final long TIMEOUT_MS = 3000;
+  private static final int MOST_UNSETTLED = 50_000;
+  private static final CompletableFuture<?> NO_WAIT = completedFuture(null);
+
+  private final Core core;
+  private final StoreClient shard;
+  private final boolean near;
+
+  // These belong to the loop.
+  private boolean asking;
+  private long askAtMs;
+
+  // These are guarded by this object's lock.
+  private LongStream.Builder kept = LongStream.builder();
+  private int unsettled;
+  private int unkept;
+  private long movedAtMs;
+  private long failedAtMs = Long.MIN_VALUE / 2;
+
+  Depositor(Core core, StoreClient shard, boolean near) {
+    this.core = core;
+    this.shard = shard;
+    this.near = near;
+  }
+
+  void start() {
+    askAtMs = core.loop.monotonicMs() + (near ? ASK_MS : FROM_AFAR_MS);
+    core.loop.every(SETTLE_MS, this::settle);
+  }
+
+  /** What a command should carry. It is nothing while the audit log is in trouble. */
+  Bytes recordOf(String event, String... fields) {
+    if (!Feature.DEPOSITS.isOnAt(core.mirror.level()) || !isPrompt()) {
+      return Deposit.NO_RECORD;
+    }
+    var present = new ArrayList<String>(fields.length);
+    for (int i = 0; i < fields.length; i += 2) {
+      if (!fields[i + 1].isEmpty()) {
+        present.add(fields[i]);
+        present.add(fields[i + 1]);
+      }
+    }
+    var record = new Entry(core.around.self().id(), event, present);
+    return new Bytes(ENTRIES.encode(record, Feature.DEPOSITS.level()));
+  }
+
+  /**
+   * Settles a deposit once its record is written. The result is what the reply must wait for, which
+   * is nothing unless the write has already failed.
+   */
+  CompletableFuture<?> settleAfter(long id, CompletableFuture<?> written) {
+    synchronized (this) {
+      movedAtMs = unkept++ == 0 ? core.loop.monotonicMs() : movedAtMs;
+    }
+    written.whenComplete((_, failure) -> ended(id, failure == null));
+    return written.isDone() ? written : NO_WAIT;
+  }
+
+  private synchronized void ended(long id, boolean isKept) {
+    unkept--;
+    movedAtMs = core.loop.monotonicMs();
+    if (isKept) {
+      kept.add(id);
+      unsettled++;
+    } else {
+      failedAtMs = movedAtMs;
+    }
+  }
+
+  private synchronized boolean isPrompt() {
+    long nowMs = core.loop.monotonicMs();
+    return (unkept == 0 || nowMs - movedAtMs < STUCK_MS)
+        && nowMs - failedAtMs > WARY_MS
+        && unkept + unsettled < MOST_UNSETTLED;
+  }
+
+  private synchronized long[] takeKept() {
+    long[] ids = kept.build().toArray();
+    kept = LongStream.builder();
+    unsettled = 0;
+    return ids;
+  }
+
+  private synchronized void putBack(long[] ids) {
+    LongStream.of(ids).forEach(kept::add);
+    unsettled += ids.length;
+  }
+
+  private synchronized boolean hasKept() {
+    return unsettled > 0;
+  }
+
+  private void settle() {
+    long nowMs = core.loop.monotonicMs();
+    if (asking
+        || !Feature.DEPOSITS.isOnAt(core.mirror.level())
+        || (nowMs < askAtMs && !hasKept())) {
+      return;
+    }
+    asking = true;
+    askAtMs = nowMs + (near ? ASK_MS : FROM_AFAR_MS);
+    long[] ids = takeKept();
+    long overdueMs = !isPrompt() ? Long.MAX_VALUE : near ? OVERDUE_MS : FROM_AFAR_MS;
+    shard
+        .settle(new StoreCommand.Settle(ids, overdueMs), TIMEOUT_MS)
+        .whenComplete(
+            (left, failure) -> {
+              asking = false;
+              if (failure == null) {
+                left.deposits().forEach(this::writeForAnother);
+              } else {
+                putBack(ids);
+              }
+            });
+  }
+
+  private void writeForAnother(Deposit deposit) {
+    Entry record = ENTRIES.decode(deposit.record().array(), Feature.DEPOSITS.level());
+    var fields = new ArrayList<>(record.fields());
+    if (!deposit.tokenId().isEmpty()) {
+      fields.addAll(List.of("token", deposit.tokenId()));
+    }
+    fields.addAll(List.of("recovered_from", record.server()));
+    fields.addAll(List.of("decided_at", Instant.ofEpochMilli(deposit.decidedAtMs()).toString()));
+    settleAfter(
+        deposit.id(), core.audit.recordVital(record.event(), fields.toArray(String[]::new)));
+  }
+}

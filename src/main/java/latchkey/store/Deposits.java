@@ -1,0 +1,76 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import latchkey.wire.Bytes;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+import latchkey.wire.FrozenPart;
+
+/**
+ * A shard's deposits. They are part of its state, so they last through snapshots and elections, and
+ * nothing but a server's word that it has kept a record removes one.
+ */
+final class Deposits {
+  /** Past this many, servers wait for the audit log themselves. */
+  private static final int MOST = 200_000;
+
+  private static final int MOST_GIVEN_AT_ONCE = 2000;
+  private static final Codec<Deposit> CODEC = Codec.of(Deposit.class);
+
+  /** In the order of {@link Deposit#sinceMs}. */
+  private final SequencedMap<Long, Deposit> held = new LinkedHashMap<>();
+
+  /** Whether the record is now held. */
+  boolean take(long id, Bytes record, String tokenId, long nowMs) {
+    boolean taken = record.array().length > 0 && held.size() < MOST;
+    if (taken) {
+      held.putLast(id, new Deposit(id, record, tokenId, nowMs, nowMs));
+    }
+    return taken;
+  }
+
+  boolean wouldChange(StoreCommand.Settle settle, long nowMs) {
+    return settle.kept().length > 0 || isOldestOverdue(settle, nowMs);
+  }
+
+  /** What it gives out is given to nobody else until it is overdue again. */
+  Unsettled settle(StoreCommand.Settle settle, long nowMs) {
+    for (long id : settle.kept()) {
+      held.remove(id);
+    }
+    var given = new ArrayList<Deposit>();
+    while (given.size() < MOST_GIVEN_AT_ONCE && isOldestOverdue(settle, nowMs)) {
+      Deposit it = held.firstEntry().getValue();
+      held.putLast(
+          it.id(), new Deposit(it.id(), it.record(), it.tokenId(), it.decidedAtMs(), nowMs));
+      given.add(it);
+    }
+    return new Unsettled(List.copyOf(given));
+  }
+
+  FrozenPart freeze() {
+    FrozenPart frozen = FrozenPart.of(CODEC, held.values());
+    return (out, level) -> {
+      if (Feature.DEPOSITS.isOnAt(level)) {
+        frozen.writeTo(out, level);
+      }
+    };
+  }
+
+  void restore(DataInputStream in, int level) throws IOException {
+    held.clear();
+    if (Feature.DEPOSITS.isOnAt(level)) {
+      CODEC.readAll(in).forEach(deposit -> held.put(deposit.id(), deposit));
+    }
+  }
+
+  private boolean isOldestOverdue(StoreCommand.Settle settle, long nowMs) {
+    return !held.isEmpty()
+        && nowMs - held.firstEntry().getValue().sinceMs() > Math.max(0, settle.overdueAfterMs());
+  }
+}

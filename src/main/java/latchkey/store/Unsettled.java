@@ -1,0 +1,6 @@
+package latchkey.store;
+
+import java.util.List;
+
+/** Deposits whose records may not be in the audit log. The server that gets them writes them. */
+public record Unsettled(List<Deposit> deposits) {}

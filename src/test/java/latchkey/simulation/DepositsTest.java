@@ -1,0 +1,118 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.MINTED;
+import static latchkey.simulation.world.Outcome.NO_ANSWER;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.List;
+import java.util.Map;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.SimulatedAudit.State;
+import latchkey.simulation.world.World;
+
+/** P13 for mints and logins, whose replies wait only for their shard. */
+class DepositsTest {
+  @InWorlds
+  void recordsThatTheirServerKeepsAreWrittenOnce(long seed) {
+    var world = remembering(seed);
+    var west = world.region(WEST);
+
+    assertThat(west.connect(west.signIn(BACKUP), ROUTER).redeem()).isEqualTo(ACCEPTED);
+    world.runFor(ofSeconds(40));
+
+    assertThat(kept(world))
+        .extracting(it -> it.get("event"), it -> it.get("recovered_from"))
+        .containsExactly(tuple("mint", null), tuple("redeem", null));
+  }
+
+  @InWorlds
+  void anotherServerWritesWhatADeadOneLeftThoughEveryMemberRestarts(long seed) {
+    var world = remembering(seed);
+    Server dead = logInAndDieBeforeWriting(world);
+
+    world.homeOf(ROUTER).forEach(Member::restart);
+    world.runFor(ofSeconds(40));
+
+    assertRecoveredOnce(world, dead);
+  }
+
+  @InWorlds
+  void aRegionWithNoServerLeftHasThemWrittenFromAfar(long seed) {
+    var world = remembering(seed);
+    Server dead = logInAndDieBeforeWriting(world);
+
+    world.servers(WEST).stream().filter(it -> it != dead).forEach(Server::kill);
+    world.runFor(ofSeconds(40));
+
+    assertRecoveredOnce(world, dead);
+  }
+
+  @InWorlds
+  void aDepositOutlastsEveryAuditLogsTrouble(long seed) {
+    var world = remembering(seed);
+    Server dead = logInAndDieBeforeWriting(world);
+
+    world.servers().forEach(server -> server.audit().become(State.FAILING));
+    world.runFor(ofSeconds(100));
+    assertThat(kept(world)).isEmpty();
+    world.servers().forEach(server -> server.audit().become(State.WORKING));
+    world.runFor(ofSeconds(40));
+
+    assertRecoveredOnce(world, dead);
+  }
+
+  @InWorlds
+  void aServerWhoseAuditLogHangsSoonWaitsForItAgain(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+
+    west.server().audit().become(State.HUNG);
+    assertThat(west.tryMint(job, ROUTER)).isEqualTo(MINTED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(west.tryMint(job, ROUTER)).isEqualTo(NO_ANSWER);
+  }
+
+  private static World remembering(long seed) {
+    var world = World.threeRegions(seed);
+    world.servers().forEach(server -> server.audit().remember());
+    return world;
+  }
+
+  private static Server logInAndDieBeforeWriting(World world) {
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+    west.server().audit().become(State.HUNG);
+    assertThat(west.connect(job, ROUTER).redeem()).isEqualTo(ACCEPTED);
+    west.server().kill();
+    return west.server();
+  }
+
+  private static void assertRecoveredOnce(World world, Server dead) {
+    List<Map<String, String>> records = kept(world);
+    assertThat(records).extracting(it -> it.get("event")).containsExactly("mint", "redeem");
+    assertThat(records.getFirst().get("token")).startsWith("token:");
+    assertThat(records.getLast()).containsEntry("user", BACKUP);
+    assertThat(records)
+        .allSatisfy(
+            record ->
+                assertThat(record)
+                    .containsEntry("outcome", "ok")
+                    .containsEntry("device", ROUTER.name())
+                    .containsEntry("token", records.getFirst().get("token"))
+                    .containsEntry("recovered_from", dead.machine().id())
+                    .containsKey("decided_at"));
+  }
+
+  private static List<Map<String, String>> kept(World world) {
+    return world.servers().stream().flatMap(server -> server.audit().kept.stream()).toList();
+  }
+}
