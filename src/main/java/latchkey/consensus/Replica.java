@@ -33,7 +33,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * How a leader fills its log.
    *
    * @param entriesInFlight commands that arrive while this many are uncommitted share the next one
-   * @param spacingMs between entries, since an entry costs far more than a command in it
+   * @param spacingMs how long an uncommitted entry holds back the next, since an entry costs far
+   *     more than a command in it
    * @param tickMs an idle leader appends this often, so that time passes in the log
    */
   public record Pace(int entriesInFlight, long spacingMs, long tickMs) {}
@@ -75,6 +76,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private long lastBatch;
   private long appendedAtMs = Long.MIN_VALUE / 2;
   private boolean flushDue;
+  private boolean spacingAwaited;
   private boolean elected;
 
   /** Counts leaderships. A leader serves once an entry of its own has shown it the time and era. */
@@ -294,14 +296,21 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   /** Waits for the loop's present work, so that requests which arrived together share an entry. */
   private void flushSoon() {
-    if (!flushDue && !queue.isEmpty() && inFlight.size() < pace.entriesInFlight()) {
+    if (flushDue || queue.isEmpty() || inFlight.size() >= pace.entriesInFlight()) {
+      return;
+    }
+    long waitMs = inFlight.isEmpty() ? 0 : appendedAtMs + pace.spacingMs() - loop.monotonicMs();
+    if (waitMs <= 0 || queuedBytes >= ENTRY_BYTES) {
       flushDue = true;
-      long waitMs = appendedAtMs + pace.spacingMs() - loop.monotonicMs();
-      if (waitMs > 0 && queuedBytes < ENTRY_BYTES) {
-        loop.schedule(waitMs, this::flush);
-      } else {
-        loop.execute(this::flush);
-      }
+      loop.execute(this::flush);
+    } else if (!spacingAwaited) {
+      spacingAwaited = true;
+      loop.schedule(
+          waitMs,
+          () -> {
+            spacingAwaited = false;
+            flushSoon();
+          });
     }
   }
 

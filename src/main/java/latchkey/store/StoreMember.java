@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One of a shard's three members. Everything here runs on the loop. */
 public final class StoreMember implements GroupService.Handler<StoreRequest> {
-  private static final Replica.Pace PACE = new Replica.Pace(2, 2, 250);
+  private static final Replica.Pace PACE = new Replica.Pace(2, 4, 250);
 
   /** Leaves a sender that is ahead the time to hear that nothing was decided. */
   private static final long CATCH_UP_MS = 1000;

@@ -1,5 +1,7 @@
 package latchkey.consensus.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -11,6 +13,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import latchkey.consensus.Position;
@@ -35,6 +38,7 @@ final class Applier extends StateMachineAdapter {
   private final Storage storage;
   private final Compaction compaction;
   private final Resignation resignation;
+  private final long restMs;
   private final Semaphore room = new Semaphore(MAX_EVENTS_QUEUED);
   private volatile @Nullable Listener listener;
   private volatile LongConsumer onMajorityLost = _ -> {};
@@ -53,7 +57,9 @@ final class Applier extends StateMachineAdapter {
       Floor floor,
       Storage storage,
       Compaction compaction,
-      Resignation resignation) {
+      Resignation resignation,
+      long restMs) {
+    this.restMs = restMs;
     this.self = self;
     this.loop = loop;
     this.floor = floor;
@@ -94,7 +100,9 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public void onApply(Iterator entries) {
+    boolean awaited = false;
     for (; entries.hasNext(); entries.next()) {
+      awaited |= entries.done() != null;
       var position = new Position(entries.getTerm(), entries.getIndex());
       if (storage.awaitRecorded(position)) {
         byte[] data = LogAdapter.bytes(entries.getData());
@@ -106,6 +114,10 @@ final class Applier extends StateMachineAdapter {
               floor.applied(position);
             });
       }
+    }
+    // Nobody waits for a follower, and entries cost far less when several are applied together.
+    if (!awaited) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(restMs));
     }
   }
 

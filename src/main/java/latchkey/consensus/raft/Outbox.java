@@ -1,6 +1,7 @@
 package latchkey.consensus.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
@@ -28,7 +29,8 @@ record Outbox(
     Storage storage,
     Health health,
     Resignation resignation,
-    Precedence precedence) {
+    Precedence precedence,
+    Trailing trailing) {
   private static final long URGE_TIMEOUT_MS = 500;
 
   /** The outcome arrives later and on the loop, never within JRaft's call and under its locks. */
@@ -37,11 +39,14 @@ record Outbox(
       floor.sending(Rpc.entry(append, append.getEntriesCount()));
     }
     byte[] bytes = Rpc.Raft.encode(request);
-    loop.execute(
+    boolean carriesEntries = request instanceof AppendEntriesRequest it && it.getEntriesCount() > 0;
+    Runnable send =
         () ->
             (allowed(request) ? call(to, request, bytes, timeoutMs) : withheld())
-                .thenApply(reply -> ((Rpc.Raft) Rpc.CODEC.decode(reply)).message())
-                .whenComplete(outcome));
+                .thenApply(
+                    reply -> noted(to, request, ((Rpc.Raft) Rpc.CODEC.decode(reply)).message()))
+                .whenComplete(outcome);
+    loop.execute(() -> trailing.send(to, carriesEntries, send));
   }
 
   /** Tells a follower that the leader of this term is gone, so that it stands at once. */
@@ -61,6 +66,16 @@ record Outbox(
     if (request instanceof RequestVoteRequest vote && vote.getPreVote()) {
       precedence.asked(to, vote.getTerm());
       reply.thenRun(() -> precedence.answered(to));
+    }
+    return reply;
+  }
+
+  private Message noted(String from, Message request, Message reply) {
+    if (request instanceof AppendEntriesRequest append
+        && append.getEntriesCount() > 0
+        && reply instanceof AppendEntriesResponse response
+        && response.getSuccess()) {
+      trailing.acknowledged(from, Rpc.entry(append, append.getEntriesCount()));
     }
     return reply;
   }

@@ -109,12 +109,22 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     snapshots = new SnapshotAdapter(self, options.members(), storage, link);
     compaction = new Compaction(data.snapshots(), options.compactAfterBytes());
     resignation = new Resignation(loop, options.timing());
-    applier = new Applier(self, loop, floor, storage, compaction, resignation);
+    applier =
+        new Applier(self, loop, floor, storage, compaction, resignation, options.timing().restMs());
     healthLoop = new NettyLoop("health", host.onFailure());
     health =
         new Health(self, peers.ids(), options.timing().electionMs(), healthLoop, new Watched());
     precedence = new Precedence(self, options.timing().electionMs(), raftLoop);
-    outbox = new Outbox(raftLoop, link, floor, storage, health, resignation, precedence);
+    outbox =
+        new Outbox(
+            raftLoop,
+            link,
+            floor,
+            storage,
+            health,
+            resignation,
+            precedence,
+            new Trailing(raftLoop, options.timing().trailMs()));
     inbox = new Inbox(floor, storage, snapshots, applier, health, precedence);
     host.listener().serveGroup(raftLoop, Set.copyOf(peers.ids()), inbox);
   }

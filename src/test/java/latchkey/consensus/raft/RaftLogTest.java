@@ -106,7 +106,7 @@ class RaftLogTest {
   @Test
   void aLeaderThatStopsCleanlyHasASuccessorAlready(@TempDir Path root) throws Exception {
     group.close();
-    group = new TestGroup(root, new Timing(4000, 100), 1 << 20);
+    group = new TestGroup(root, new Timing(4000, 100, 0, 0), 1 << 20);
     group.start("a", "b", "c");
     group.assertNothingLost();
     String old = group.leader().id;
