@@ -36,7 +36,7 @@ NEEDS = {
     "IndependentCheckIT": Need(24, 240),
     "IndependentScenariosIT": Need(16, 230),
     "DrillIT": Need(16, 320),
-    "UpgradeIT": Need(8, 470),
+    "UpgradeIT": Need(8, 720),
     "unit": Need(8, 260),
     "MaintenanceIT": Need(8, 210),
     "OperatorCommandsIT": Need(8, 90),

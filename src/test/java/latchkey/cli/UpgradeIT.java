@@ -47,6 +47,9 @@ class UpgradeIT {
   /** The work takes twelve turns, and each is slower under load than the one that is timed. */
   private static final int LOAD_IN_TURNS = 22;
 
+  /** The timed turn lacks this release's waits, such as that for audit copies to be whole. */
+  private static final Duration WAITS_OF_THIS_RELEASE = Duration.ofSeconds(12 * 6);
+
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final long SEED = Long.getLong("seed", 1);
 
@@ -82,7 +85,10 @@ class UpgradeIT {
       openShellsAndRevokeOne();
 
       Duration length =
-          timeOfOneTurn().multipliedBy(LOAD_IN_TURNS).plus(AT_THE_NEW_LEVEL.multipliedBy(2));
+          timeOfOneTurn()
+              .multipliedBy(LOAD_IN_TURNS)
+              .plus(WAITS_OF_THIS_RELEASE)
+              .plus(AT_THE_NEW_LEVEL.multipliedBy(2));
 
       try (var marked = load(true, length);
           var sharing = load(false, length)) {
