@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import latchkey.lab.FleetSize;
@@ -31,7 +33,9 @@ class MaintenanceIT {
       var operator = new Operator(lab, dir);
       beginRotations(operator, lab.file());
       try (var load = new CheckedLoad(dir, Path.of(WORKLOAD), LabFile.in(dir))) {
+        Instant began = Instant.now();
         maintain(operator, lab.file());
+        System.out.println("Maintained in " + Duration.between(began, Instant.now()));
         boolean allUnderLoad = load.isRunning();
 
         load.check(operator, "P1", "P2", "P3", "P6", "P11");
@@ -60,7 +64,7 @@ class MaintenanceIT {
     operator.issue();
     operator.restartEverything();
 
-    applyDevices(operator, lab, "a-new-secret,%s");
+    applyDevices(operator, lab, "a-new-and-longer-secret,%s");
     operator.rotate("keyring", "add");
     operator.rotate("authority", "use");
     operator.issue();
