@@ -2,10 +2,9 @@ package latchkey.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one kind of new work start as fast as older work leaves room for it, and shares that room
@@ -39,6 +38,7 @@ public final class Throttle {
   private final FairQueue<CompletableFuture<Boolean>> queue = new FairQueue<>();
   private int inside;
   private boolean ticking;
+  private boolean serving;
 
   /** The present shortage, in which the queue has never been empty for as long as the patience. */
   private long shortSinceMs;
@@ -116,21 +116,30 @@ public final class Throttle {
     }
   }
 
+  /** One caller at a time, or work that leaves at once would recurse through the whole queue. */
   private void serve() {
-    List<CompletableFuture<Boolean>> started = new ArrayList<>();
-    List<CompletableFuture<Boolean>> refused = new ArrayList<>();
     synchronized (this) {
-      long nowMs = loop.monotonicMs();
-      while (!queue.isEmpty() && start(nowMs)) {
-        started.add(queue.serveLightest());
+      if (serving) {
+        return;
       }
-      boolean lasting =
-          nowMs - shortSinceMs > limits.patienceMs() || allowance.backlogMs() >= HOPELESS_MS;
-      while (queue.hasAnyFromBefore(nowMs - (lasting ? limits.briefMs() : limits.patienceMs()))) {
-        refused.add(queue.dropOldest());
-      }
+      serving = true;
     }
-    started.forEach(turn -> turn.complete(true));
-    refused.forEach(turn -> turn.complete(false));
+    for (Runnable next = next(); next != null; next = next()) {
+      next.run();
+    }
+  }
+
+  private synchronized @Nullable Runnable next() {
+    long nowMs = loop.monotonicMs();
+    boolean admitted = !queue.isEmpty() && start(nowMs);
+    boolean lasting =
+        nowMs - shortSinceMs > limits.patienceMs() || allowance.backlogMs() >= HOPELESS_MS;
+    long longestWaitMs = lasting ? limits.briefMs() : limits.patienceMs();
+    if (!admitted && !queue.hasAnyFromBefore(nowMs - longestWaitMs)) {
+      serving = false;
+      return null;
+    }
+    CompletableFuture<Boolean> turn = admitted ? queue.serveLightest() : queue.dropOldest();
+    return () -> turn.complete(admitted);
   }
 }

@@ -1,15 +1,18 @@
 package latchkey.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Throttle;
 
 /**
- * Takes devices' accounting records into the audit log, in such a way that they hold up nothing
- * more urgent (P14). Any thread may call it.
+ * Takes devices' logins and accounting records in such a way that they hold up nothing more urgent,
+ * and that one device holds up no other (P14). Any thread may call it.
  */
 public final class Intake {
   /** Commands that are this late need the CPU more than their records do. */
@@ -18,6 +21,12 @@ public final class Intake {
   private static final int ORDINARY_CHARACTERS = 1024;
   private static final int LONG_CHARACTERS = 4096;
   private static final long PATIENCE_MS = 2500;
+  private static final int OPEN_PER_DEVICE = 512;
+  private static final int MAX_SURPLUS = 50_000;
+  private static final long LOGIN_PATIENCE_MS = 1000;
+
+  /** One that is lost leaves a shell counted for good. */
+  private static final long SHELL_RECORD_PATIENCE_MS = 30_000;
 
   private final Core core;
 
@@ -25,11 +34,15 @@ public final class Intake {
   private final Throttle longRecords;
 
   private final Throttle longestRecords;
+  private final Throttle surplusLogins;
+  private final Throttle surplusShellRecords;
 
   Intake(Core core) {
     this.core = core;
-    longRecords = throttle(256, 4096);
-    longestRecords = throttle(16, 512);
+    longRecords = throttle(256, 4096, PATIENCE_MS);
+    longestRecords = throttle(16, 512, PATIENCE_MS);
+    surplusLogins = throttle(OPEN_PER_DEVICE, MAX_SURPLUS, LOGIN_PATIENCE_MS);
+    surplusShellRecords = throttle(OPEN_PER_DEVICE, MAX_SURPLUS, SHELL_RECORD_PATIENCE_MS);
   }
 
   /** Whether records that count no shell should be turned away for now. */
@@ -47,17 +60,57 @@ public final class Intake {
       return core.audit.record("account", fields);
     }
     Throttle throttle = characters <= LONG_CHARACTERS ? longRecords : longestRecords;
+    return inTurn(throttle, device, () -> core.audit.record("account", fields));
+  }
+
+  public Share loginsOf(String device) {
+    return new Share(device, surplusLogins);
+  }
+
+  /** For the records that the store counts. */
+  public Share shellRecordsOf(String device) {
+    return new Share(device, surplusShellRecords);
+  }
+
+  private Throttle throttle(int atOnce, int waiting, long patienceMs) {
+    var limits = new Throttle.Limits(atOnce, waiting, 0, patienceMs, patienceMs);
+    return new Throttle(core.loop, limits, () -> 0);
+  }
+
+  private static <T> CompletableFuture<T> inTurn(
+      Throttle throttle, String device, Supplier<CompletableFuture<T>> request) {
     return throttle
         .enter(device)
         .thenCompose(
             admitted ->
                 admitted
-                    ? core.audit.record("account", fields).whenComplete((_, _) -> throttle.leave())
+                    ? completedFuture(request)
+                        .thenCompose(Supplier::get)
+                        .whenComplete((_, _) -> throttle.leave())
                     : failedFuture(new Refused(Refusal.OVERLOADED)));
   }
 
-  private Throttle throttle(int atOnce, int waiting) {
-    var limits = new Throttle.Limits(atOnce, waiting, 0, PATIENCE_MS, PATIENCE_MS);
-    return new Throttle(core.loop, limits, () -> 0);
+  /**
+   * One device's requests of one kind to the store. Those beyond its own few take turns with other
+   * devices' surplus, so a flood makes no backlog for which everybody's mints would be held back.
+   */
+  public static final class Share {
+    private final String device;
+    private final Throttle surplus;
+    private final AtomicInteger open = new AtomicInteger();
+
+    private Share(String device, Throttle surplus) {
+      this.device = device;
+      this.surplus = surplus;
+    }
+
+    public <T> CompletableFuture<T> ask(Supplier<CompletableFuture<T>> request) {
+      if (open.get() >= OPEN_PER_DEVICE) {
+        return inTurn(surplus, device, request);
+      }
+      CompletableFuture<T> answer = request.get();
+      open.incrementAndGet();
+      return answer.whenComplete((_, _) -> open.decrementAndGet());
+    }
   }
 }

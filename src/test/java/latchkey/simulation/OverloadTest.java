@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -19,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import latchkey.model.Line;
@@ -149,6 +151,25 @@ class OverloadTest {
     assertThat(old.revoke(ALICE)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(fresh.run(ofAlice, "show version")).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aDeviceThatFloodsTheStoreWaitsForItselfAndHoldsUpNoOther(long seed) {
+    var intake = World.threeRegions(seed).server(WEST, 0).server().intake();
+    var flooder = intake.loginsOf("flooder");
+    var asked = new ArrayList<CompletableFuture<String>>();
+    for (int i = 0; i < 5000; i++) {
+      flooder.ask(
+          () -> {
+            asked.add(new CompletableFuture<>());
+            return asked.getLast();
+          });
+    }
+
+    assertThat(asked).hasSize(1024);
+    assertThat(intake.loginsOf("other").ask(() -> completedFuture(OK))).isCompletedWithValue(OK);
+    asked.getLast().complete(OK);
+    assertThat(asked).hasSize(1025);
   }
 
   private static void restartShard(World world) {

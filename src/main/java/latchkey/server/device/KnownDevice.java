@@ -12,6 +12,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
+import latchkey.server.Intake;
 import latchkey.server.Logins;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.store.Redemption;
@@ -24,6 +25,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   final Profile profile;
   private final Prefix address;
   private final List<byte[]> keys;
+  private final Intake.Share redemptions;
+  private final Intake.Share shellRecords;
 
   KnownDevice(
       Broker broker, RequestMetrics metrics, Device device, Prefix address, List<byte[]> keys) {
@@ -33,6 +36,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     this.device = device;
     this.profile = Profile.of(device.platform());
     this.keys = keys;
+    redemptions = broker.intake().loginsOf(device.name());
+    shellRecords = broker.intake().shellRecordsOf(device.name());
   }
 
   public List<byte[]> keys() {
@@ -85,7 +90,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
 
   CompletableFuture<Redemption> redeem(
       Asker asker, String password, byte[] protocolId, byte[] offered) {
-    return metrics.login.time(() -> broker.logins().redeem(asker, password, protocolId, offered));
+    return metrics.login.time(
+        () -> redemptions.ask(() -> broker.logins().redeem(asker, password, protocolId, offered)));
   }
 
   private CompletableFuture<Void> recordAndCount(Asker asker, Activity activity) {
@@ -108,9 +114,13 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
                     activity.attributes()));
     Logins logins = broker.logins();
     return switch (activity.kind()) {
-      case START -> allOf(kept, logins.shellStarted(asker, activity.shellRecord()));
-      case STOP -> allOf(kept, logins.shellStopped(asker, activity.shellRecord()));
-      case RESTART -> allOf(kept, logins.deviceRestarted(asker, activity.shellRecord()));
+      case START ->
+          allOf(kept, shellRecords.ask(() -> logins.shellStarted(asker, activity.shellRecord())));
+      case STOP ->
+          allOf(kept, shellRecords.ask(() -> logins.shellStopped(asker, activity.shellRecord())));
+      case RESTART ->
+          allOf(
+              kept, shellRecords.ask(() -> logins.deviceRestarted(asker, activity.shellRecord())));
       case COMMAND, OTHER -> kept;
     };
   }

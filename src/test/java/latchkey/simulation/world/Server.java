@@ -30,6 +30,7 @@ import latchkey.server.Arrival;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
 import latchkey.server.Broker;
+import latchkey.server.Intake;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.server.Survey;
 import latchkey.server.device.TacacsPort;
@@ -125,6 +126,10 @@ public final class Server extends Node {
   /** Reads the busy lines, as a real server does before it opens its ports. */
   public Attempt<List<Line>> preload() {
     return ask(broker -> broker.preload(500), _ -> Outcome.DONE);
+  }
+
+  public Intake intake() {
+    return broker.intake();
   }
 
   public View view() {
