@@ -84,7 +84,7 @@ class ExchangeTest {
 
   @Test
   void aRequestForOneSessionAlsoNamesItsLineAndEndsNoOther() throws Exception {
-    var result = start("7", "0000002A", PATIENT, "held");
+    var result = start("7", 0, "0000002A", PATIENT, "held");
 
     DisconnectPort.Request request = device.take();
     device.answer(request, Code.DISCONNECT_ACK);
@@ -97,7 +97,7 @@ class ExchangeTest {
 
   @Test
   void aDeviceThatRefusesTheSessionTwiceIsAskedForTheWholeLine() throws Exception {
-    var result = start("7", "0000002A", PATIENT, "held");
+    var result = start("7", 0, "0000002A", PATIENT, "held");
 
     device.answer(device.take(), Code.DISCONNECT_NAK);
     DisconnectPort.Request second = device.take();
@@ -107,6 +107,21 @@ class ExchangeTest {
 
     assertThat(second.packet().text(Attribute.ACCT_SESSION_ID)).isEqualTo("0000002A");
     assertThat(third.packet().first(Attribute.ACCT_SESSION_ID)).isNull();
+    assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_LINE);
+  }
+
+  @Test
+  void aNumberedNameThatIsRefusedIsTriedInItsEarlierSpelling() throws Exception {
+    var result = start("7", 1, "", PATIENT, "held");
+
+    DisconnectPort.Request first = device.take();
+    device.answer(first, Code.DISCONNECT_NAK);
+    device.answer(device.take(), Code.DISCONNECT_NAK);
+    DisconnectPort.Request third = device.take();
+    device.answer(third, Code.DISCONNECT_ACK);
+
+    assertThat(first.packet().text(Attribute.USER_NAME)).isEqualTo("_alice.1");
+    assertThat(third.packet().text(Attribute.USER_NAME)).isEqualTo("alice+1");
     assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_LINE);
   }
 
@@ -133,14 +148,14 @@ class ExchangeTest {
 
   private CompletableFuture<Exchange.Result> start(
       String port, List<Duration> waits, String... secrets) {
-    return start(port, "", waits, secrets);
+    return start(port, 0, "", waits, secrets);
   }
 
   private CompletableFuture<Exchange.Result> start(
-      String port, String session, List<Duration> waits, String... secrets) {
+      String port, long number, String session, List<Duration> waits, String... secrets) {
     List<byte[]> keys = Stream.of(secrets).map(secret -> secret.getBytes(UTF_8)).toList();
     var exchange = new Exchange(InetAddress.getLoopbackAddress(), device.address(), keys, waits);
-    var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED, 0, "");
+    var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED, number, "");
     return CompletableFuture.supplyAsync(
         () -> exchange.disconnect(line, line.loginName().spellingsOn(Platform.LINUX), session),
         Thread::startVirtualThread);
