@@ -146,19 +146,14 @@ final class Bars {
     return lineOf(login).mayBeCoarsened(login, byMs) || mayHaveAStrayStart(login);
   }
 
-  /**
-   * A start record that comes after its line was closed begins a line by itself. So does a second
-   * copy of one from the first feature level, which kept nothing to know it by.
-   */
+  /** A start record that comes after its line was closed begins a line by itself. */
   private boolean mayHaveAStrayStart(Login login) {
-    long upgradedMs = judge.world().history().upgradedMs;
-    return login.shells.stream().anyMatch(it -> it.openedMs() < upgradedMs && it.starts.size() > 1)
-        || new Evidence(judge.world().history())
-            .closesOf(login)
-            .anyMatch(
-                close ->
-                    login.firstSentMs() <= close.attempt().endedMs()
-                        && close.listedMs() <= Evidence.settledMs(login));
+    return new Evidence(judge.world().history())
+        .closesOf(login)
+        .anyMatch(
+            close ->
+                login.firstSentMs() <= close.attempt().endedMs()
+                    && close.listedMs() <= Evidence.settledMs(login));
   }
 
   /** A shard that was cut off for longer than marks are kept cannot know which it missed. */

@@ -55,10 +55,7 @@ record Evidence(History history) {
     return Math.min(byRecordsMs, closedMs(login));
   }
 
-  /**
-   * The start record of a shell that was closed without one may still come, and look like any. A
-   * resent exec counts as such a shell.
-   */
+  /** The start record of a shell that was closed without one may still come, and look like any. */
   private boolean mayTakeLaterRecords(Login closed, Login later) {
     return closed.firstSentMs() <= later.firstSentMs()
         && closesOf(closed)
@@ -66,10 +63,7 @@ record Evidence(History history) {
             .anyMatch(
                 close ->
                     closed.shells.stream()
-                        .anyMatch(
-                            shell ->
-                                acknowledgedMs(shell.starts) >= close.listedMs()
-                                    || !isCountedOnce(shell)));
+                        .anyMatch(shell -> acknowledgedMs(shell.starts) >= close.listedMs()));
   }
 
   /** Those of the login's line that were not refused. */

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import latchkey.simulation.world.History;
 import latchkey.simulation.world.LineKey;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Shell;
@@ -40,7 +39,6 @@ final class LineHistory {
   private final long loginLifetimeMs;
   private final long tokenLifetimeMs;
   private final boolean isShortOfMemory;
-  private final List<Login> besideForgotten;
   private final Map<Login, Long> accountedMs = new HashMap<>();
   private final Map<Login, Long> emptiedMs = new HashMap<>();
 
@@ -58,15 +56,7 @@ final class LineHistory {
             .sorted(Comparator.comparingLong(Login::firstSentMs))
             .toList();
     var evidence = new Evidence(world.history());
-    besideForgotten =
-        logins.stream().filter(it -> mayBeBesideAForgottenShell(it, world.history())).toList();
-    logins.forEach(
-        login ->
-            accountedMs.put(
-                login,
-                mayHaveAForgottenTwin(login)
-                    ? evidence.closedMs(login)
-                    : evidence.accountedMs(login, logins)));
+    logins.forEach(login -> accountedMs.put(login, evidence.accountedMs(login, logins)));
     logins.forEach(login -> emptiedMs.put(login, firstEmptyMs(login)));
   }
 
@@ -140,30 +130,6 @@ final class LineHistory {
             .anyMatch(other -> !pointsToItsOwnLogin(other));
   }
 
-  /** Whether a stop on its line may be taken for that of a shell which the store has coarsened. */
-  private boolean mayBeBesideAForgottenShell(Login login, History history) {
-    long lastStopMs =
-        login.shells.stream().mapToLong(it -> acknowledgedMs(it.stops)).max().orElseThrow();
-    boolean timesOut = login.mint().device().platform().enforcesSessionTime();
-    long keptMs = isShortOfMemory ? 0 : SHORTEST_SESSION_MS;
-    return (isShortOfMemory || timesOut)
-        && history.logins.stream()
-            .filter(other -> other != login && other.principal().equals(login.principal()))
-            .filter(
-                other -> Evidence.mayHaveOpened(other) && Moves.areKin(other.box(), login.box()))
-            .filter(other -> isShortOfMemory || other.caller().equals(login.caller()))
-            .anyMatch(other -> earliestExpiryMs(other) + keptMs <= lastStopMs);
-  }
-
-  /** A stop from its start's own second, with no elapsed time, may be a forgotten shell's. */
-  private boolean mayHaveAForgottenTwin(Login login) {
-    return besideForgotten.contains(login)
-        && login.box().habits().givesTimes()
-        && !login.box().habits().givesElapsed()
-        && login.shells.stream()
-            .anyMatch(it -> it.openedMs() != NEVER && it.openedSeconds() == it.closedSeconds());
-  }
-
   private long firstEmptyMs(Login first) {
     long emptyMs = accountedMs.get(first);
     for (Login login : logins) {
@@ -183,43 +149,27 @@ final class LineHistory {
         left.stream()
             .filter(
                 other ->
-                    other == login || other.firstSentMs() <= (plain ? askedMs(login) : startedMs))
+                    other == login
+                        || (other.firstSentMs()
+                            <= (plain
+                                ? (left.contains(login) ? 0 : login.firstSentMs())
+                                : startedMs)))
             .mapToLong(this::latestExpiryMs)
             .max()
             .orElse(0);
     long endedMs = accountedMs.get(login);
     Shell first = login.shells.getFirst();
-    if (plain
-        && !login.box().hasOwnPorts()
-        && !besideForgotten.contains(login)
-        && pointsToItsOwnLogin(first)) {
+    if (plain && !login.box().hasOwnPorts() && pointsToItsOwnLogin(first)) {
+
       endedMs = Math.min(endedMs, acknowledgedMs(first.stops));
     }
     return endedMs == NEVER ? expiryMs : Math.min(expiryMs, endedMs + CACHE_MS + SLACK_MS);
   }
 
-  /** When its redemption and its exec had surely been decided, or NEVER. */
-  private long askedMs(Login login) {
-    if (login.box().habits().asksExec() && login.shells.getFirst().execs.isEmpty()) {
-      return NEVER;
-    }
-    return login.shells.stream()
-        .flatMap(shell -> shell.execs.stream())
-        .mapToLong(exec -> exec.outcome().isDecided() ? exec.endedMs() : NEVER)
-        .reduce(latestOpeningMs(login), Math::max);
-  }
-
-  /**
-   * When the last of its shells' start records had surely arrived, or NEVER. A twin's is taken for
-   * a copy.
-   */
+  /** When the last of its shells' start records had surely arrived, or NEVER. */
   private long startedMs(Login login) {
     return login.shells.stream()
-        .mapToLong(
-            shell ->
-                !login.box().habits().givesTimes() && Evidence.hasATwin(shell, logins)
-                    ? NEVER
-                    : acknowledgedMs(shell.starts))
+        .mapToLong(shell -> acknowledgedMs(shell.starts))
         .max()
         .orElseThrow();
   }

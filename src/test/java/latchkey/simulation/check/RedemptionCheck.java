@@ -108,8 +108,7 @@ record RedemptionCheck(
           case NO_ROLE -> moved;
           case UNKNOWN_TOKEN -> moved || byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
           case ALREADY_USED ->
-              rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs)
-                  || (senders.size() > 1 && missesItsReceipt(login, first));
+              rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);
           case STALE -> senders.stream().anyMatch(copy -> judge.mayBeStale(copy, byMs));
           case REVOKED ->
               revocations.mayKill(mint, byMs) || revocations.logoutMs(mint.signIn()) <= byMs;
