@@ -33,18 +33,26 @@ The independent check saw it. A dropped port now leaves an id among the recent r
 
 ## Where the checks were wrong
 
-In these the store cannot know better, and the check had asked it to. Each is a case of a row in [the excuses](../docs/excuses.md#the-simulation).
-
 | Seed | What the check had missed |
 |---|---|
-| 738291988 | An exec that counted twice is a shell with no start, which may take a later start after a close |
-| 500000487 | With no times and a reused task id, a start is taken for a copy |
-| 738291070 | No guess is made beside a coarse shell of the same user, on whichever line of the device |
 | 738292137, 500041295 | Its key for a line had no port if the box shared its lines at any later time, so one port's close counted for all |
 | 738299831 | Of two refusals, the one that was answered last may have been decided first |
-| 738291630, 500021199 | A second copy of a start from level 1 begins a line of any credential |
+
+In 58af5a0 and d81a4cb we also widened the checks for six cases in which we thought that the store could not know better. Those were new excuses, and we took them back.
+Five of 7,500 seeds then failed that had passed. Three of them could be fixed after all: a server had held a start from level 1 through the upgrade, and it began a line of any
+credential. Such a start is now ignored on an empty line, as level 1 ignored it.
 
 ## What is left
+
+These still fail, each about once in 10,000 seeds. None permits a revoked shell.
+
+| Seed, at the commit where it was found | What happens |
+|---|---|
+| 738291070, 660182343 | No guess is made beside a coarse shell of the same user, so a stop with no start leaves the line its rights |
+| 650181036 | A closed shell that has had no stop takes the next one that has no start, with the same effect |
+| 500000487 | With no times and a reused task id, a start is taken for a copy, and its shell gets a later login's rights |
+| 500021199, 650181255, 660181254 | A start comes again across the upgrade from level 1, and counts as another shell. In the last, a mark on another of the user's credentials then bars a good shell |
+| 738291988 | An exec that counted twice is a shell with no start, which takes a later start after a close |
 
 If an admin closes a shell whose start was lost, and its user logs in on that line within 2 minutes of the first login, the closed shell takes the new start. The line then
 counts one too many until it is closed again. Only the offset of the device's clock could tell the two apart, and a clock may be set.

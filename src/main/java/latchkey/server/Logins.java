@@ -87,14 +87,19 @@ public final class Logins {
 
   /** Counts a shell's start record. Fails unless the shard has it within 2 s. */
   public CompletableFuture<Done> shellStarted(Asker asker, ShellRecord record) {
-    String task = taskOf(asker, record);
-    return task.isEmpty() && !Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
+    // It may still be on its way when the level rises, and must then be read as one from before.
+    boolean counted = Feature.COUNTED_SHELLS.isOnAt(core.mirror.level());
+    return taskOf(asker, record).isEmpty() && !counted
         ? completedFuture(Done.DONE)
         : tell(
             asker,
             named ->
                 new StoreCommand.Start(
-                    named.line(), taskOf(named, record), stamp("start", named, record)));
+                    named.line(),
+                    taskOf(named, record),
+                    counted
+                        ? stamp("start", named, record)
+                        : new StoreCommand.Stamp(0, record.times(), named.address())));
   }
 
   /** The same for a stop record. */

@@ -93,7 +93,11 @@ final class CountedLines implements Lines {
         requireNumberRead(line, mirror.level());
         requireAt(line, stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : Digest.of(line + task).high();
-        shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
+        // The first level took a start on an empty line for a copy, and kept nothing to know it by.
+        boolean mayBeACopy = stamp.id() == 0 && Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level());
+        if (!mayBeACopy || shells.hasShells(line)) {
+          shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
+        }
       }
       case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
         requireNumberRead(stop.line(), mirror.level());

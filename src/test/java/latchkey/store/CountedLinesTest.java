@@ -311,6 +311,17 @@ class CountedLinesTest {
     assertThat(old.mint("alice", device).given).isZero();
   }
 
+  @Test
+  void aStartFromTheFirstLevelBeginsNoLine() {
+    Session ended = shard.logIn("alice", leaf).start();
+    ended.stop();
+
+    shard.state.apply(new StoreCommand.Start(ended.line, ended.task, StoreCommand.Stamp.NONE));
+
+    shard.revoke(ended.token());
+    assertThat(shard.mint("alice", leaf).given).isZero();
+  }
+
   private StoreCommand closeAsListed() {
     LoginPage.Listed listed = shard.page(ALL, 0, 1).logins().getFirst();
     return new StoreCommand.Close(listed.login().line(), Scope.LINE, listed.seen());

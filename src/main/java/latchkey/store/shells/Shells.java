@@ -136,6 +136,11 @@ public final class Shells {
     return verdict;
   }
 
+  public boolean hasShells(Line line) {
+    DeviceLines device = table.device(line.device());
+    return table.stateOf(device, counting(device, line)).hasShells();
+  }
+
   public void start(Line line, Report start) {
     take(HeldRecord.Kind.START, line, start);
   }
