@@ -159,6 +159,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     return isLeader() ? offer(null, machine.level()) : failedFuture(new NotLeaderException());
   }
 
+  /** Whether it leads, and its entries have lately been committed within this time. */
+  public boolean commitsWithin(long limitMs) {
+    return isLeader() && slowestCommitMs() < limitMs;
+  }
+
   /** The member that is believed to lead. */
   @Nullable String leader() {
     return log.leader();

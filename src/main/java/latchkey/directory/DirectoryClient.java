@@ -1,7 +1,11 @@
 package latchkey.directory;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
@@ -14,6 +18,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.wire.Feature;
 
 /** How witnesses and servers ask the directory. Call it on the loop. */
 public final class DirectoryClient {
@@ -24,11 +29,18 @@ public final class DirectoryClient {
   private static final long ANSWER_TIMEOUT_MS = 1500;
   private static final long PAGE_TIMEOUT_MS = 5000;
 
+  /** The news of a commit reaches this region's member with the leader's reply, if it is well. */
+  private static final long NEAR_PATIENCE_MS = 100;
+
   private final GroupClient<DirectoryRequest> group;
+  private final CommittedLevel level;
+  private final String nearMember;
 
   public DirectoryClient(Surroundings around) {
     List<String> members = around.layout().directoryMembers();
     group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+    level = around.level();
+    nearMember = Layout.directoryMember(around.self().region());
   }
 
   public List<String> members() {
@@ -72,6 +84,48 @@ public final class DirectoryClient {
    */
   public CompletableFuture<Majority> checkMajority() {
     return read(new DirectoryRequest.CheckMajority(), Majority.class);
+  }
+
+  /**
+   * The same in one round trip from any region, for a caller that does not need the newest index.
+   * An answer from another region shows by itself that this one is not cut off.
+   */
+  public CompletableFuture<Majority> checkReach() {
+    return Feature.SHORT_WAY_TO_THE_LEADER.isOnAt(level.get())
+        ? read(new DirectoryRequest.CheckReach(), Majority.class)
+        : checkMajority();
+  }
+
+  /** As {@link #propose}, for a change. It is saved once two members have applied it. */
+  public CompletableFuture<Saved> save(Proposal change) {
+    if (!(change instanceof Proposal.WriteMarks marks)
+        || !Feature.SHORT_WAY_TO_THE_LEADER.isOnAt(level.get())) {
+      return propose(change, Saved.class);
+    }
+    var request = new DirectoryRequest.CommitMarks(marks);
+    return Refused.ifUndecided(
+            group.call(request, DirectoryRequest.Committed.class, DECISION_TIMEOUT_MS),
+            Refusal.UNKNOWN_OUTCOME)
+        .thenCompose(
+            committed ->
+                committed.saved()
+                    ? completedFuture(new Saved(committed.index()))
+                    : savedOnceAppliedNear(marks, committed.index()));
+  }
+
+  /** If this region's member is down or behind, the leader is asked again, and waits for a peer. */
+  private CompletableFuture<Saved> savedOnceAppliedNear(Proposal change, long index) {
+    var await = new DirectoryRequest.AwaitIndex(index, NEAR_PATIENCE_MS);
+    return group
+        .ask(nearMember, await, Applied.class, Lane.LIVE, 2 * NEAR_PATIENCE_MS)
+        .handle((applied, failure) -> failure == null && applied.index() >= index)
+        .thenCompose(
+            applied ->
+                applied
+                    ? completedFuture(new Saved(index))
+                    : propose(change, Saved.class)
+                        .exceptionallyCompose(
+                            _ -> failedFuture(new Refused(Refusal.UNKNOWN_OUTCOME))));
   }
 
   public CompletableFuture<Locks> locksOn(Subject subject) {

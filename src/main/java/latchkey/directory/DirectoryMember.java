@@ -31,6 +31,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private static final Replica.Pace PACE = new Replica.Pace(16, 2, 500);
   private static final long MAX_PATIENCE_MS = 3000;
   private static final long PEER_TIMEOUT_MS = 500;
+  private static final long PROMPT_COMMIT_MS = 500;
   private static final long MAX_PRUNE_PERIOD_MS = 600_000;
 
   /** Covers a lease, and clocks that disagree between regions. */
@@ -46,6 +47,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final Gate progress;
   private final DirectoryCommand.Found founding;
   private final Layout layout;
+  private final String region;
 
   /** In memory only. The other regions' members keep theirs while one region is restored. */
   private final Map<Layout.Shard, Long> shardNotesMs = new HashMap<>();
@@ -55,6 +57,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private DirectoryMember(Surroundings around, ReplicatedLog log, DirectoryCommand.Found founding) {
     this.loop = around.loop();
     layout = around.layout();
+    region = around.self().region();
     this.founding = founding;
     around.level().follow(state::level);
     List<String> members = around.layout().directoryMembers();
@@ -106,13 +109,15 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   @Override
   public boolean allows(Identity caller, DirectoryRequest request) {
     return switch (request) {
-      case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER;
+      case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER || isNear(caller);
       case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _ ->
           caller.kind() == Identity.Kind.STORE;
       case DirectoryRequest.NoteShard note ->
           layout.shards().contains(note.shard())
               && layout.members(note.shard()).contains(caller.id());
       case DirectoryRequest.CheckMajority _,
+          DirectoryRequest.CheckReach _,
+          DirectoryRequest.CommitMarks _,
           DirectoryRequest.Propose _,
           DirectoryRequest.Raise _,
           DirectoryRequest.ReadLocks _ ->
@@ -133,6 +138,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           firstPeerToApply(0, 0, Refusal.NO_MAJORITY).thenCompose(this::onceAppliedHere);
       case DirectoryRequest.CheckMajority() ->
           replica.barrier().thenApply(_ -> new Majority(replica.nowMs(), markIndex()));
+      case DirectoryRequest.CheckReach() ->
+          !isNear(caller) && replica.commitsWithin(PROMPT_COMMIT_MS)
+              ? completedFuture(new Majority(replica.nowMs(), markIndex()))
+              : handle(caller, new DirectoryRequest.CheckMajority());
+      case DirectoryRequest.CommitMarks(Proposal.WriteMarks marks) -> commit(caller, marks);
       case DirectoryRequest.ReadLocks(Subject subject) ->
           replica.barrier().thenApply(_ -> state.locksOn(subject));
       case DirectoryRequest.Raise raise -> replica.barrier().thenCompose(_ -> raise(raise));
@@ -157,6 +167,31 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     return state.mirror().index();
   }
 
+  private boolean isNear(Identity caller) {
+    return caller.region().equals(region);
+  }
+
+  /** A far caller's own member hears of the commit as soon as the caller does. */
+  private CompletableFuture<DirectoryRequest.Committed> commit(
+      Identity caller, Proposal.WriteMarks marks) {
+    if (isNear(caller)) {
+      return handle(caller, new DirectoryRequest.Propose(marks))
+          .thenApply(saved -> new DirectoryRequest.Committed(((Saved) saved).index(), true));
+    }
+    return replica
+        .submit(new DirectoryCommand.Proposed(marks))
+        .thenApply(
+            saved -> {
+              tellFollowers();
+              return new DirectoryRequest.Committed(((Saved) saved).index(), false);
+            });
+  }
+
+  /** The next entry is what tells the followers of a commit. */
+  private void tellFollowers() {
+    replica.barrier();
+  }
+
   private CompletableFuture<Object> raise(DirectoryRequest.Raise raise) {
     ChangeRules.checkAdmin(raise.by(), state.mirror().view(), replica.nowMs());
     return replica
@@ -174,7 +209,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
 
   /** Once two members have applied a change, any two reveal it, even with no leader (P5, P6). */
   private CompletableFuture<Object> appliedByAPeer(Saved saved) {
-    replica.barrier(); // The next entry is what tells the followers of this commit.
+    tellFollowers();
     return firstPeerToApply(saved.index(), MAX_PATIENCE_MS, Refusal.UNKNOWN_OUTCOME)
         .thenApply(_ -> saved);
   }

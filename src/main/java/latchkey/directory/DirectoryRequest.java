@@ -52,4 +52,21 @@ sealed interface DirectoryRequest {
   /** Gives {@link PeerApplied}, from the first of the member's peers to answer it. */
   @Since(3)
   record AskAPeer() implements DirectoryRequest {}
+
+  /**
+   * Gives {@link Majority}. A leader that commits promptly answers another region without a new
+   * entry, so the index may be an old one.
+   */
+  @Since(3)
+  record CheckReach() implements DirectoryRequest {}
+
+  /** Gives {@link Committed}. */
+  @Since(3)
+  record CommitMarks(Proposal.WriteMarks marks) implements DirectoryRequest {}
+
+  /**
+   * The member that answers has applied this index. Unless it is {@code saved}, that member is not
+   * the one of the caller's region, and no other is known to have applied it.
+   */
+  record Committed(long index, boolean saved) {}
 }

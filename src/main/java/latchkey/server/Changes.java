@@ -87,7 +87,7 @@ public final class Changes {
             origin -> {
               checkMarks(origin.by(), marks);
               return arrival
-                  .waitFor(core.directory.checkMajority())
+                  .waitFor(core.directory.checkReach())
                   .thenCompose(majority -> checkLevel(marks, majority))
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
                   .thenApply(named -> new Proposal.WriteMarks(origin, named));
@@ -251,7 +251,7 @@ public final class Changes {
     if (inDoubt.size() > MAX_IN_DOUBT) {
       inDoubt.remove(inDoubt.iterator().next());
     }
-    return core.directory.propose(proposal, Saved.class);
+    return core.directory.save(proposal);
   }
 
   /** An engineer logs out to be rid of whatever is still open, so that is a revocation. */

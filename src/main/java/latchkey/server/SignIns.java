@@ -240,7 +240,7 @@ public final class SignIns {
         .thenCompose(
             right ->
                 core.directory
-                    .checkMajority()
+                    .checkReach()
                     .thenCompose(
                         majority ->
                             right && enrolment.isPresent()

@@ -71,7 +71,10 @@ public enum Feature {
   SELF_REPORTS(3),
 
   /** A single device can have several addresses. */
-  OTHER_ADDRESSES(3);
+  OTHER_ADDRESSES(3),
+
+  /** A mark or a code from another region than the leader's takes three round trips. */
+  SHORT_WAY_TO_THE_LEADER(3);
 
   private final int level;
 

@@ -51,6 +51,10 @@ public final class Network {
     }
   }
 
+  public long wanRoundTripMs() {
+    return 2 * wanOneWayMs;
+  }
+
   public Scheduler scheduler() {
     return scheduler;
   }
