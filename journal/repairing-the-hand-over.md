@@ -81,6 +81,9 @@ Two seeds found that replicas differed. An inherited line had not met an old log
 Then 10,008 seeds and 10,008 that all move devices gave three failures, and no wrong permit. One was a slow member. In one, a host was added again inside a
 network, which is a box leaving that network and had not been labelled so. One was a fault: a close that a rename overtook closed the old copy and reported success.
 
+At 393378d, 10,000 fresh seeds that all move devices were clean. Of 10,000 others, 850710904 failed, with no move: a port's second shell stopped in the second of its
+start, so that stop went to the first shell, in doubt, and the first shell's late stop was then too old for the second. The count errs high. It is not fixed.
+
 ## Moving live shells between shards
 
 Resharding can use the step that a renumbering uses: lines are copied with their marks applied and keep their rights, while records are held back.
