@@ -1,6 +1,5 @@
 package latchkey.server;
 
-import java.util.Arrays;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
@@ -14,6 +13,7 @@ import latchkey.model.Prefix;
  */
 public record Asker(
     Device device, Prefix address, String user, String port, String remoteAddress, Line line) {
+  private static final int LEADING_FIELDS = 12;
 
   /** {@code name} is how {@code user} was read. */
   public static Asker of(
@@ -51,22 +51,20 @@ public record Asker(
    */
   public String[] auditFields(String name, String value, String shownUser, String... rest) {
     boolean numbered = line.number() != 0 && !shownUser.isEmpty();
-    String[] head = {
-      name,
-      value,
-      "device",
-      device.name(),
-      "user",
-      numbered ? line.user() : shownUser,
-      "login_name",
-      numbered ? shownUser : "",
-      "port",
-      port,
-      "remote_address",
-      remoteAddress
-    };
-    String[] all = Arrays.copyOf(head, head.length + rest.length);
-    System.arraycopy(rest, 0, all, head.length, rest.length);
+    var all = new String[LEADING_FIELDS + rest.length];
+    all[0] = name;
+    all[1] = value;
+    all[2] = "device";
+    all[3] = device.name();
+    all[4] = "user";
+    all[5] = numbered ? line.user() : shownUser;
+    all[6] = "login_name";
+    all[7] = numbered ? shownUser : "";
+    all[8] = "port";
+    all[9] = port;
+    all[10] = "remote_address";
+    all[11] = remoteAddress;
+    System.arraycopy(rest, 0, all, LEADING_FIELDS, rest.length);
     return all;
   }
 }

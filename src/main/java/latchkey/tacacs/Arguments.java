@@ -7,7 +7,8 @@ import java.util.List;
 public record Arguments(List<String> all) {
   public static final Arguments NONE = new Arguments(List.of());
 
-  private static final int TYPICAL_COMMAND_LENGTH = 64;
+  private static final ThreadLocal<StringBuilder> LINE =
+      ThreadLocal.withInitial(StringBuilder::new);
 
   public static Arguments of(String... all) {
     return new Arguments(List.of(all));
@@ -15,9 +16,11 @@ public record Arguments(List<String> all) {
 
   /** The value of the first argument with this name; empty if there is none. */
   public String first(String name) {
-    for (String argument : all) {
+    for (int i = 0; i < all.size(); i++) {
+      String argument = all.get(i);
       if (isNamed(argument, name)) {
-        return argument.substring(name.length() + 1);
+        // Nearly every request asks for this one.
+        return argument.equals("service=shell") ? "shell" : argument.substring(name.length() + 1);
       }
     }
     return "";
@@ -28,7 +31,8 @@ public record Arguments(List<String> all) {
    * the shell itself (§8.2).
    */
   public String command() {
-    var line = new StringBuilder(TYPICAL_COMMAND_LENGTH);
+    StringBuilder line = LINE.get();
+    line.setLength(0);
     int nameAt = 0;
     while (nameAt < all.size() && !isName(all.get(nameAt))) {
       nameAt++;
@@ -45,8 +49,12 @@ public record Arguments(List<String> all) {
   }
 
   public List<String> withoutCommand() {
-    var others = new ArrayList<>(all);
-    others.removeIf(argument -> wordStart(argument) > 0);
+    var others = new ArrayList<String>(all.size());
+    for (int i = 0; i < all.size(); i++) {
+      if (wordStart(all.get(i)) == 0) {
+        others.add(all.get(i));
+      }
+    }
     return others;
   }
 

@@ -28,7 +28,7 @@ public record AuthenticationStart(
     int privilege = in.small();
     int type = in.small();
     int service = in.small();
-    int[] callerLengths = in.lengths(3);
+    int callerLengths = in.lengths(3);
     int dataLength = in.u8();
     Caller caller = Caller.read(in, callerLengths);
     return new AuthenticationStart(action, privilege, type, service, caller, in.text(dataLength));

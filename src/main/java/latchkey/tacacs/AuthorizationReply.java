@@ -39,10 +39,10 @@ public record AuthorizationReply(Status status, Arguments arguments, String mess
     int count = in.u8();
     int messageLength = in.u16();
     int dataLength = in.u16();
-    int[] argumentLengths = in.lengths(count);
+    int argumentLengths = in.lengths(count);
     String message = in.text(messageLength);
     in.skip(dataLength);
-    return new AuthorizationReply(status, new Arguments(in.texts(argumentLengths)), message);
+    return new AuthorizationReply(status, in.arguments(argumentLengths, count), message);
   }
 
   @Override

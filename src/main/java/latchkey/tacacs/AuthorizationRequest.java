@@ -10,10 +10,11 @@ public record AuthorizationRequest(Caller caller, Arguments arguments) implement
     in.small(); // priv_lvl
     in.skip(1); // authen_type
     in.small(); // authen_service
-    int[] callerLengths = in.lengths(3);
-    int[] argumentLengths = in.lengths(in.u8());
+    int callerLengths = in.lengths(3);
+    int count = in.u8();
+    int argumentLengths = in.lengths(count);
     Caller caller = Caller.read(in, callerLengths);
-    return new AuthorizationRequest(caller, new Arguments(in.texts(argumentLengths)));
+    return new AuthorizationRequest(caller, in.arguments(argumentLengths, count));
   }
 
   FieldWriter write(FieldWriter out) {

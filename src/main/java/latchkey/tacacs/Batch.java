@@ -1,7 +1,9 @@
 package latchkey.tacacs;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import latchkey.linux.Ring;
 
 /**
@@ -14,6 +16,13 @@ final class Batch implements AutoCloseable {
 
   private final List<DeviceSocket> sockets = new ArrayList<>(MAX_SOCKETS);
   private final Ring ring = new Ring();
+  private final ByteBuffer[] spaces =
+      Stream.generate(Batch::newSpace).limit(MAX_SOCKETS).toArray(ByteBuffer[]::new);
+
+  /** Holds what a device usually sends at once. */
+  static ByteBuffer newSpace() {
+    return ByteBuffer.allocate(512);
+  }
 
   /** At most once for each socket between two calls of {@link #serve}. */
   void add(DeviceSocket socket) {
@@ -24,11 +33,11 @@ final class Batch implements AutoCloseable {
   }
 
   void serve() {
-    for (DeviceSocket socket : sockets) {
-      socket.read();
+    for (int i = 0; i < sockets.size(); i++) {
+      sockets.get(i).read(spaces[i]);
     }
-    for (DeviceSocket socket : sockets) {
-      socket.decide();
+    for (int i = 0; i < sockets.size(); i++) {
+      sockets.get(i).decide(spaces[i]);
     }
     for (DeviceSocket socket : sockets) {
       socket.addTo(ring);

@@ -2,8 +2,11 @@ package latchkey.tacacs;
 
 /** Who is at the device and where, as the device says it: user, port and rem_addr. Untrusted. */
 public record Caller(String user, String port, String remoteAddress) {
-  static Caller read(FieldReader in, int[] lengths) throws MalformedPacketException {
-    return new Caller(in.text(lengths[0]), in.text(lengths[1]), in.text(lengths[2]));
+  static Caller read(FieldReader in, int lengthsAt) throws MalformedPacketException {
+    return new Caller(
+        in.textWithLengthAt(lengthsAt),
+        in.textWithLengthAt(lengthsAt + 1),
+        in.textWithLengthAt(lengthsAt + 2));
   }
 
   FieldWriter write(FieldWriter out) {

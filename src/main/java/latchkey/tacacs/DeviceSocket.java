@@ -57,8 +57,8 @@ final class DeviceSocket implements Transport, Poller.Watcher {
         () -> {
           if (!connection.awaitsInput()) {
             // Nobody watched the socket. A close over unread bytes resets the connection.
-            read();
-            decide();
+            read(worker.spare);
+            decide(worker.spare);
           }
           run(task);
           write();
@@ -92,14 +92,19 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     return worker.sockets.hasPeerClosed(fd);
   }
 
-  /** Takes what the kernel holds, for {@link #decide}. */
-  void read() {
+  /** Takes what the kernel holds, for {@link #decide}. Most fits in the space, which is lent. */
+  void read(ByteBuffer space) {
+    space.limit(0);
     if (closing) {
       return;
     }
     int count = worker.sockets.receive(fd);
     if (count > 0) {
-      unread.add(worker.sockets.received());
+      if (unread.isEmpty() && count <= space.capacity()) {
+        space.clear().put(worker.sockets.received()).flip();
+      } else {
+        unread.add(worker.sockets.received());
+      }
       waitedMs = worker.waitedMs(fd, monotonicMs());
     } else if (count == 0) {
       inputEnded = true;
@@ -108,8 +113,15 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     }
   }
 
-  void decide() {
-    run(this::offer);
+  /** With the space that {@link #read} had. */
+  void decide(ByteBuffer space) {
+    try {
+      if (!closing) {
+        offer(space);
+      }
+    } catch (RuntimeException e) {
+      fail(e);
+    }
   }
 
   /** The last reply is left to {@link #write}, to share a packet with the close. */
@@ -125,7 +137,13 @@ final class DeviceSocket implements Transport, Poller.Watcher {
       return;
     }
     flush();
-    run(this::watch);
+    try {
+      if (!closing) {
+        watch();
+      }
+    } catch (RuntimeException e) {
+      fail(e);
+    }
     if (closing) {
       closed = true;
       worker.admission.release(sender);
@@ -140,14 +158,21 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     try {
       work.run();
     } catch (RuntimeException e) {
-      LOG.error("Closing the TACACS+ connection from {}", sender.getHostAddress(), e);
-      close();
+      fail(e);
     }
   }
 
-  private void offer() {
+  private void fail(RuntimeException e) {
+    LOG.error("Closing the TACACS+ connection from {}", sender.getHostAddress(), e);
+    close();
+  }
+
+  private void offer(ByteBuffer space) {
     if (inputEnded) {
       connection.endOfInput();
+    } else if (space.hasRemaining()) {
+      connection.receive(space);
+      unread.add(space);
     } else if (!unread.isEmpty()) {
       ByteBuffer all = unread.peek();
       connection.receive(all);

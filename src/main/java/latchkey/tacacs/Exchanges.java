@@ -3,6 +3,7 @@ package latchkey.tacacs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,10 @@ final class Exchanges {
 
   private final Transport transport;
   private final Runnable afterReply;
-  private final Map<Integer, Prompt> prompts = new HashMap<>();
+
+  /** Made at the first prompt, which most connections never have. */
+  private Map<Integer, Prompt> prompts = Collections.emptyMap();
+
   private final int[] deciding = new int[Header.ACCOUNTING + 1];
 
   /** {@code afterReply} runs after each reply that was not ready at once. */
@@ -61,7 +65,9 @@ final class Exchanges {
   }
 
   void dropPromptsDueBy(long monotonicMs) {
-    prompts.values().removeIf(prompt -> prompt.expiresMs() <= monotonicMs);
+    if (hasPrompts()) {
+      prompts.values().removeIf(prompt -> prompt.expiresMs() <= monotonicMs);
+    }
   }
 
   /**
@@ -102,7 +108,8 @@ final class Exchanges {
 
   /** If no key opens the packet, this tells the device and throws (RFC 8907 §4.5). */
   private Opened openWithAny(Packet packet, List<byte[]> keys) throws MalformedPacketException {
-    for (byte[] key : keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      byte[] key = keys.get(i);
       try {
         return new Opened(packet.open(key), key);
       } catch (MalformedPacketException _) {
@@ -166,6 +173,7 @@ final class Exchanges {
       }
       case Dialogue.Asking asking -> {
         long expiresMs = transport.monotonicMs() + PROMPT_MS;
+        prompts = prompts.isEmpty() ? new HashMap<>() : prompts;
         prompts.put(header.sessionId(), new Prompt(asking, header.sequence() + 2, key, expiresMs));
         yield completedFuture(asking.prompt());
       }

@@ -2,15 +2,34 @@ package latchkey.tacacs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
+import java.util.Arrays;
 
-/** Reads a body, in which the lengths of all texts come before the first text. */
+/**
+ * Reads a body, in which the lengths of all texts come before the first text. Each thread has one,
+ * and uses it for one body after another.
+ */
 final class FieldReader {
-  private final byte[] body;
+  private static final ThreadLocal<FieldReader> OF_THREAD =
+      ThreadLocal.withInitial(FieldReader::new);
+
+  private final Texts texts = new Texts();
+  private byte[] body = new byte[256];
+  private int end;
   private int at;
 
-  FieldReader(byte[] body) {
-    this.body = body;
+  private FieldReader() {}
+
+  /** At the start of the packet's body, until this thread opens another. */
+  static FieldReader open(Packet packet, byte[] key) {
+    FieldReader in = OF_THREAD.get();
+    in.at = 0;
+    in.end = packet.obfuscated().length;
+    if (in.body.length < in.end) {
+      in.body = new byte[Math.max(in.end, 2 * in.body.length)];
+    }
+    System.arraycopy(packet.obfuscated(), 0, in.body, 0, in.end);
+    Obfuscation.apply(packet.header(), key, in.body, in.end);
+    return in;
   }
 
   int u8() throws MalformedPacketException {
@@ -33,24 +52,28 @@ final class FieldReader {
     return value;
   }
 
-  int[] lengths(int count) throws MalformedPacketException {
-    var lengths = new int[count];
-    for (int i = 0; i < count; i++) {
-      lengths[i] = u8();
-    }
-    return lengths;
+  /** Passes over this many lengths of one byte, and gives the place of the first. */
+  int lengths(int count) throws MalformedPacketException {
+    return take(count);
+  }
+
+  /** The next text, whose length is at this place. */
+  String textWithLengthAt(int place) throws MalformedPacketException {
+    return text(body[place] & 0xff);
   }
 
   String text(int length) throws MalformedPacketException {
     return new String(body, take(length), length, UTF_8);
   }
 
-  List<String> texts(int[] lengths) throws MalformedPacketException {
-    var texts = new String[lengths.length];
-    for (int i = 0; i < texts.length; i++) {
-      texts[i] = text(lengths[i]);
+  /** The next arguments, whose lengths start at this place. */
+  Arguments arguments(int lengthsAt, int count) throws MalformedPacketException {
+    var all = new String[count];
+    for (int i = 0; i < count; i++) {
+      int length = body[lengthsAt + i] & 0xff;
+      all[i] = texts.of(body, take(length), length);
     }
-    return List.of(texts);
+    return new Arguments(Arrays.asList(all));
   }
 
   void skip(int length) throws MalformedPacketException {
@@ -58,13 +81,13 @@ final class FieldReader {
   }
 
   void expectEnd() throws MalformedPacketException {
-    if (at != body.length) {
+    if (at != end) {
       throw new MalformedPacketException("the fields are shorter than the body");
     }
   }
 
   private int take(int length) throws MalformedPacketException {
-    if (length > body.length - at) {
+    if (length > end - at) {
       throw new MalformedPacketException("the fields are longer than the body");
     }
     at += length;

@@ -10,7 +10,7 @@ import java.util.List;
 final class FieldWriter {
   private byte[] fields = new byte[16];
   private int fieldBytes;
-  private final List<byte[]> texts = new ArrayList<>();
+  private List<byte[]> texts = List.of();
   private int textBytes;
 
   FieldWriter u8(int value) {
@@ -34,14 +34,17 @@ final class FieldWriter {
   }
 
   FieldWriter texts8(List<String> all) {
-    all.forEach(this::text8);
+    for (int i = 0; i < all.size(); i++) {
+      text8(all.get(i));
+    }
     return this;
   }
 
   byte[] toBytes() {
     byte[] body = Arrays.copyOf(fields, fieldBytes + textBytes);
     int at = fieldBytes;
-    for (byte[] text : texts) {
+    for (int i = 0; i < texts.size(); i++) {
+      byte[] text = texts.get(i);
       System.arraycopy(text, 0, body, at, text.length);
       at += text.length;
     }
@@ -53,6 +56,9 @@ final class FieldWriter {
       return 0;
     }
     byte[] bytes = text.getBytes(UTF_8);
+    if (texts.isEmpty()) {
+      texts = new ArrayList<>();
+    }
     texts.add(bytes);
     textBytes += bytes.length;
     return bytes.length;

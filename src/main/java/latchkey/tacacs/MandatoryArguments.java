@@ -20,7 +20,8 @@ final class MandatoryArguments {
       AuthorizationRequest request, Client client) {
     List<String> asked = request.arguments().all();
     CompletableFuture<AuthorizationReply> decision = client.authorize(request);
-    for (String argument : asked) {
+    for (int i = 0; i < asked.size(); i++) {
+      String argument = asked.get(i);
       if (!isHandled(argument) && isMandatory(argument)) {
         return decision.thenApply(reply -> narrowed(reply, asked));
       }

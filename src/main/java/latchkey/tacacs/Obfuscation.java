@@ -26,11 +26,16 @@ final class Obfuscation {
 
   /** XORs the body with its pad, in place, and returns it. Its own inverse. */
   static byte[] apply(Header header, byte[] key, byte[] body) {
-    OF_THREAD.get().pad(header, key, body);
+    apply(header, key, body, body.length);
     return body;
   }
 
-  private void pad(Header header, byte[] key, byte[] body) {
+  /** For a body that is only the start of its array. */
+  static void apply(Header header, byte[] key, byte[] body, int length) {
+    OF_THREAD.get().pad(header, key, body, length);
+  }
+
+  private void pad(Header header, byte[] key, byte[] body, int length) {
     int padAt = Integer.BYTES + key.length + 2;
     if (input.capacity() < padAt + PAD_BYTES) {
       input = ByteBuffer.allocate(padAt + PAD_BYTES);
@@ -43,7 +48,7 @@ final class Obfuscation {
             .put((byte) header.version())
             .put((byte) header.sequence())
             .array();
-    for (int start = 0; start < body.length; start += PAD_BYTES) {
+    for (int start = 0; start < length; start += PAD_BYTES) {
       md5.update(bytes, 0, start == 0 ? padAt : padAt + PAD_BYTES);
       try {
         md5.digest(bytes, padAt, PAD_BYTES);

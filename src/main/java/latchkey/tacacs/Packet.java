@@ -1,6 +1,9 @@
 package latchkey.tacacs;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** A packet as it travels: a header and an obfuscated body. */
@@ -9,6 +12,8 @@ public record Packet(Header header, byte[] obfuscated) {
   public static final int MAX_BYTES = 65_536;
 
   private static final int LENGTH_OFFSET = 8;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   public static Packet seal(Header header, Body body, byte[] key) {
     return new Packet(header, Obfuscation.apply(header, key, body.encode()));
@@ -46,7 +51,7 @@ public record Packet(Header header, byte[] obfuscated) {
    * @throws MalformedPacketException if its lengths do not add up, which means a wrong key (§4.5)
    */
   public Body open(byte[] key) throws MalformedPacketException {
-    var in = new FieldReader(Obfuscation.apply(header, key, obfuscated.clone()));
+    var in = FieldReader.open(this, key);
     boolean request = header.fromClient();
     Body body =
         switch (header.type()) {
@@ -66,14 +71,14 @@ public record Packet(Header header, byte[] obfuscated) {
   }
 
   public byte[] toBytes() {
-    return ByteBuffer.allocate(Header.BYTES + obfuscated.length)
-        .put((byte) header.version())
-        .put((byte) header.type())
-        .put((byte) header.sequence())
-        .put((byte) header.flags())
-        .putInt(header.sessionId())
-        .putInt(obfuscated.length)
-        .put(obfuscated)
-        .array();
+    var bytes = new byte[Header.BYTES + obfuscated.length];
+    bytes[0] = (byte) header.version();
+    bytes[1] = (byte) header.type();
+    bytes[2] = (byte) header.sequence();
+    bytes[3] = (byte) header.flags();
+    INTS.set(bytes, Integer.BYTES, header.sessionId());
+    INTS.set(bytes, LENGTH_OFFSET, obfuscated.length);
+    System.arraycopy(obfuscated, 0, bytes, Header.BYTES, obfuscated.length);
+    return bytes;
   }
 }

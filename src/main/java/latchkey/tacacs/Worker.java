@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
@@ -29,6 +30,7 @@ final class Worker {
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
   final Batch batch = new Batch();
+  final ByteBuffer spare = Batch.newSpace();
   final Backlog backlog = new Backlog();
   final Clients clients;
   final Admission admission;

@@ -52,8 +52,7 @@ final class CommandSecrets {
       return value;
     }
     String folded = Names.fold(value);
-    if (CLUES.stream().noneMatch(folded::contains)
-        || (field.equals("details") && SENTENCE.matcher(value).matches())) {
+    if (!hasAClue(folded) || (field.equals("details") && SENTENCE.matcher(value).matches())) {
       return value;
     }
     var hidden = new BitSet();
@@ -75,6 +74,15 @@ final class CommandSecrets {
       hidden.set(found.start(group), found.end(group));
     }
     return without(hidden, value);
+  }
+
+  private static boolean hasAClue(String folded) {
+    for (int i = 0; i < CLUES.size(); i++) {
+      if (folded.contains(CLUES.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String without(BitSet hidden, String value) {

@@ -3,6 +3,7 @@ package latchkey.server.device;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Names;
@@ -67,15 +68,23 @@ record Activity(
     } else {
       kind = command.isEmpty() ? Kind.OTHER : Kind.COMMAND;
     }
+    if (kind == Kind.COMMAND) {
+      return new Activity(
+          kind,
+          command,
+          "",
+          arguments.withoutCommand(),
+          OptionalLong.empty(),
+          DeviceTimes.NONE,
+          "");
+    }
     String elapsed = arguments.first("elapsed_time");
     OptionalLong elapsedMs =
         kind == Kind.STOP && SECONDS.matcher(elapsed).matches()
             ? OptionalLong.of(1000 * Long.parseLong(elapsed))
             : OptionalLong.empty();
     DeviceTimes times =
-        kind == Kind.COMMAND
-            ? DeviceTimes.NONE
-            : timesOf(seconds(arguments, "start_time"), seconds(arguments, "stop_time"), elapsedMs);
+        timesOf(seconds(arguments, "start_time"), seconds(arguments, "stop_time"), elapsedMs);
     return new Activity(
         kind,
         command,
@@ -137,7 +146,7 @@ record Activity(
     return SECONDS.matcher(text).matches() ? Long.parseLong(text) : 0;
   }
 
-  private static boolean isNoneOr(Pattern expected, String command) {
-    return command.isEmpty() || expected.matcher(command).matches();
+  private static boolean isNoneOr(Predicate<String> expected, String command) {
+    return command.isEmpty() || expected.test(command);
   }
 }

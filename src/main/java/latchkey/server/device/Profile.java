@@ -1,7 +1,7 @@
 package latchkey.server.device;
 
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import latchkey.model.Platform;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 record Profile(
     boolean passwordInStart,
     @Nullable String execService,
-    Pattern startCommand,
-    Pattern stopCommand,
+    Predicate<String> startCommand,
+    Predicate<String> stopCommand,
     boolean terminalInRecords,
     Dialect dialect) {
   private static final String SHELL = "shell";
-  private static final Pattern NONE = Pattern.compile("");
+  private static final Predicate<String> NONE = _ -> false;
+  private static final Predicate<String> NEXUS_LOGOUT =
+      command -> command.startsWith("shell terminated") && command.matches("[a-z ]*");
 
   /**
    * These start and stop on a user's port while the shell goes on (RFC 8907 §8.2, and its draft).
@@ -32,17 +34,10 @@ record Profile(
   private static final Profile IOS = new Profile(false, SHELL, NONE, NONE, false, Dialect.CISCO);
   private static final Profile IOSXR = new Profile(true, SHELL, NONE, NONE, false, Dialect.CISCO);
   private static final Profile NXOS =
-      new Profile(
-          false, SHELL, NONE, Pattern.compile("shell terminated[a-z ]*"), true, Dialect.NEXUS);
+      new Profile(false, SHELL, NONE, NEXUS_LOGOUT, true, Dialect.NEXUS);
   private static final Profile EOS = new Profile(false, SHELL, NONE, NONE, false, Dialect.ARISTA);
   private static final Profile JUNOS =
-      new Profile(
-          false,
-          "junos-exec",
-          Pattern.compile("login"),
-          Pattern.compile("logout"),
-          false,
-          Dialect.JUNIPER);
+      new Profile(false, "junos-exec", "login"::equals, "logout"::equals, false, Dialect.JUNIPER);
   private static final Profile LINUX =
       new Profile(false, null, NONE, NONE, false, Dialect.STANDARD);
 
