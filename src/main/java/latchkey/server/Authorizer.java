@@ -64,13 +64,14 @@ public final class Authorizer {
     long nowMs = core.loop.monotonicMs();
     LineCache.Entry live = core.lease.standing().serves() ? cache.get(line, nowMs) : null;
     Estate estate = core.view().estate();
-    if (live == null || !asker.device().equals(estate.deviceAt(asker.address()))) {
+    Rights rights = live == null ? null : live.rights(estate, asker);
+    if (live == null || rights == null) {
       return later(asker, command);
     }
     if (live.claimRefresh(nowMs)) {
       readsOf(asker.device()).refresh(line);
     }
-    return completedFuture(audited(asker, command, byRules(live.rights(estate, line), command)));
+    return completedFuture(audited(asker, command, byRules(rights, command)));
   }
 
   private CompletableFuture<Authorization> later(Asker asker, @Nullable String command) {

@@ -3,8 +3,10 @@ package latchkey.server;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import latchkey.feed.Touches;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Line;
+import latchkey.model.Prefix;
 import latchkey.model.Rights;
 import latchkey.runtime.Loop;
 import latchkey.store.LineSummary;
@@ -19,20 +21,25 @@ final class LineCache {
 
   private static final int MAX_LINES = 500_000;
 
-  /** One live line. */
+  /**
+   * One live line. It is renewed in place, since each new object that outlives a collection makes
+   * the next pause longer. A reader may see one renewal's index with the end of the one before.
+   */
   static final class Entry {
-    private record Worked(Estate estate, @Nullable Rights rights) {}
+    /** What an estate was found to say of the requests from one address. */
+    private record Worked(Estate estate, Device device, Prefix address, Rights rights) {}
 
-    private final long markIndex;
-    private final long endMs;
-    private final long refreshAtMs;
+    private volatile long markIndex;
+    private volatile long endMs;
+    private volatile long refreshAtMs;
     private volatile boolean refreshing;
     private volatile @Nullable Worked worked;
 
-    private Entry(LineSummary summary, long askedAtMs) {
+    private void renew(LineSummary summary, long askedAtMs) {
       markIndex = summary.markIndex();
       endMs = askedAtMs + Math.min(LIFETIME_MS, summary.liveForMs());
       refreshAtMs = askedAtMs + LIFETIME_MS / 2;
+      refreshing = false;
     }
 
     /** True about once, when the entry is half spent, so that a busy line never has to wait. */
@@ -44,14 +51,24 @@ final class LineCache {
       return true;
     }
 
-    /** By the estate as it is now, and worked out again only when that changes. */
-    @Nullable Rights rights(Estate estate, Line line) {
+    /**
+     * By the estate as it is now, and worked out again only when that changes. Null if the user has
+     * no role, or if the asker's address no longer has the record that it was named by.
+     */
+    @Nullable Rights rights(Estate estate, Asker asker) {
       Worked known = worked;
-      if (known == null || known.estate() != estate) {
-        known = new Worked(estate, estate.rights(line.user(), line.device()));
-        worked = known;
+      if (known != null
+          && known.estate() == estate
+          && known.device().equals(asker.device())
+          && known.address().equals(asker.address())) {
+        return known.rights();
       }
-      return known.rights();
+      Rights rights = estate.rights(asker.line().user(), asker.line().device());
+      if (rights == null || !asker.device().equals(estate.deviceAt(asker.address()))) {
+        return null;
+      }
+      worked = new Worked(estate, asker.device(), asker.address(), rights);
+      return rights;
     }
   }
 
@@ -75,7 +92,7 @@ final class LineCache {
     if (summary.refusal().isPresent() || entries.size() >= MAX_LINES) {
       forget(line);
     } else {
-      entries.put(line, new Entry(summary, askedAtMs));
+      entries.computeIfAbsent(line, _ -> new Entry()).renew(summary, askedAtMs);
     }
   }
 
