@@ -30,6 +30,9 @@ public record AccountingReply(Status status, String message) implements Body {
 
   @Override
   public byte[] encode() {
+    if (message.isEmpty()) {
+      return new byte[] {0, 0, 0, 0, (byte) status.code()}; // nearly every reply
+    }
     return new FieldWriter().text16(message).text16("").u8(status.code()).toBytes();
   }
 }

@@ -47,6 +47,9 @@ public record AuthorizationReply(Status status, Arguments arguments, String mess
 
   @Override
   public byte[] encode() {
+    if (message.isEmpty() && arguments.all().isEmpty()) {
+      return new byte[] {(byte) status.code(), 0, 0, 0, 0, 0}; // nearly every reply
+    }
     var out = new FieldWriter().u8(status.code()).u8(arguments.all().size());
     return out.text16(message).text16("").texts8(arguments.all()).toBytes();
   }

@@ -115,7 +115,7 @@ public final class Connection {
     if (phase == Phase.OPENED || phase == Phase.DEAF) {
       return;
     }
-    for (Packet packet = Packet.read(in); packet != null; packet = Packet.read(in)) {
+    for (Packet packet = Packet.borrow(in); packet != null; packet = Packet.borrow(in)) {
       take(packet);
       midPacket = false;
       deadlineMs =

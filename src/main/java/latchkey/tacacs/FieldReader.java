@@ -23,11 +23,11 @@ final class FieldReader {
   static FieldReader open(Packet packet, byte[] key) {
     FieldReader in = OF_THREAD.get();
     in.at = 0;
-    in.end = packet.obfuscated().length;
+    in.end = packet.length();
     if (in.body.length < in.end) {
       in.body = new byte[Math.max(in.end, 2 * in.body.length)];
     }
-    System.arraycopy(packet.obfuscated(), 0, in.body, 0, in.end);
+    System.arraycopy(packet.array(), packet.offset(), in.body, 0, in.end);
     Obfuscation.apply(packet.header(), key, in.body, in.end);
     return in;
   }
@@ -59,7 +59,8 @@ final class FieldReader {
 
   /** The next text, whose length is at this place. */
   String textWithLengthAt(int place) throws MalformedPacketException {
-    return text(body[place] & 0xff);
+    int length = body[place] & 0xff;
+    return texts.of(body, take(length), length);
   }
 
   String text(int length) throws MalformedPacketException {
@@ -70,8 +71,7 @@ final class FieldReader {
   Arguments arguments(int lengthsAt, int count) throws MalformedPacketException {
     var all = new String[count];
     for (int i = 0; i < count; i++) {
-      int length = body[lengthsAt + i] & 0xff;
-      all[i] = texts.of(body, take(length), length);
+      all[i] = textWithLengthAt(lengthsAt + i);
     }
     return new Arguments(Arrays.asList(all));
   }

@@ -66,7 +66,11 @@ public final class TacacsListener implements AutoCloseable {
   /** How long requests wait in the kernel, as {@link latchkey.runtime.Backlog} measures it. */
   public long backlogMs() {
     long nowMs = Worker.monotonicMs();
-    return workers.stream().mapToLong(worker -> worker.backlog.ms(nowMs)).max().orElse(0);
+    long longestMs = 0;
+    for (int i = 0; i < workers.size(); i++) {
+      longestMs = Math.max(longestMs, workers.get(i).backlog.ms(nowMs));
+    }
+    return longestMs;
   }
 
   /** Returns once the port and every connection are closed. */

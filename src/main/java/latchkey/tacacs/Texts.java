@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 
 /**
- * Turns arguments into strings, and gives the same string again for the same bytes. Most of a
- * request is words that every request has, such as {@code service=shell}. For one thread.
+ * Turns a request's fields into strings, and gives the same string again for the same bytes. Most
+ * of a request is words that every request has, such as {@code service=shell}. For one thread.
  */
 final class Texts {
   /** Small enough to stay in the CPU's cache, and to cost a collection nothing. */

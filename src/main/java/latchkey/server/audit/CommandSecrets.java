@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import latchkey.model.Names;
 
 /**
@@ -33,6 +34,16 @@ final class CommandSecrets {
           " -",
           "=-");
 
+  /** For each ASCII character, the clues that start with it in either case. */
+  private static final String[][] CLUES_BY_START =
+      IntStream.range(0, 128)
+          .mapToObj(
+              c ->
+                  CLUES.stream()
+                      .filter(clue -> clue.charAt(0) == Character.toLowerCase(c))
+                      .toArray(String[]::new))
+          .toArray(String[][]::new);
+
   /** A password in a URL, an assignment, or a crypt hash. The group that matched is the secret. */
   private static final Pattern INSIDE_A_WORD =
       Pattern.compile(
@@ -51,8 +62,7 @@ final class CommandSecrets {
     if (!field.equals("command") && !field.equals("details") && !field.equals("attributes")) {
       return value;
     }
-    String folded = Names.fold(value);
-    if (!hasAClue(folded) || (field.equals("details") && SENTENCE.matcher(value).matches())) {
+    if (!hasAClue(value) || (field.equals("details") && SENTENCE.matcher(value).matches())) {
       return value;
     }
     var hidden = new BitSet();
@@ -62,7 +72,7 @@ final class CommandSecrets {
           case "details" -> CommandWords.ofArguments(value);
           default -> CommandWords.ofAttributes(value);
         };
-    boolean feedsPasswords = ProgramSecrets.feedsPasswords(folded);
+    boolean feedsPasswords = ProgramSecrets.feedsPasswords(Names.fold(value));
     for (List<CommandWords.Word> words : commands) {
       var command = new MaskedCommand(words, hidden);
       if (!ProgramSecrets.hideIn(command, feedsPasswords)) {
@@ -76,13 +86,27 @@ final class CommandSecrets {
     return without(hidden, value);
   }
 
-  private static boolean hasAClue(String folded) {
-    for (int i = 0; i < CLUES.size(); i++) {
-      if (folded.contains(CLUES.get(i))) {
-        return true;
+  /** Every record passes through here, so it copies nothing. */
+  private static boolean hasAClue(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      for (String clue : CLUES_BY_START[text.charAt(at) & 127]) {
+        if (startsWith(text, at, clue)) {
+          return true;
+        }
       }
     }
     return false;
+  }
+
+  /** Letters that differ in case differ in one bit. Other such pairs only cost a closer look. */
+  private static boolean startsWith(String text, int at, String clue) {
+    int same = 1;
+    while (same < clue.length()
+        && at + same < text.length()
+        && (text.charAt(at + same) | ' ') == clue.charAt(same)) {
+      same++;
+    }
+    return same == clue.length();
   }
 
   private static String without(BitSet hidden, String value) {
