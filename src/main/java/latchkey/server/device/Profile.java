@@ -21,9 +21,7 @@ record Profile(
     boolean terminalInRecords,
     Dialect dialect) {
   private static final String SHELL = "shell";
-  private static final Predicate<String> NONE = _ -> false;
-  private static final Predicate<String> NEXUS_LOGOUT =
-      command -> command.startsWith("shell terminated") && command.matches("[a-z ]*");
+  private static final Predicate<String> NONE = String::isEmpty;
 
   /**
    * These start and stop on a user's port while the shell goes on (RFC 8907 §8.2, and its draft).
@@ -34,7 +32,7 @@ record Profile(
   private static final Profile IOS = new Profile(false, SHELL, NONE, NONE, false, Dialect.CISCO);
   private static final Profile IOSXR = new Profile(true, SHELL, NONE, NONE, false, Dialect.CISCO);
   private static final Profile NXOS =
-      new Profile(false, SHELL, NONE, NEXUS_LOGOUT, true, Dialect.NEXUS);
+      new Profile(false, SHELL, NONE, Profile::isNexusLogout, true, Dialect.NEXUS);
   private static final Profile EOS = new Profile(false, SHELL, NONE, NONE, false, Dialect.ARISTA);
   private static final Profile JUNOS =
       new Profile(false, "junos-exec", "login"::equals, "logout"::equals, false, Dialect.JUNIPER);
@@ -50,6 +48,10 @@ record Profile(
       case JUNOS -> JUNOS;
       case LINUX -> LINUX;
     };
+  }
+
+  private static boolean isNexusLogout(String command) {
+    return command.startsWith("shell terminated") && command.matches("[a-z ]*");
   }
 
   /** The remote address of an accounting record, as the login had it. */
