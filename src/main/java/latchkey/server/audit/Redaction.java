@@ -35,11 +35,15 @@ public final class Redaction {
   private static String withoutTokens(String text) {
     StringBuilder masked = null;
     int copied = 0;
-    int run = 0;
-    for (int end = 1; end <= text.length(); end++) {
-      run = Character.isLetterOrDigit(text.charAt(end - 1)) ? run + 1 : 0;
+    for (int end = Token.LENGTH; end <= text.length(); end++) {
       int start = end - Token.LENGTH;
-      if (run >= Token.LENGTH && Token.parse(text.substring(start, end)).isPresent()) {
+      int runStart = end;
+      while (runStart > start && Character.isLetterOrDigit(text.charAt(runStart - 1))) {
+        runStart--;
+      }
+      if (runStart > start) {
+        end = runStart + Token.LENGTH - 1; // no token can end sooner
+      } else if (Token.parse(text.substring(start, end)).isPresent()) {
         masked = masked == null ? new StringBuilder() : masked;
         masked.append(text, copied, Math.max(copied, start)).append(MASK);
         copied = end;

@@ -17,6 +17,10 @@ class RedactionTest {
   @Test
   void aTokenIsMaskedWhereverAndHoweverItIsTyped() {
     assertThat(Redaction.apply(token)).isEqualTo("[token]");
+    for (int length = 0; length < 3 * token.length(); length++) {
+      String before = "a word-or.two ".repeat(9).substring(0, length) + " ";
+      assertThat(Redaction.apply(before + token)).isEqualTo(before + "[token]");
+    }
     assertThat(Redaction.apply("alice" + token.toUpperCase(Locale.ROOT) + token + "x y"))
         .isEqualTo("alice[token][token]x y");
     assertThat(Redaction.apply("copy scp://bob:" + token + "@host"))
