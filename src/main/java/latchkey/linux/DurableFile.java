@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -46,7 +47,7 @@ public final class DurableFile {
   /** Writes and syncs a file that is still to be {@linkplain #rename renamed}. */
   public static void writeDraft(Path draft, Content content) throws IOException {
     try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      content.writeTo(Channels.newOutputStream(channel));
+      content.writeTo(new SyncedInSteps(channel));
       Syncs.force(channel, false);
     }
   }
@@ -72,6 +73,29 @@ public final class DurableFile {
   public static void syncName(Path file) throws IOException {
     try (var folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."), READ)) {
       Syncs.force(folder, true);
+    }
+  }
+
+  /** One sync of a whole large file would hold up every other sync on its disk meanwhile. */
+  private static final class SyncedInSteps extends FilterOutputStream {
+    private static final int STEP_BYTES = 512 << 10;
+
+    private final FileChannel channel;
+    private long unsynced;
+
+    SyncedInSteps(FileChannel channel) {
+      super(Channels.newOutputStream(channel));
+      this.channel = channel;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      out.write(bytes, offset, length);
+      unsynced += length;
+      if (unsynced >= STEP_BYTES) {
+        unsynced = 0;
+        Syncs.force(channel, false);
+      }
     }
   }
 }
