@@ -8,14 +8,18 @@ import java.util.function.LongSupplier;
  * a time.
  */
 final class Allowance {
-  /** Work that waits this long shows an overload. */
+  /** From here on the rate may rise only a little above the usual one. */
   private static final long LATE_MS = 100;
 
+  /** From here on it falls below the usual one. A busy machine that keeps up stays under this. */
+  private static final long OVERLOADED_MS = 250;
+
   /** From here on only the least rate is allowed. */
-  private static final long VERY_LATE_MS = 400;
+  private static final long VERY_LATE_MS = 550;
 
   private static final long STEP_MS = 100;
   private static final double GROWTH_PER_STEP = 1.2;
+  private static final double WARY_GROWTH_PER_STEP = 1.1;
   private static final double UNLIMITED_PER_S = 1e6;
   private static final double USUAL_OVER_MS = 4000;
   private static final double BURST_S = 0.05;
@@ -77,10 +81,10 @@ final class Allowance {
     usualPerS += (recentPerS - usualPerS) * Math.min(1, elapsedMs / USUAL_OVER_MS);
     long lateMs = backlogMs.getAsLong();
     if (lateMs >= LATE_MS) {
-      double share = Math.max(0, VERY_LATE_MS - lateMs) / (double) (VERY_LATE_MS - LATE_MS);
+      double share = Math.max(0, VERY_LATE_MS - lateMs) / (double) (VERY_LATE_MS - OVERLOADED_MS);
       perS = Math.max(leastPerS, share * Math.max(usualPerS, Math.min(perS, recentPerS) / 2));
     } else {
-      double growth = lateMs < Backlog.PROMPT_MS ? GROWTH_PER_STEP : 1;
+      double growth = lateMs < Backlog.PROMPT_MS ? GROWTH_PER_STEP : WARY_GROWTH_PER_STEP;
       perS = Math.max(perS, usualPerS) * Math.pow(growth, (double) elapsedMs / STEP_MS);
       perS = Math.min(perS, UNLIMITED_PER_S);
     }

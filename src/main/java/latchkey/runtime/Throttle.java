@@ -18,7 +18,7 @@ public final class Throttle {
    * @param atOnce how many may have entered and not left
    * @param leastPerS this many may start however late older work is
    * @param patienceMs the longest wait
-   * @param briefMs the longest wait in an overload that has lasted longer than that
+   * @param briefMs the longest wait after that has not been enough
    */
   public record Limits(int atOnce, int waiting, double leastPerS, long patienceMs, long briefMs) {
     /** For work that never calls {@link Throttle#leave}. */
@@ -40,10 +40,8 @@ public final class Throttle {
   private boolean ticking;
   private boolean serving;
 
-  /** The present shortage, in which the queue has never been empty for as long as the patience. */
-  private long shortSinceMs;
-
-  private long shortAtMs = Long.MIN_VALUE / 2;
+  /** Once one has waited in vain, the overload counts as lasting until refusals have ceased. */
+  private long refusedAtMs = Long.MIN_VALUE / 2;
 
   /** {@code backlogMs} says how late the older work is, as a {@link Backlog} does. */
   public Throttle(Loop loop, Limits limits, LongSupplier backlogMs) {
@@ -64,8 +62,7 @@ public final class Throttle {
         }
         return AT_ONCE;
       }
-      shortSinceMs = nowMs - shortAtMs > limits.patienceMs() ? nowMs : shortSinceMs;
-      shortAtMs = nowMs;
+
       turn = new CompletableFuture<>();
       queue.add(sender, turn, nowMs);
       if (queue.size() > limits.waiting()) {
@@ -82,7 +79,7 @@ public final class Throttle {
   /** Limits the rate from now on, until it has been seen that there is room for more. */
   public synchronized void startSlowly() {
     allowance.startAt(FIRST_RATE_TIMES_LEAST * limits.leastPerS(), loop.monotonicMs());
-    shortSinceMs = loop.monotonicMs();
+    refusedAtMs = Long.MIN_VALUE / 2;
   }
 
   /** Work that entered has ended. */
@@ -133,12 +130,13 @@ public final class Throttle {
     long nowMs = loop.monotonicMs();
     boolean admitted = !queue.isEmpty() && start(nowMs);
     boolean lasting =
-        nowMs - shortSinceMs > limits.patienceMs() || allowance.backlogMs() >= HOPELESS_MS;
+        nowMs - refusedAtMs < limits.patienceMs() || allowance.backlogMs() >= HOPELESS_MS;
     long longestWaitMs = lasting ? limits.briefMs() : limits.patienceMs();
     if (!admitted && !queue.hasAnyFromBefore(nowMs - longestWaitMs)) {
       serving = false;
       return null;
     }
+    refusedAtMs = admitted ? refusedAtMs : nowMs;
     CompletableFuture<Boolean> turn = admitted ? queue.serveLightest() : queue.dropOldest();
     return () -> turn.complete(admitted);
   }

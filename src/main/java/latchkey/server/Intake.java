@@ -15,9 +15,6 @@ import latchkey.runtime.Throttle;
  * and that one device holds up no other (P14). Any thread may call it.
  */
 public final class Intake {
-  /** Commands that are this late need the CPU more than their records do. */
-  private static final long SHED_FROM_MS = 1000;
-
   private static final int ORDINARY_CHARACTERS = 1024;
   private static final int LONG_CHARACTERS = 4096;
   private static final long PATIENCE_MS = 2500;
@@ -43,11 +40,6 @@ public final class Intake {
     longestRecords = throttle(16, 512, PATIENCE_MS);
     surplusLogins = throttle(OPEN_PER_DEVICE, MAX_SURPLUS, LOGIN_PATIENCE_MS);
     surplusShellRecords = throttle(OPEN_PER_DEVICE, MAX_SURPLUS, SHELL_RECORD_PATIENCE_MS);
-  }
-
-  /** Whether records that count no shell should be turned away for now. */
-  public boolean isShedding() {
-    return core.pressure.ownMs() >= SHED_FROM_MS;
   }
 
   /** Completes once the record is kept. Long ones wait for their device's turn. */

@@ -18,7 +18,7 @@ import latchkey.store.shells.Holdings;
 public final class MintGate {
   /** How mints are throttled, here and in servers. */
   public static final Throttle.Limits LIMITS =
-      new Throttle.Limits(Throttle.Limits.ANY_NUMBER, 10_000, 20, 1000, 50);
+      new Throttle.Limits(Throttle.Limits.ANY_NUMBER, 10_000, 20, 1500, 50);
 
   private static final long PROBE_GAP_MS = 20;
 

@@ -34,6 +34,7 @@ final class Exchanges {
   private static final long DENY_ANYWAY_MS = 1950;
 
   private static final long WAY_BACK_MS = 200;
+  private static final long LEAST_TRY_MS = 1000;
 
   private record Prompt(Dialogue.Asking asking, int nextSequence, byte[] key, long expiresMs) {}
 
@@ -125,7 +126,9 @@ final class Exchanges {
     return transport.waitedMs() >= LEAST_PATIENCE_MS && transport.hasPeerClosed();
   }
 
-  /** A device that has already waited longer than the least patience has more than that. */
+  /**
+   * A request is not denied for its age alone. Its device may have more than the least patience.
+   */
   private CompletableFuture<AuthorizationReply> inTime(
       CompletableFuture<AuthorizationReply> decision, Client client) {
     if (decision.isDone()) {
@@ -134,7 +137,7 @@ final class Exchanges {
     long leftMs = LEAST_PATIENCE_MS - WAY_BACK_MS - transport.waitedMs();
     return decision.completeOnTimeout(
         client.outOfTime(),
-        leftMs < 0 ? DENY_ANYWAY_MS : Math.min(leftMs, DENY_ANYWAY_MS),
+        leftMs < LEAST_TRY_MS ? DENY_ANYWAY_MS : Math.min(leftMs, DENY_ANYWAY_MS),
         MILLISECONDS);
   }
 

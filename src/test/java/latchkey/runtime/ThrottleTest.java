@@ -24,7 +24,7 @@ class ThrottleTest {
     var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
     offer(throttle, 5000);
 
-    backlogMs = 500;
+    backlogMs = 600;
     var during = offer(throttle, 300);
     assertThat(during).anyMatch(turn -> !turn.isDone());
     backlogMs = 0;
@@ -35,7 +35,7 @@ class ThrottleTest {
 
   @Test
   void aLastingOneIsRefusedQuicklyButForTheLeastRate() {
-    var throttle = new Throttle(loop, BY_RATE, () -> 500);
+    var throttle = new Throttle(loop, BY_RATE, () -> 600);
     offer(throttle, 3000);
 
     var later = offer(throttle, 1000);
@@ -50,11 +50,25 @@ class ThrottleTest {
     var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
     throttle.startSlowly();
 
-    backlogMs = 50;
-    assertThat(admitted(offer(throttle, 2000))).isBetween(380L, 420L);
-    backlogMs = 0;
+    assertThat(admitted(offer(throttle, 100))).isBetween(15L, 35L);
+    backlogMs = 600;
     offer(throttle, 2000);
+    assertThat(admitted(offer(throttle, 1000))).isBetween(18L, 22L);
+    backlogMs = 0;
+    offer(throttle, 4000);
     assertThat(admitted(offer(throttle, 1000))).isEqualTo(1000);
+  }
+
+  @Test
+  void aBusyMachineThatKeepsUpRefusesNothing() {
+    var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
+    offer(throttle, 10_000);
+
+    backlogMs = 200;
+    var turns = offer(throttle, 10_000);
+    offer(throttle, 100);
+
+    assertThat(admitted(turns)).isEqualTo(10_000);
   }
 
   @Test

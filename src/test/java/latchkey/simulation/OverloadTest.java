@@ -43,7 +43,7 @@ class OverloadTest {
     var shell = west.logIn(ALICE, ROUTER);
     var heavy = west.signIn(BACKUP);
     var light = west.signIn(DEPLOY);
-    var lateMs = new AtomicLong(500);
+    var lateMs = new AtomicLong(600);
     west.server().seemLate(lateMs::get);
     flood(west, heavy, shell, west);
 
@@ -73,7 +73,7 @@ class OverloadTest {
     var late = world.server(WEST, 0);
     var shell = late.logIn(ALICE, ROUTER);
     var job = late.signIn(BACKUP);
-    late.server().seemLate(() -> 500);
+    late.server().seemLate(() -> 600);
 
     for (Client other : List.of(world.server(WEST, 1), world.region(EAST))) {
       flood(other, job, shell, late);

@@ -56,11 +56,11 @@ class ConnectionTest {
   void aCommandThatWaitedInTheKernelIsDeniedBeforeItsDeviceWouldRunIt() {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
-    wire.waitedMs = 2790;
+    wire.waitedMs = 1800;
 
     wire.feed(opening(SHOW, 1, true));
 
-    assertThat(never).succeedsWithin(Duration.ofMillis(1500)).isEqualTo(device.outOfTime());
+    assertThat(never).succeedsWithin(Duration.ofMillis(1900)).isEqualTo(device.outOfTime());
   }
 
   @Test

@@ -9,7 +9,6 @@ import latchkey.model.Device;
 import latchkey.model.LoginName;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
-import latchkey.model.Refused;
 import latchkey.server.Asker;
 import latchkey.server.Broker;
 import latchkey.server.Intake;
@@ -80,11 +79,6 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
 
   /** Completes once the record is kept and, if it counts shells, the device's shard has it. */
   CompletableFuture<Void> keep(Asker asker, Activity activity) {
-    boolean countsNoShell =
-        activity.kind() == Activity.Kind.COMMAND || activity.kind() == Activity.Kind.OTHER;
-    if (countsNoShell && broker.intake().isShedding()) {
-      return CompletableFuture.failedFuture(new Refused(Refusal.OVERLOADED));
-    }
     return metrics.accounting.time(() -> as(asker, it -> recordAndCount(it, activity)));
   }
 

@@ -34,7 +34,7 @@ public final class BrokerMetrics {
     Series.gauges(
         metrics,
         "latchkey_backlog_seconds",
-        "How long work stands in line. New work is held back from 0.1.",
+        "How long work stands in line. New work is held back from 0.25.",
         gauge -> {
           gauge.call(broker.pressure().ownMs() / 1000.0, "server");
           gauge.call(broker.pressure().regionMs() / 1000.0, "region");

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -38,15 +37,18 @@ public final class HttpsListener implements AutoCloseable {
   private static final int MAX_HEADER_BYTES = 8192;
   private static final int SWEEPS_PER_LIMIT = 10;
 
-  /** The kernel's queue knows no fairness, so connections must not wait there. */
-  private static final int ACCEPTS_PER_TURN = 4096;
-
   private final Occupancy<ServerConnection> connections;
   private final Map<EventExecutor, Stalls> stalls = new ConcurrentHashMap<>();
   private final ServerTls tls;
   private final Router router;
   private final Limits limits;
   private final EventLoopGroup threads;
+
+  /** A busy thread accepts one connection a turn, and the kernel's queue knows no fairness. */
+  private final EventLoopGroup acceptor =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("api-accept", true), Transport.ioHandlers());
+
   private final Handshakes handshakes;
   private final Channel listening;
 
@@ -70,12 +72,9 @@ public final class HttpsListener implements AutoCloseable {
     handshakes = new Handshakes(threadCount, throttles);
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(threads)
+            .group(acceptor, threads)
             .channelFactory((ChannelFactory<ServerSocketChannel>) Transport::newServerSocket)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -154,6 +153,7 @@ public final class HttpsListener implements AutoCloseable {
 
   @Override
   public void close() {
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     handshakes.close();
   }
