@@ -41,7 +41,12 @@ for a record, without the index, which adds about 2 bytes. 7 GB an hour is 35 by
 | Level 6 | 42.0, 5.3 | 30.7, 3.4 | 24.8, 2.7 | 23.9, 2.7 | 22.8, 2.4 |
 | Level 9 | 41.7, 5.8 | 29.6, 3.8 | 23.2, 3.0 | 22.4, 2.8 | 21.4, 3.1 |
 
-A flush costs about 40 bytes, so it matters only when there are few records, and then the log is small.
+A flush costs about 40 bytes, so it matters only when there are few records, and then the log is small. The stream began at level 9 and now has level 1.
+[Syncing in groups](audit-group-commit.md#without-the-pause) has that choice, and the old design against the new: 1.96 cores against 0.85.
+Both designs were measured on one machine with one disk only.
+
+The server's live file and its segment part ways after a restart or a turn to another member. The server then compresses a file or two a second time,
+until the next full segment closes the file with it.
 
 ## A history of many runs
 
