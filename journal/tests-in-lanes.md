@@ -27,7 +27,10 @@ outside clients ran on 8 CPUs of a busy machine.
 |---|---|
 | Failsafe's `forkCount`, with each fork pinning itself | All lanes would be equally wide. Four lanes of 8 fail, as above, and two of 16 need about 1,300 s. Not built |
 | Fixed lanes with fixed lists of classes | A new class must be listed or it is left out, and one slow class idles the rest. Not built |
-| A pool of CPUs, where the biggest job that fits starts next (c18bc1b) | Chosen. The two jobs that failed on 8 get 16 and 24. With the times above, the schedule comes to 910 s after the build |
+| A pool of CPUs, where the biggest job that fits starts next (c18bc1b) | Chosen. The jobs that failed on 8 get 16 or 24. By the measured times, the schedule comes to 1,020 s after the build. That is computed, not run |
+
+Later commits made restarts wait for more. `UpgradeIT`'s load then ended before its work did, and now runs 72 s longer. `MaintenanceIT` kept a
+slower machine's 8 CPUs 86% busy, and 6 mints waited over 2 s, so it gets 16. The unit tests grew to 311 s.
 
 Each job is a run of Maven with one goal, which costs 3 to 4 s. The linter compiles into a folder of its own, so it is a job like any
 other. The earlier releases are built by whichever test first needs them, on that test's CPUs.

@@ -37,8 +37,8 @@ NEEDS = {
     "IndependentScenariosIT": Need(16, 230),
     "DrillIT": Need(16, 320),
     "UpgradeIT": Need(8, 720),
-    "unit": Need(8, 260),
-    "MaintenanceIT": Need(8, 210),
+    "unit": Need(8, 300),
+    "MaintenanceIT": Need(16, 210),
     "OperatorCommandsIT": Need(8, 90),
     "UserCommandsIT": Need(8, 75),
     "InteropIT": Need(8, 60),
@@ -191,10 +191,11 @@ def main() -> bool:
         epilog="Other options go to Maven. Each job's log is target/lanes/JOB.log.",
         allow_abbrev=False,
     )
-    parser.add_argument("jobs", nargs="*", metavar="JOB", help="only these: " + ", ".join(jobs))
+    names = [BUILD.name, *jobs]
+    parser.add_argument("jobs", nargs="*", metavar="JOB", help="only these: " + ", ".join(names))
     parser.add_argument("--built", action="store_true", help="use the last build as it is")
     arguments, options = parser.parse_known_args()
-    if unknown := set(arguments.jobs) - set(jobs):
+    if unknown := set(arguments.jobs) - set(names):
         parser.error("there is no job named " + ", ".join(sorted(unknown)))
     if any(option.startswith(("-Dit.test=", "-Dskip", "-q", "--quiet")) for option in options):
         parser.error("to run or print less, name the jobs that you want")

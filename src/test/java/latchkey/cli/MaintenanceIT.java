@@ -28,7 +28,7 @@ class MaintenanceIT {
 
   @Test
   void noPromiseBreaksWhileEveryProcessAndKeyIsReplaced() throws Exception {
-    Cpus.require(8);
+    Cpus.require(12);
     try (Lab lab = Lab.up(dir, new LabOptions().brief().fleet(FLEET))) {
       var operator = new Operator(lab, dir);
       beginRotations(operator, lab.file());
