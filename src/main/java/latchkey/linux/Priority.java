@@ -30,18 +30,6 @@ public final class Priority {
             });
   }
 
-  /** The same factory, whose threads run only on a CPU that nothing else wants. */
-  public static ThreadFactory whenIdle(ThreadFactory threads) {
-    return work ->
-        threads.newThread(
-            () -> {
-              try (var arena = java.lang.foreign.Arena.ofConfined()) {
-                new Linux().call(Call.SCHED_SETSCHEDULER, 0, 5, arena.allocate(Integer.BYTES).address());
-              }
-              work.run();
-            });
-  }
-
   /** Puts this thread before others of its session, if the process has the right to. */
   public static void raiseThread() {
     new Linux().call(Call.SETPRIORITY, PRIO_PROCESS, 0, HIGH);

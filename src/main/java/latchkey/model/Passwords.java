@@ -61,9 +61,6 @@ public final class Passwords {
   }
 
   private static byte[] derive(String password, Parsed like) {
-    if (System.getenv("TRY_SODIUM") != null && like.lanes() == 1 && like.salt().length == 16) {
-      return Sodium.derive(password.getBytes(UTF_8), like);
-    }
     var generator = new Argon2BytesGenerator();
     generator.init(
         new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
@@ -76,28 +73,6 @@ public final class Passwords {
     var hash = new byte[like.hash().length];
     generator.generateBytes(password.getBytes(UTF_8), hash);
     return hash;
-  }
-
-  private static final class Sodium {
-    static final java.lang.invoke.MethodHandle HASH;
-    static {
-      var lib = java.lang.foreign.SymbolLookup.libraryLookup("libsodium.so.23", java.lang.foreign.Arena.global());
-      var linker = java.lang.foreign.Linker.nativeLinker();
-      var I = java.lang.foreign.ValueLayout.JAVA_INT; var L = java.lang.foreign.ValueLayout.JAVA_LONG; var A = java.lang.foreign.ValueLayout.ADDRESS;
-      try {
-        int ok = (int) linker.downcallHandle(lib.findOrThrow("sodium_init"), java.lang.foreign.FunctionDescriptor.of(I)).invokeExact();
-      } catch (Throwable e) { throw new AssertionError(e); }
-      HASH = linker.downcallHandle(lib.findOrThrow("crypto_pwhash"), java.lang.foreign.FunctionDescriptor.of(I, A, L, A, L, A, L, L, I));
-    }
-    static byte[] derive(byte[] password, Parsed like) {
-      var B = java.lang.foreign.ValueLayout.JAVA_BYTE;
-      try (var arena = java.lang.foreign.Arena.ofConfined()) {
-        var out = arena.allocate(like.hash().length);
-        int failed = (int) HASH.invokeExact(out, out.byteSize(), arena.allocateFrom(B, password), (long) password.length, arena.allocateFrom(B, like.salt()), (long) like.passes(), like.memoryKib() * 1024L, 2);
-        if (failed != 0) { throw new IllegalStateException("no hash"); }
-        return out.toArray(B);
-      } catch (Throwable e) { throw new AssertionError(e); }
-    }
   }
 
   private static String format(byte[] salt, byte[] hash) {

@@ -113,8 +113,8 @@ public final class ServerNode {
   /** A quarter of the CPUs at most, so that a crowd signing in leaves the rest to devices. */
   private static Executor passwordPool() {
     return Executors.newFixedThreadPool(
-        System.getenv("TRY_THREADS") == null ? Math.clamp(CPUS / 4, 1, 4) : Integer.parseInt(System.getenv("TRY_THREADS")),
-        System.getenv("TRY_IDLE") != null ? Priority.whenIdle(Thread.ofPlatform().daemon().name("passwords-", 0).factory()) : Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
+        Math.clamp(CPUS / 4, 1, 4),
+        Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
   }
 
   private DevicePorts.Options devicePorts() {
