@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.random.RandomGenerator;
 import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
 import org.bouncycastle.crypto.params.Argon2Parameters;
+import org.jspecify.annotations.Nullable;
 
 /** Argon2id password hashes (RFC 9106) in PHC form. Hashing and checking are slow on purpose. */
 public final class Passwords {
@@ -15,6 +16,7 @@ public final class Passwords {
   private static final int LEAST_NEW_LENGTH = 12;
   private static final int MEMORY_KIB = 19_456;
   private static final int PASSES = 2;
+  private static final int LEAST_MEMORY_KIB = 8;
   private static final int MAX_MEMORY_KIB = 65_536;
   private static final int MAX_PASSES = 10;
 
@@ -29,6 +31,12 @@ public final class Passwords {
   public static final String DECOY = format(new byte[16], new byte[32]);
 
   private record Parsed(int memoryKib, int passes, int lanes, byte[] salt, byte[] hash) {}
+
+  /** A quicker Argon2id, for hashes of the usual shape: one lane, and a salt of 16 bytes. */
+  public interface Engine {
+    /** Null if it cannot run here. */
+    byte @Nullable [] derive(byte[] password, byte[] salt, int passes, int memoryKib, int length);
+  }
 
   private Passwords() {}
 
@@ -52,8 +60,23 @@ public final class Passwords {
   }
 
   public static boolean matches(String password, String phc) {
-    Parsed parsed = parse(phc);
-    return MessageDigest.isEqual(derive(password, parsed), parsed.hash());
+    return matches(password, phc, (_, _, _, _, _) -> null);
+  }
+
+  public static boolean matches(String password, String phc, Engine engine) {
+    Parsed like = parse(phc);
+    boolean usual =
+        like.lanes() == 1 && like.salt().length == 16 && like.memoryKib() >= LEAST_MEMORY_KIB;
+    byte[] hash =
+        usual
+            ? engine.derive(
+                password.getBytes(UTF_8),
+                like.salt(),
+                like.passes(),
+                like.memoryKib(),
+                like.hash().length)
+            : null;
+    return MessageDigest.isEqual(hash == null ? derive(password, like) : hash, like.hash());
   }
 
   static void checkFormat(String phc) {

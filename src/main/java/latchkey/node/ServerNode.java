@@ -12,9 +12,11 @@ import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
 import latchkey.feed.Mirror;
 import latchkey.linux.Priority;
+import latchkey.linux.Sodium;
 import latchkey.model.Keyring;
 import latchkey.model.Prefix;
 import latchkey.server.Broker;
+import latchkey.server.Hashing;
 import latchkey.server.api.ApiServer;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.device.DevicePorts;
@@ -60,7 +62,7 @@ public final class ServerNode {
     var audit = new CountingAudit(log.writer, metrics);
     Broker broker =
         Broker.start(
-            node.around, keyring, audit, restoreMirror(), passwordPool(), () -> devicePortsOpen);
+            node.around, keyring, audit, restoreMirror(), hashing(), () -> devicePortsOpen);
     log.start(() -> broker.status().standing().serves());
     broker.report(log::note);
     String region = node.config.identity().region();
@@ -110,11 +112,13 @@ public final class ServerNode {
     return mirror;
   }
 
-  /** A quarter of the CPUs at most, so that a crowd signing in leaves the rest to devices. */
-  private static Executor passwordPool() {
-    return Executors.newFixedThreadPool(
-        Math.clamp(CPUS / 4, 1, 4),
-        Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
+  /** The threads yield the CPU, so that a crowd signing in leaves it to devices. */
+  private static Hashing hashing() {
+    Executor pool =
+        Executors.newFixedThreadPool(
+            Math.clamp(CPUS / 2, 2, 4),
+            Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
+    return new Hashing(pool, Sodium::argon2id);
   }
 
   private DevicePorts.Options devicePorts() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -50,7 +49,7 @@ public final class Broker {
 
   private final Core core;
   private final LineCache cache;
-  private final Executor passwordPool;
+  private final Hashing passwords;
   private final BooleanSupplier portsOpen;
   private final SignIns signIns;
   private final Mints mints;
@@ -68,17 +67,17 @@ public final class Broker {
   private Broker(
       Core core,
       LineCache cache,
-      Executor passwordPool,
+      Hashing passwords,
       BooleanSupplier portsOpen,
       CompletableFuture<Void> opening) {
     this.opening = opening;
     this.portsOpen = portsOpen;
     this.core = core;
     this.cache = cache;
-    this.passwordPool = passwordPool;
+    this.passwords = passwords;
 
     arrivals = new Arrivals(core.loop);
-    signIns = new SignIns(core, passwordPool);
+    signIns = new SignIns(core, passwords);
     mints = new Mints(core);
     intake = new Intake(core);
     logins = new Logins(core, cache);
@@ -92,7 +91,6 @@ public final class Broker {
    * Starts following the witness.
    *
    * @param mirror empty, or what snapshots gave; from now on only the loop changes it
-   * @param passwordPool for hashing passwords
    * @param portsOpen until then it reports itself unsure, so that nobody counts on it for devices
    */
   public static Broker start(
@@ -100,13 +98,13 @@ public final class Broker {
       Keyring keyring,
       Audit audit,
       Mirror mirror,
-      Executor passwordPool,
+      Hashing passwords,
       BooleanSupplier portsOpen) {
     var broker =
         new Broker(
             new Core(around, keyring, audit, mirror, portsOpen),
             new LineCache(around.loop(), mirror.touches()),
-            passwordPool,
+            passwords,
             portsOpen,
             new CompletableFuture<>());
     around.loop().execute(broker::follow);
@@ -115,7 +113,7 @@ public final class Broker {
 
   /** This server, for requests that are to be recorded elsewhere. */
   public Broker auditedTo(Audit audit) {
-    return new Broker(new Core(core, audit), cache, passwordPool, () -> true, opening);
+    return new Broker(new Core(core, audit), cache, passwords, () -> true, opening);
   }
 
   public SignIns signIns() {

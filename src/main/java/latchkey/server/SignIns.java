@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import latchkey.directory.CodeSteps;
 import latchkey.directory.Majority;
@@ -49,12 +48,12 @@ public final class SignIns {
 
   private final Core core;
   private final Throttle hashes;
-  private final Executor passwordPool;
+  private final Hashing passwords;
 
-  SignIns(Core core, Executor passwordPool) {
+  SignIns(Core core, Hashing passwords) {
     this.core = core;
     hashes = core.pressure.throttle(HASHING);
-    this.passwordPool = passwordPool;
+    this.passwords = passwords;
   }
 
   /** From cached state, so that automation keeps working in a cut. */
@@ -236,7 +235,8 @@ public final class SignIns {
     Account account = core.view().estate().accounts().get(name);
     Optional<Enrolment> enrolment = account == null ? Optional.empty() : account.enrolment();
     String hash = enrolment.map(Enrolment::passwordHash).orElse(Passwords.DECOY);
-    return offLoop(Prefix.senderOf(source), () -> Passwords.matches(password, hash))
+    return offLoop(
+            Prefix.senderOf(source), () -> Passwords.matches(password, hash, passwords.engine()))
         .thenCompose(
             right ->
                 core.directory
@@ -263,7 +263,7 @@ public final class SignIns {
             .thenCompose(
                 admitted ->
                     admitted
-                        ? CompletableFuture.supplyAsync(hashing, passwordPool)
+                        ? CompletableFuture.supplyAsync(hashing, passwords.pool())
                             .whenComplete((_, _) -> hashes.leave())
                         : failedFuture(new Refused(Refusal.OVERLOADED)));
     return core.failingAfter(HASH_LIMIT_MS, Refusal.OVERLOADED, hashed)

@@ -30,6 +30,7 @@ import latchkey.server.Arrival;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
 import latchkey.server.Broker;
+import latchkey.server.Hashing;
 import latchkey.server.Intake;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.server.Survey;
@@ -69,7 +70,14 @@ public final class Server extends Node {
     var mirror = new Mirror();
     mirror.jumpTo(keeper.restore());
     keeper.follow(mirror, around.loop(), around.settings().snapshotInterval(), otherThread);
-    broker = Broker.start(around, Population.KEYRING, audit, mirror, otherThread, () -> true);
+    broker =
+        Broker.start(
+            around,
+            Population.KEYRING,
+            audit,
+            mirror,
+            new Hashing(otherThread, (_, _, _, _, _) -> null),
+            () -> true);
     tacacs = TacacsPort.of(broker);
     process().afterEachStep(() -> afterEachStep.accept(this));
   }
