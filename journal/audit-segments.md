@@ -53,5 +53,5 @@ until the next full segment closes the file with it.
 A member now reports its ranges as a difference from a base, which is sent once. Sets of ranges are merged and not sorted, and all this
 has a loop of its own. I expected that to be enough. The waits were flat (p99 10 ms before 60,000 runs were added, and 7 after), but a region of eight
 servers went from 1.1 to 2.6 cores, because each process still worked out which records were on two members from the whole sets.
-`Shortfall` now judges only what was short last time and what has changed since, and the same test goes from 1.0 to 1.5 cores.
+`Shortfall` now judges only what was short last time and what has changed since, and the same test went from 1.0 to 1.5 cores on one machine, but from 1.1 to 2.7 on a smaller one.
 I suspect that the rest is the copying of arrays of 60,000 references, a few times in each round, and have not profiled it.
