@@ -125,9 +125,7 @@ public final class ServerNode {
     ServerOptions options = config.options();
     Predicate<InetAddress> isBalancer =
         sender ->
-            !options.proxySenders().isEmpty()
-                && options.proxySenders().stream()
-                    .anyMatch(listed -> listed.contains(Prefix.of(sender)));
+            options.proxySenders().stream().anyMatch(listed -> listed.contains(Prefix.of(sender)));
     return new DevicePorts.Options(
         config.tacacs().resolve(),
         config.radius().resolve(),

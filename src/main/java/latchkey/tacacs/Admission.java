@@ -22,14 +22,14 @@ final class Admission {
 
   /** Counts a new connection, unless it must be closed. {@link #release} follows a true. */
   boolean admit(InetAddress sender) {
-    boolean balancer = clients.isBalancer(sender);
-    if (!balancer && clients.at(sender) == null) {
+    if (clients.at(sender) == null && !clients.isBalancer(sender)) {
       clients.complain(sender, "no device has this address");
       return false;
     }
     int all = total.incrementAndGet();
     int ofSender = bySender.merge(sender, 1, Integer::sum);
-    if (all > maxConnections || (!balancer && ofSender > Math.ceilDiv(maxConnections, 4))) {
+    if (all > maxConnections
+        || (ofSender > Math.ceilDiv(maxConnections, 4) && !clients.isBalancer(sender))) {
       release(sender);
       clients.complain(sender, "too many connections");
       return false;
