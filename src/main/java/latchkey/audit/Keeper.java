@@ -20,11 +20,16 @@ final class Keeper {
   static final long GIVE_UP_MS = 4000;
 
   private final Loop loop;
+  private static final long SLOW_NEWS_MS = 10_000;
+
   private final Channel channel;
   private final Outflow outflow;
   private final Holder own;
   private final Members members;
   private volatile boolean ownIsBad;
+
+  /** An idle server may not write again, so a write that was only slow is soon old news. */
+  private volatile long reportedUntilMs;
 
   Keeper(Channel channel, Holder own, Members members) {
     this.channel = channel;
@@ -35,7 +40,7 @@ final class Keeper {
   }
 
   boolean ownIsBad() {
-    return ownIsBad;
+    return ownIsBad && loop.monotonicMs() < reportedUntilMs;
   }
 
   /**
@@ -75,10 +80,13 @@ final class Keeper {
       if (streams) {
         outflow.turnTo(first, batch);
       }
+      reportedUntilMs = Long.MAX_VALUE;
       own.keep(batch, vital)
           .whenCompleteAsync(
               (_, failure) -> {
                 ownIsBad = failure != null || loop.monotonicMs() - startMs > PATIENCE_MS;
+                reportedUntilMs =
+                    failure == null ? loop.monotonicMs() + SLOW_NEWS_MS : Long.MAX_VALUE;
                 expectsOwn = false;
                 answered(failure);
               },

@@ -65,6 +65,23 @@ class CopiesTest {
   }
 
   @Test
+  void oneSlowWriteDoesNotCallAnIdleServersDiskBadForGood() {
+    var idle = new SimulatedRegion(1, Map.of());
+    idle.server.syncMs = 500;
+    idle.write(false);
+    idle.scheduler.runFor(3000);
+    assertThat(idle.server.copies.health().ownDiskIsBad()).isTrue();
+
+    idle.scheduler.runFor(12_000);
+    assertThat(idle.server.copies.health().ownDiskIsBad()).isFalse();
+
+    idle.server.syncMs = SimulatedRegion.HUNG_MS;
+    idle.write(false);
+    idle.scheduler.runFor(30_000);
+    assertThat(idle.server.copies.health().ownDiskIsBad()).isTrue();
+  }
+
+  @Test
   void whatADeadMemberHeldIsCopiedAgainThoughTheServerIsGoneToo() {
     region.load(2000);
     region.scheduler.runFor(3000);
