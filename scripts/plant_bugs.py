@@ -20,7 +20,7 @@ JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Pat
 
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
 BUGS: dict[str, list[tuple[str, str, str]]] = {
-    "no-receipt": [("store/Tokens", "receipts.put(receipt.hash(), receipt) == null", "false")],
+    "no-receipt": [("store/Tokens", "keep(receipt, token.minted().signIn().principal());", "")],
     "no-receipt-for-a-refusal": [
         (
             "store/Tokens",
@@ -36,7 +36,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         )
     ],
     "snapshot-drops-receipts": [
-        ("store/Tokens", "RECEIPTS.readAll(in).forEach(this::keep);", "RECEIPTS.readAll(in);")
+        ("store/Tokens", "RECEIPTS.readEach(in, this::keepRestored);", "RECEIPTS.readAll(in);")
     ],
     "a-spent-step-signs-in-again": [
         ("directory/CodeSteps", "step <= lastStep &&", "step < lastStep &&"),

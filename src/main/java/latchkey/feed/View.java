@@ -75,9 +75,13 @@ public record View(
    */
   public @Nullable Refusal against(Minted token) {
     Refusal refusal = marks.against(token);
-    boolean hasRole =
-        estate.privilege(token.signIn().principal(), token.device()) != Policy.NO_ROLE;
-    return refusal != null || hasRole ? refusal : Refusal.NO_ROLE;
+    return refusal != null ? refusal : lackOfRole(token);
+  }
+
+  /** The same for a token that no mark hits. */
+  public @Nullable Refusal lackOfRole(Minted token) {
+    int privilege = estate.privilege(token.signIn().principal(), token.device());
+    return privilege == Policy.NO_ROLE ? Refusal.NO_ROLE : null;
   }
 
   public List<List<Edit>> chunksOf(long bulk) {

@@ -97,7 +97,7 @@ final class Tokens {
   private final Mirror mirror;
   private final Supplier<Lines> lines;
   private final SequencedMap<Digest, Unspent> unspent = new LinkedHashMap<>();
-  private final SequencedMap<Digest, Receipt> receipts = new LinkedHashMap<>();
+  private PackedQueue<Receipt, Holdings.Held> receipts = new PackedQueue<>(RECEIPTS);
   private long lastNumber;
 
   Tokens(Mirror mirror, Supplier<Lines> lines) {
@@ -142,7 +142,7 @@ final class Tokens {
     if (earlier != null) {
       return earlier;
     }
-    if (receipts.containsKey(redeem.hash())) {
+    if (receipts.contains(redeem.hash())) {
       throw new Refused(Refusal.NO_LEASE);
     }
     Unspent token = unspent.get(redeem.hash());
@@ -165,11 +165,7 @@ final class Tokens {
 
   void expire(long nowMs, int budget) {
     Oldest.drop(unspent, token -> token.expiresAtMs() <= nowMs, budget, token -> count(token, -1));
-    Oldest.drop(
-        receipts,
-        receipt -> receipt.decidedAtMs() + RECEIPT_LIFETIME_MS <= nowMs,
-        budget,
-        receipt -> count(receipt, -1));
+    receipts.expire(nowMs, budget, held -> receiptsHeld.add(held, -1));
   }
 
   /** For when spends may have been forgotten. */
@@ -182,16 +178,17 @@ final class Tokens {
     count(token, unspent.put(token.hash(), token) == null ? 1 : 0);
   }
 
-  private void keep(Receipt receipt) {
-    count(receipt, receipts.put(receipt.hash(), receipt) == null ? 1 : 0);
+  private void keep(Receipt receipt, String principal) {
+    long endsAtMs = receipt.decidedAtMs() + RECEIPT_LIFETIME_MS;
+    receipts.add(receipt.hash(), receipt, receiptsHeld.addOne(principal), endsAtMs);
+  }
+
+  private void keepRestored(Receipt receipt) {
+    keep(receipt, Subject.parse(Subject.Kind.TOKEN, receipt.tokenId()).principal());
   }
 
   private void count(Unspent token, int change) {
     unspentHeld.add(token.minted().signIn().principal(), change);
-  }
-
-  private void count(Receipt receipt, int change) {
-    receiptsHeld.add(Subject.parse(Subject.Kind.TOKEN, receipt.tokenId()).principal(), change);
   }
 
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
@@ -256,19 +253,26 @@ final class Tokens {
             refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES);
     unspent.remove(token.hash());
     count(token, -1);
-    keep(receipt);
+    keep(receipt, token.minted().signIn().principal());
     return receipt;
   }
 
   private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem) {
     Refusal refusal =
-        redeem.standing() == Standing.STALE ? Refusal.STALE : mirror.view().against(token.minted());
+        redeem.standing() == Standing.STALE ? Refusal.STALE : againstNow(token.minted());
     if (refusal != null) {
       return refusal;
     }
     return lines.get().admits(redeem.line(), token.minted(), token.number(), token.nameNumber())
         ? null
         : Refusal.BARRED;
+  }
+
+  /** It passed the marks at its mint, so they matter only if one may have hit its line since. */
+  private @Nullable Refusal againstNow(Minted token) {
+    long touchedAt = mirror.touches().latest(token.signIn().principal(), token.device());
+    View view = mirror.view();
+    return touchedAt > token.mintIndex() ? view.against(token) : view.lackOfRole(token);
   }
 
   /** The sender's inventory may be older than this shard's, in which the address is another's. */
@@ -296,15 +300,15 @@ final class Tokens {
     return FrozenPart.all(
         FrozenPart.ofLongs(lastNumber),
         FrozenPart.of(UNSPENT, unspent.values()),
-        FrozenPart.of(RECEIPTS, receipts.values()));
+        receipts.freeze());
   }
 
   void restore(DataInputStream in) throws IOException {
     dropUnspent();
-    receipts.clear();
+    receipts = new PackedQueue<>(RECEIPTS);
     receiptsHeld.clear();
     lastNumber = in.readLong();
     UNSPENT.readAll(in).forEach(this::keep);
-    RECEIPTS.readAll(in).forEach(this::keep);
+    RECEIPTS.readEach(in, this::keepRestored);
   }
 }

@@ -3,8 +3,12 @@ package latchkey.wire;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Encodes one record type, or one sealed family of records.
@@ -80,12 +84,31 @@ public final class Codec<T> {
   /** Writes any number of values, in blocks, without holding their whole encoding in memory. */
   public void writeAll(List<? extends T> values, DataOutputStream out, int level)
       throws IOException {
-    for (int from = 0; from < values.size(); from += ITEMS_PER_BLOCK) {
-      var block = values.subList(from, Math.min(values.size(), from + ITEMS_PER_BLOCK));
+    writeBlocks(values.size(), (sink, at) -> shape.write(sink, values.get(at)), out, level);
+  }
+
+  /** The same for values that a codec without labels has encoded at the newest level. */
+  public void writeAllEncoded(
+      int count, IntFunction<ByteBuffer> encoded, DataOutputStream out, int level)
+      throws IOException {
+    ObjIntConsumer<Sink> copy = (sink, at) -> sink.raw(encoded.apply(at));
+    ObjIntConsumer<Sink> convert =
+        (sink, at) -> {
+          var newest = new Sink(Level.NEWEST);
+          copy.accept(newest, at);
+          shape.write(sink, decode(newest.toArray()));
+        };
+    writeBlocks(count, level == Level.NEWEST ? copy : convert, out, level);
+  }
+
+  private static void writeBlocks(
+      int count, ObjIntConsumer<Sink> item, DataOutputStream out, int level) throws IOException {
+    for (int from = 0; from < count; from += ITEMS_PER_BLOCK) {
+      int to = Math.min(count, from + ITEMS_PER_BLOCK);
       var sink = new Sink(level).label();
-      sink.number(block.size());
-      for (T value : block) {
-        shape.write(sink, value);
+      sink.number(to - from);
+      for (int at = from; at < to; at++) {
+        item.accept(sink, at);
       }
       byte[] bytes = sink.toArray();
       out.writeInt(bytes.length);
@@ -97,13 +120,18 @@ public final class Codec<T> {
   /** Reads what one call of {@link #writeAll} wrote. Each block states its own level. */
   public List<T> readAll(DataInputStream in) throws IOException {
     var values = new ArrayList<T>();
+    readEach(in, values::add);
+    return values;
+  }
+
+  /** The same, without holding them all. */
+  public void readEach(DataInputStream in, Consumer<T> action) throws IOException {
     for (int length = in.readInt(); length != 0; length = in.readInt()) {
       var source = Source.labelled(in.readNBytes(length));
       for (int left = source.count(1); left > 0; left--) {
-        values.add(type.cast(shape.read(source)));
+        action.accept(type.cast(shape.read(source)));
       }
       source.expectEnd();
     }
-    return values;
   }
 }

@@ -40,6 +40,14 @@ final class Sink {
     length += value.length;
   }
 
+  /** Takes what is encoded already. */
+  void raw(ByteBuffer encoded) {
+    int more = encoded.remaining();
+    reserve(more);
+    encoded.get(bytes, length, more);
+    length += more;
+  }
+
   void longs(long[] values) {
     number(values.length);
     reserve(values.length * Long.BYTES);

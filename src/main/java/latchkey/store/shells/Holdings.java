@@ -7,23 +7,43 @@ import java.util.Map;
  * How many of something a shard holds for each principal. No snapshot has it, since it is derived.
  */
 public final class Holdings {
-  private final Map<String, long[]> byPrincipal = new HashMap<>();
+  /** One principal's count. It is good for as long as that is not 0. */
+  public static final class Held {
+    private final String principal;
+    private long count;
+
+    private Held(String principal) {
+      this.principal = principal;
+    }
+  }
+
+  private final Map<String, Held> byPrincipal = new HashMap<>();
   private long total;
 
   public void add(String principal, long change) {
     if (change != 0) {
-      total += change;
-      long[] held = byPrincipal.computeIfAbsent(principal, _ -> new long[1]);
-      held[0] += change;
-      if (held[0] == 0) {
-        byPrincipal.remove(principal);
-      }
+      add(byPrincipal.computeIfAbsent(principal, Held::new), change);
+    }
+  }
+
+  /** Returns what takes it off again without a look-up. */
+  public Held addOne(String principal) {
+    Held held = byPrincipal.computeIfAbsent(principal, Held::new);
+    add(held, 1);
+    return held;
+  }
+
+  public void add(Held held, long change) {
+    total += change;
+    held.count += change;
+    if (held.count == 0) {
+      byPrincipal.remove(held.principal);
     }
   }
 
   public long of(String principal) {
-    long[] held = byPrincipal.get(principal);
-    return held == null ? 0 : held[0];
+    Held held = byPrincipal.get(principal);
+    return held == null ? 0 : held.count;
   }
 
   public long total() {
