@@ -22,22 +22,27 @@ public final class Touches {
   }
 
   public long latest(String principal, String device) {
-    long ofUser = slots.get(slot(principal, ""));
-    long ofDevice = slots.get(slot("", device));
+    return latest(principal.hashCode(), device.hashCode());
+  }
+
+  /** By the hash codes of the two names. */
+  public long latest(int principal, int device) {
+    long ofUser = slots.get(slot(principal, 0));
+    long ofDevice = slots.get(slot(0, device));
     long ofPair = slots.get(slot(principal, device));
     return Math.max(Math.max(ofUser, ofDevice), Math.max(ofPair, everything));
   }
 
   void touch(Subject subject, long index) {
-    slots.set(slot(subject.principal(), subject.device()), index);
+    slots.set(slot(subject.principal().hashCode(), subject.device().hashCode()), index);
   }
 
   void touchEverything(long index) {
     everything = index;
   }
 
-  private static int slot(String principal, String device) {
-    int mixed = (principal.hashCode() * 0x85ebca6b + device.hashCode()) * 0x9e3779b9;
+  private static int slot(int principal, int device) {
+    int mixed = (principal * 0x85ebca6b + device) * 0x9e3779b9;
     return mixed >>> (Integer.SIZE - SLOT_BITS);
   }
 }

@@ -8,6 +8,8 @@ import java.security.MessageDigest;
 
 /** The first 128 bits of a SHA-256 hash. */
 public record Digest(long high, long low) {
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Digest::sha256);
+
   public static Digest of(String text) {
     return of(text.getBytes(UTF_8));
   }
@@ -18,7 +20,7 @@ public record Digest(long high, long low) {
   }
 
   public static byte[] sha256(byte[] bytes) {
-    return sha256().digest(bytes);
+    return SHA_256.get().digest(bytes);
   }
 
   /** For input that comes in pieces. */

@@ -123,19 +123,16 @@ public final class Fingerprints {
     return at < pairs.length && pairs[at] == hash ? pairs[at + 1] : 0;
   }
 
-  /** Where the hash is, or belongs. */
+  /** Where the hash is, or belongs. Hashes are spread evenly, so its own bits say about where. */
   private static int placeOf(long[] pairs, long hash) {
-    int low = 0;
-    int high = pairs.length / 2;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (pairs[2 * middle] < hash) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int at = 2 * (int) Math.unsignedMultiplyHigh(hash << BUCKET_BITS, pairs.length / 2);
+    while (at > 0 && pairs[at - 2] >= hash) {
+      at -= 2;
     }
-    return 2 * low;
+    while (at < pairs.length && pairs[at] < hash) {
+      at += 2;
+    }
+    return at;
   }
 
   private static long hashOf(String id) {

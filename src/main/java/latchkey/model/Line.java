@@ -76,18 +76,6 @@ public record Line(
     return new Line(device, user, remoteAddress, port, kind, number, other);
   }
 
-  /** An equal line that shares its names with others, for one that is to be kept. */
-  public Line interned() {
-    return new Line(
-        device.intern(),
-        user.intern(),
-        remoteAddress.intern(),
-        port.intern(),
-        kind,
-        number,
-        box.intern());
-  }
-
   private boolean isOfTheKindAt(Place place) {
     return isOverRadius() || kind == place.platform().lineKind();
   }

@@ -1,14 +1,8 @@
 package latchkey.store.shells;
 
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import latchkey.model.Line;
-import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
@@ -36,20 +30,14 @@ final class DeviceLines {
   /** A principal's first free number from {@code from} on, by the marks up to the index. */
   record FreeNumber(long from, long number, long index) {}
 
-  private static final Comparator<Line> ORDER =
-      Comparator.comparing(Line::user)
-          .thenComparingLong(Line::number)
-          .thenComparing(Line::remoteAddress)
-          .thenComparing(Line::port)
-          .thenComparing(Line::box)
-          .thenComparing(Line::kind);
-
   final Key key;
 
   /** Its place among the shard's devices. */
   final long number;
 
-  final NavigableMap<Line, TrackedLine> lines = new TreeMap<>(ORDER);
+  /** Only the {@link LineStore} reads and changes it. */
+  final LineIndex<Object> lines = new LineIndex<>();
+
   final CoarseRecords coarse = new CoarseRecords();
 
   /** Only a cache, for principals with many lines here. No snapshot holds it. */
@@ -70,7 +58,14 @@ final class DeviceLines {
   /** When the newest shell that its coarse records stand for was added. */
   long coarseGrewAtMs;
 
-  StartTimes starts = StartTimes.NONE;
+  /**
+   * The parts of {@link #starts}. A new object at each start would be more for a collector to move.
+   */
+  private long startsGeneration;
+
+  private long forgottenStartS;
+  private long olderStartS;
+  private long newerStartS;
 
   /** In order of arrival. It is replaced and never changed, since a snapshot may share it. */
   List<HeldRecord> held = List.of();
@@ -90,8 +85,19 @@ final class DeviceLines {
     vouchedLoss = facts.vouchedLoss();
     inheritedAtMint = facts.inheritedAtMint();
     coarseGrewAtMs = facts.coarseGrewAtMs();
-    starts = facts.starts();
+    setStarts(facts.starts());
     held = facts.held();
+  }
+
+  StartTimes starts() {
+    return new StartTimes(startsGeneration, forgottenStartS, olderStartS, newerStartS);
+  }
+
+  void setStarts(StartTimes times) {
+    startsGeneration = times.generation();
+    forgottenStartS = times.forgottenS();
+    olderStartS = times.olderS();
+    newerStartS = times.newerS();
   }
 
   Facts facts() {
@@ -103,16 +109,7 @@ final class DeviceLines {
         vouchedLoss,
         inheritedAtMint,
         coarseGrewAtMs,
-        starts,
+        starts(),
         held);
-  }
-
-  /** The principal's lines with numbers from the one up to but not the other, in that order. */
-  Collection<TrackedLine> linesOf(String principal, long from, long to) {
-    return lines.subMap(firstOf(principal, from), firstOf(principal, Math.max(from, to))).values();
-  }
-
-  private Line firstOf(String principal, long number) {
-    return new Line(key.name(), principal, "", "", LineKind.OWN_PORT, number, "");
   }
 }

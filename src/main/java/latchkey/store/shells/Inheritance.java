@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -127,7 +126,7 @@ public final class Inheritance {
     }
     DeviceLines device = table.own(DeviceLines.Key.of(heir));
     device.inheritedAtMint = newestMint;
-    device.starts = linesOf(own.getFirst()).starts;
+    device.setStarts(linesOf(own.getFirst()).starts());
     device.vouchedLoss = own.stream().mapToLong(it -> linesOf(it).vouchedLoss).min().orElseThrow();
     List<Set<Line>> copied = own.stream().map(it -> copyLines(heir, it, device)).toList();
     for (int at = 0; at < own.size(); at++) {
@@ -216,7 +215,7 @@ public final class Inheritance {
     if (lowest > 0) {
       device.lowestForAll = Math.max(device.lowestForAll, lowest);
       device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, grewAtMs);
-      bar(device, device.lines.values(), exposed.and(line -> line.number() < lowest));
+      bar(device, table.lines.of(device), exposed.and(line -> line.number() < lowest));
     }
   }
 
@@ -224,7 +223,7 @@ public final class Inheritance {
   private void bar(
       DeviceLines device, String principal, CoarseRecord record, Predicate<Line> exposed) {
     long below = record.onSharedLines().revoked().lowestUsable();
-    bar(device, device.linesOf(principal, 0, below), exposed);
+    bar(device, table.linesOf(device, principal, 0, below), exposed);
   }
 
   /** An inherited shell whose line is not known may be on any of these. */
@@ -248,12 +247,13 @@ public final class Inheritance {
     return table.device(DeviceLines.Key.of(origin.from()));
   }
 
-  private List<TrackedLine> leftBehind(Lineage.Origin origin, long after) {
-    return linesOf(origin).lines.values().stream()
-        .filter(it -> it.number() > after && it.sinceIndex() < origin.leftAt())
-        .filter(it -> isOn(origin.boxes(), it.line()))
-        .sorted(Comparator.comparingLong(TrackedLine::number))
-        .toList();
+  private Iterable<TrackedLine> leftBehind(Lineage.Origin origin, long after) {
+    return () ->
+        table
+            .lines
+            .after(linesOf(origin), after)
+            .filter(it -> it.sinceIndex() < origin.leftAt() && isOn(origin.boxes(), it.line()))
+            .iterator();
   }
 
   private static boolean isOn(Prefix boxes, Line line) {

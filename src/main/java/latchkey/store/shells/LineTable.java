@@ -5,12 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import latchkey.feed.Mirror;
 import latchkey.model.Line;
@@ -43,10 +42,17 @@ final class LineTable {
 
   long coarseCheckedAt;
 
-  private final NumberedTable<TrackedLine> lines = new NumberedTable<>();
   private final Map<DeviceLines.Key, DeviceLines> devices = new HashMap<>();
-  private final NavigableMap<Long, DeviceLines> devicesInOrder = new TreeMap<>();
+
+  /** The first has the number 1. */
+  private final List<DeviceLines> devicesInOrder = new ArrayList<>();
+
+  final LineStore lines = new LineStore(number -> devicesInOrder.get(number - 1).key);
   private final Map<CoarseRecord, CoarseRecord> sharedRecords = new HashMap<>();
+
+  /** By number, the devices that may have coarse records. */
+  private final BitSet coarsened = new BitSet();
+
   private long lastNumber;
 
   LineTable(Mirror mirror) {
@@ -105,7 +111,17 @@ final class LineTable {
   }
 
   Collection<DeviceLines> devicesFrom(long number) {
-    return devicesInOrder.tailMap(number, true).values();
+    return devicesInOrder.subList(
+        Math.clamp(number - 1, 0, devicesInOrder.size()), devicesInOrder.size());
+  }
+
+  int deviceCount() {
+    return devicesInOrder.size();
+  }
+
+  /** The device with this number, or null if it surely has no coarse record. */
+  @Nullable DeviceLines coarsenedDevice(int number) {
+    return coarsened.get(number) ? devicesInOrder.get(number - 1) : null;
   }
 
   List<TrackedLine> linesBefore(long number, int limit) {
@@ -113,12 +129,26 @@ final class LineTable {
   }
 
   List<TrackedLine> linesAfter(long number, int limit) {
-    return lines.after(number, limit);
+    return lines.keptAfter(number, limit).stream().map(lines::open).toList();
+  }
+
+  /** The principal's lines with numbers from the one up to but not the other, in that order. */
+  List<TrackedLine> linesOf(DeviceLines device, String principal, long from, long to) {
+    return Lists.keeping(
+        lines.of(device, principal, _ -> true),
+        tracked -> from <= tracked.line().number() && tracked.line().number() < to);
+  }
+
+  /** Whether a mark may have come that the line has not met. */
+  boolean mayBeTouched(PackedLine.Head line) {
+    long checkedAt = Math.max(line.checkedAt(), linesCheckedAt);
+    return checkedAt < mirror.index()
+        && mirror.touches().latest(line.userHash(), line.deviceHash()) > checkedAt;
   }
 
   /** With every mark applied. */
   LineState stateOf(DeviceLines device, Line line) {
-    TrackedLine tracked = device.lines.get(line);
+    TrackedLine tracked = lines.get(device, line);
     return tracked == null ? LineState.EMPTY : stateOf(tracked);
   }
 
@@ -146,37 +176,43 @@ final class LineTable {
 
   /** The state must have every mark applied. */
   void put(DeviceLines device, Line line, LineState state) {
-    TrackedLine old = device.lines.get(line);
+    TrackedLine old = lines.get(device, line);
     boolean hadShells = old != null && old.state().hasShells();
     put(device, line, state, hadShells ? requireNonNull(old).sinceIndex() : mirror.index());
   }
 
   void put(DeviceLines device, Line line, LineState state, long sinceIndex) {
-    TrackedLine old = device.lines.get(line);
+    TrackedLine old = lines.get(device, line);
     if (!device.freeNumbers.isEmpty() && state.isBarred() != stateOf(device, line).isBarred()) {
       device.freeNumbers.remove(line.user());
     }
-    weights.add(line.user(), old == null ? 0 : -old.state().weight());
+    weights.add(
+        line.user(),
+        (state.isEmpty() ? 0 : state.weight()) - (old == null ? 0 : old.state().weight()));
     if (!state.isEmpty()) {
-      insert(
+      lines.put(
           device,
           new TrackedLine(
               old == null ? ++lastNumber : old.number(),
-              old == null ? line.interned() : old.line(),
+              old == null ? line : old.line(),
               device.key.incarnation(),
               sinceIndex,
               mirror.index(),
               state));
     } else if (old != null) {
-      device.lines.remove(line);
-      lines.remove(old.number());
+      lines.remove(device, line);
     }
   }
 
   /** The record must have every mark applied. */
   void put(DeviceLines device, String principal, CoarseRecord record) {
     boolean needsItsIndex = record.isExposed() && record.checkedAt() > coarseCheckedAt;
-    device.coarse.put(principal, needsItsIndex ? record : shared(record.undated()));
+    keep(device, principal, needsItsIndex ? record : shared(record.undated()));
+  }
+
+  private void keep(DeviceLines device, String principal, CoarseRecord record) {
+    device.coarse.put(principal, record);
+    coarsened.set((int) device.number);
   }
 
   /** Leaves only a coarse record of the line. */
@@ -197,11 +233,11 @@ final class LineTable {
   FrozenPart freeze() {
     var facts = new ArrayList<DeviceLines.Facts>();
     var coarse = new ArrayList<Supplier<List<CoarseEntry>>>();
-    for (DeviceLines device : devicesInOrder.values()) {
+    for (DeviceLines device : devicesInOrder) {
       facts.add(device.facts());
       coarse.add(device.coarse.freeze());
     }
-    Supplier<List<TrackedLine>> frozen = lines.freeze();
+    Supplier<List<TrackedLine>> frozen = lines.freeze(number -> facts.get(number - 1).key());
     return FrozenPart.all(
         FrozenPart.ofLongs(lastNumber, linesCheckedAt, coarseCheckedAt),
         (out, level) -> {
@@ -220,9 +256,14 @@ final class LineTable {
     coarseCheckedAt = in.readLong();
     for (DeviceLines.Facts facts : DEVICES.readAll(in)) {
       DeviceLines device = add(new DeviceLines(facts));
-      COARSE.readAll(in).forEach(it -> device.coarse.put(it.principal(), shared(it.record())));
+      COARSE.readAll(in).forEach(it -> keep(device, it.principal(), shared(it.record())));
     }
-    LINES.readAll(in).forEach(line -> insert(deviceOf(line), line));
+    LINES.readEach(
+        in,
+        line -> {
+          lines.rest(deviceOf(line), line);
+          weights.add(line.line().user(), line.state().weight());
+        });
   }
 
   private DeviceLines.Key keyOf(String name) {
@@ -239,13 +280,8 @@ final class LineTable {
 
   private DeviceLines add(DeviceLines device) {
     devices.put(device.key, device);
-    devicesInOrder.put(device.number, device);
+    devicesInOrder.add(device);
+    assert device.number == devicesInOrder.size();
     return device;
-  }
-
-  private void insert(DeviceLines device, TrackedLine line) {
-    device.lines.put(line.line(), line);
-    lines.put(line.number(), line);
-    weights.add(line.line().user(), line.state().weight());
   }
 }

@@ -25,6 +25,9 @@ final class Lists {
   }
 
   static <T> List<T> plus(List<T> items, T item) {
+    if (items.isEmpty()) {
+      return List.of(item);
+    }
     var copy = new ArrayList<>(items);
     copy.add(item);
     return List.copyOf(copy);

@@ -42,6 +42,9 @@ final class Namesakes {
    */
   Line counting(DeviceLines device, Line asked, String task) {
     List<TrackedLine> open = of(device, asked);
+    if (open.isEmpty()) {
+      return asked;
+    }
     List<TrackedLine> running = open.stream().filter(it -> runs(it.state(), task)).toList();
     List<TrackedLine> likely = running.isEmpty() ? open : running;
     return likely.size() == 1 && !table.stateOf(device, asked).hasShells()
@@ -70,7 +73,7 @@ final class Namesakes {
       return List.of();
     }
     Predicate<Line> onTheBox = it -> it.box().isEmpty() || it.box().equals(line.box());
-    return device.linesOf(line.user(), line.number(), line.number() + 1).stream()
+    return table.linesOf(device, line.user(), line.number(), line.number() + 1).stream()
         .filter(it -> it.line().kind() == LineKind.SHARED && onTheBox.test(it.line()))
         .filter(it -> it.state().hasShells())
         .toList();

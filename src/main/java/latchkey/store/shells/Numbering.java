@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -121,13 +122,14 @@ final class Numbering {
       return known.number();
     }
     long free = from;
-    int looked = 0;
-    for (TrackedLine tracked : device.linesOf(principal, from, Long.MAX_VALUE)) {
+    int[] looked = {0};
+    Predicate<PackedLine.Head> mayBeBarred =
+        head -> {
+          looked[0]++;
+          return head.barred() || table.mayBeTouched(head);
+        };
+    for (TrackedLine tracked : table.lines.of(device, principal, mayBeBarred)) {
       Line line = tracked.line();
-      if (line.number() > free) {
-        break;
-      }
-      looked++;
       if (line.number() == free
           && line.kind() == LineKind.SHARED
           && table.stateOf(tracked).isBarred()) {
@@ -135,7 +137,7 @@ final class Numbering {
       }
     }
     // After marks were missed, what the table says can change without a new mark.
-    if (looked > FEW_LINES && table.mirror.view().marks().horizon() <= table.linesCheckedAt) {
+    if (looked[0] > FEW_LINES && table.mirror.view().marks().horizon() <= table.linesCheckedAt) {
       device.freeNumbers.put(
           principal, new DeviceLines.FreeNumber(from, free, table.mirror.index()));
     } else {

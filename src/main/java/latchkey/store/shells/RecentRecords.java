@@ -19,12 +19,14 @@ final class RecentRecords {
   /** The bits of a kept id that come from its device's name, so that they can be handed over. */
   private static final long DEVICE_BITS = -1L << 44;
 
+  private static final int PLACE_BITS = 2 * PER_GENERATION - 1;
+
   /** Only ever added to, so that a snapshot can share its array. */
   private static final class Generation {
     long[] ids = new long[16];
     int size;
 
-    /** Open addressing. A slot holds a place in {@code ids} plus one, or 0. */
+    /** Open addressing. A slot is 0, or some of an id's bits above its place plus one. */
     int[] slots = new int[32];
 
     boolean contains(long id) {
@@ -36,20 +38,29 @@ final class RecentRecords {
         ids = Arrays.copyOf(ids, 2 * size);
         slots = new int[4 * size];
         for (int at = 0; at < size; at++) {
-          slots[slotOf(ids[at])] = at + 1;
+          slots[slotOf(ids[at])] = hintOf(ids[at]) | (at + 1);
         }
       }
       ids[size++] = id;
-      slots[slotOf(id)] = size;
+      slots[slotOf(id)] = hintOf(id) | size;
     }
 
     /** Ids are hashes already. */
     int slotOf(long id) {
       int slot = (int) id & (slots.length - 1);
-      while (slots[slot] != 0 && ids[slots[slot] - 1] != id) {
+      while (slots[slot] != 0 && !holds(slots[slot], id)) {
         slot = (slot + 1) & (slots.length - 1);
       }
       return slot;
+    }
+
+    /** The hint spares nearly every look at another id. */
+    boolean holds(int slot, long id) {
+      return (slot & ~PLACE_BITS) == hintOf(id) && ids[(slot & PLACE_BITS) - 1] == id;
+    }
+
+    static int hintOf(long id) {
+      return (int) id & ~PLACE_BITS;
     }
 
     FrozenPart freeze() {

@@ -13,7 +13,6 @@ import latchkey.model.Lineage;
 import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
-import latchkey.model.SignIn;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +121,7 @@ public final class Shells {
     LineState before = table.stateOf(device, line);
     boolean besideUnknown =
         line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
-    LineState after = before.logIn(line.kind(), compact(opening), doubtsOn(device, line));
+    LineState after = before.logIn(line.kind(), opening, doubtsOn(device, line));
     table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
   }
 
@@ -216,7 +215,7 @@ public final class Shells {
   private void countRestart(DeviceLines device, HeldRecord record) {
     Report restart = record.report();
     if (isFirstCopy(record)) {
-      for (TrackedLine tracked : List.copyOf(device.lines.values())) {
+      for (TrackedLine tracked : table.lines.of(device)) {
         if (tracked.line().box().equals(record.line().box())) {
           LineState state = table.stateOf(tracked);
           table.put(
@@ -334,7 +333,7 @@ public final class Shells {
   /** Devices also report local accounts, whose shells are none of this shard's business. */
   private boolean isNews(DeviceLines device, Line line, HeldRecord record) {
     boolean ours =
-        device.lines.containsKey(line)
+        table.lines.get(device, line) != null
             || (isAPrincipals(line) && numbering.isInReach(device, line));
     return ours && isFirstCopy(record);
   }
@@ -359,9 +358,9 @@ public final class Shells {
   /** The boxes of a network have many clocks, so their starts are known only by their ids. */
   private boolean isRecent(DeviceLines device, Line line, Report start) {
     long startS = line.box().isEmpty() ? start.times().madeS() : 0;
-    StartTimes times = device.starts.in(records.generation());
+    StartTimes times = device.starts().in(records.generation());
     boolean recent = !times.mayBeForgotten(startS);
-    device.starts = recent ? times.after(startS) : times;
+    device.setStarts(recent ? times.after(startS) : times);
     return recent;
   }
 
@@ -376,21 +375,6 @@ public final class Shells {
     DeviceLines device = table.own(known.key);
     Line line = counting(device, asked);
     table.put(device, line, step.apply(table.stateOf(device, line)));
-  }
-
-  /** Each request brings its own copies of the names, and a login may be kept for years. */
-  private static LineState.Opening compact(LineState.Opening opening) {
-    Minted token = opening.token();
-    SignIn by = token.signIn();
-    var signIn =
-        new SignIn(
-            by.principal().intern(), by.serial(), by.keySerial(), by.epoch(), by.expiresAtMs());
-    return new LineState.Opening(
-        new Minted(signIn, token.device().intern(), token.serial(), token.mintIndex()),
-        opening.mint(),
-        opening.lastMint(),
-        opening.nowMs(),
-        opening.lifetimeMs());
   }
 
   private static boolean isAsSeen(long grewAtMs, boolean barred, Seen seen) {

@@ -25,6 +25,9 @@ final class Sweep {
   /** A device is told its session time in whole minutes. */
   private static final long SHORTEST_SESSION_MS = 60_000;
 
+  /** A heavy line that has gained no shell for this long is worth packing. */
+  private static final long IDLE_MS = 20_000;
+
   private final LineTable table;
   private final RecentRecords records;
 
@@ -78,21 +81,46 @@ final class Sweep {
       linesFromIndex = table.mirror.index();
       excess = table.weight() - budget;
     }
-    List<TrackedLine> some = table.linesAfter(line, step);
+    List<Object> some = table.lines.keptAfter(line, step);
     int left = step;
-    for (TrackedLine tracked : some) {
+    for (Object kept : some) {
       if (left <= 0) {
         return;
       }
-      long before = table.weight();
-      visit(tracked, nowMs, oldestMint);
-      excess -= before - table.weight();
-      left -= 1 + tracked.state().weight() / 8;
-      line = tracked.number();
+      PackedLine.Head head = table.lines.headOf(kept);
+      if (kept instanceof TrackedLine tracked) {
+        restIfIdle(tracked, nowMs);
+      }
+      if (!isLeftAsItIs(head, nowMs)) {
+        long before = table.weight();
+        visit(table.lines.open(kept), nowMs, oldestMint);
+        excess -= before - table.weight();
+      }
+      left -= 1 + head.weight() / 8;
+      line = head.number();
     }
     if (some.size() < step) {
       line = 0;
       table.linesCheckedAt = linesFromIndex;
+    }
+  }
+
+  /** Whether a visit would surely change nothing, as is so for nearly every line. */
+  private boolean isLeftAsItIs(PackedLine.Head head, long nowMs) {
+    return head.allOpen()
+        && head.expiresAtMs() >= nowMs - lifetimeMs / 4
+        && (excess <= 0 || head.weight() == 1)
+        && !table.mayBeTouched(head);
+  }
+
+  /** A line's last change may be its neighbour's doing in this step, so it is looked up again. */
+  private void restIfIdle(TrackedLine tracked, long nowMs) {
+    if (nowMs - tracked.state().grewAtMs() > IDLE_MS && PackedLine.canPack(tracked)) {
+      DeviceLines owner = table.deviceOf(tracked);
+      TrackedLine present = table.lines.get(owner, tracked.line());
+      if (present != null) {
+        table.lines.rest(owner, present);
+      }
     }
   }
 
@@ -142,24 +170,32 @@ final class Sweep {
       coarseFromIndex = table.mirror.index();
     }
     int left = step;
-    for (DeviceLines each : table.devicesFrom(device)) {
-      principal = each.number == device ? principal : "";
-      device = each.number;
-      for (int at = each.coarse.placeAfter(principal); at < each.coarse.size() && left > 0; at++) {
-        CoarseEntry entry = each.coarse.at(at);
-        principal = entry.principal();
-        CoarseRecord checked = table.coarseOf(each, principal);
-        if (!checked.equals(entry.record()) || checked.checkedAt() != 0) {
-          table.put(each, principal, checked);
-        }
-        left--;
-      }
+    for (int number = (int) Math.max(1, device); number <= table.deviceCount(); number++) {
+      principal = number == device ? principal : "";
+      device = number;
+      DeviceLines each = table.coarsenedDevice(number);
+      left -= each == null ? 0 : sweepCoarseRecords(each, left);
       if (left-- <= 0) {
         return;
       }
     }
     device = 0;
     table.coarseCheckedAt = coarseFromIndex;
+  }
+
+  /** Returns how many it has visited. */
+  private int sweepCoarseRecords(DeviceLines each, int most) {
+    int first = each.coarse.placeAfter(principal);
+    int at = first;
+    for (; at < each.coarse.size() && at - first < most; at++) {
+      CoarseEntry entry = each.coarse.at(at);
+      principal = entry.principal();
+      CoarseRecord checked = table.coarseOf(each, principal);
+      if (!checked.equals(entry.record()) || checked.checkedAt() != 0) {
+        table.put(each, principal, checked);
+      }
+    }
+    return at - first;
   }
 
   FrozenPart freeze() {
