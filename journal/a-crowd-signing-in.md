@@ -37,3 +37,33 @@ fits the worst runs at half the load, but not those at the full load, which we d
 
 The priority and the bound stay. A refused engineer tries again, while a device that meets silence may run the command. An ordinary priority, or
 hashing on separate servers, was not tried. The sizing table now asks for the cores.
+
+## 7,000 in one minute
+
+The aim became a crowd in half the time with none shed, the same hash, and devices' p99 within 10%. A lab's server sees four CPUs, and so had one thread for hashing. We guessed that
+threads were what it lacked, and that Linux's idle scheduling class would protect devices better than a low priority. daaf9c2 has switches for both, and for libsodium.
+
+Each run gave one server four CPUs of a virtual machine, 60 sessions a second, and 53 sign-ins a second, which is the largest region's share of the crowd. The rest of the lab and the load
+filled the other four CPUs. The figures are for the 45 s after a warm-up of 50 s, and each is one run. We used four such machines, which differed in speed.
+
+| Hashing | Sign-ins that got `unavailable` | The server's CPU-s | Authorize p99 ms |
+|---|---|---|---|
+| No crowd | 0, 0, 0 | 145, 112, 109 | 31, 11, 14 |
+| Java, one thread, as before | 2,270 | 207 | 32 |
+| Java, four threads | 1,264, 1,209, 56 | 385, 380, 383 | 44, 28, 23 |
+| Java, four threads, idle class | 1,114, 1,627 | 386, 376 | 22, 66 |
+| libsodium, four threads, idle class | 0 | 238 | 22 |
+| No crowd, at 6d1bead | 0, 0, 0 | 125, 119, 102 | 20, 23, 16 |
+| **libsodium, two threads, low priority** (6d1bead), on the same three machines | 0, 0, 0 | 264, 236, 234 | 45, 100, 23 |
+
+- **The guess about threads was wrong.** Four of them filled all four CPUs and still shed. Alone, Java's hash takes 30 ms and libsodium's 19, so we had nearly not tried it. In a server with
+  several at once the gap was far wider, and we did not profile why.
+- **The idle class showed no gain** that these runs could see. On a full machine it would also starve the sign-in of an admin who needs to revoke, so it was removed.
+- **None is shed now**, and a sign-in costs the server about 27 ms in all.
+- **Devices' p99 is not within 10%.** It was 1.5, 2.3 and 4.3 times that of the same machine with no crowd. The stores and the load had no CPU to spare, and the crowd adds to their work too, so these
+  runs cannot say how much is due to hashing. That needs a machine for each process, which we did not run.
+- Four of the ten runs with a crowd denied good commands, one of them at 6d1bead. In the two that we read, the first example came within 8 s of the start, while the cold stores had no CPU.
+
+A first attempt put a whole lab of 18 processes on eight CPUs. Its control was overloaded too, so it measured nothing.
+
+libsodium takes one lane and a salt of 16 bytes, which is what Latchkey writes. Java's code stays for imported hashes of other shapes and for making hashes, and `SodiumTest` holds the two to the same results.
