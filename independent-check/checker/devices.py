@@ -1,11 +1,10 @@
 """What a device is promised about commands and replies."""
 
-from checker.entitled import COMMANDS, EXPIRY_SLACK_S, may_borrow_rights, role_permits
+from checker.entitled import COMMANDS, EXPIRY_SLACK_S, has_stopped, may_borrow_rights, role_permits
 from checker.tally import Tally
 from record import GARBLED, NO, UNDECIDED, UNSENT, YES
 
 ANSWER_S = 2
-LINE_CACHE_S = 5
 
 
 def commands(history):
@@ -17,10 +16,8 @@ def commands(history):
         if not role_permits(history, call):
             rules.case(call.answer == NO, "permitted against the role", call)
         redemptions = history.redemptions(call)
-        stops = [s for s in history.copies("stop").get(call.request, ()) if s.answer == YES]
-        # An exec request that was sent again may have opened a second shell.
-        one_shell = len(history.copies("exec").get(call.request, ())) < 2
-        closed = stops and one_shell and call.sent > stops[0].got + LINE_CACHE_S
+        stops = history.copies("stop").get(call.request, ())
+        closed = has_stopped(history, call, call.sent)
         dead = closed or all(copy.answer in (NO, UNSENT) for copy in redemptions)
         if dead and not may_borrow_rights(history, call):
             lines.case(call.answer == NO, "permitted on a dead line", *redemptions, *stops, call)

@@ -2,10 +2,11 @@
 
 from clients.totp import STEP_S
 from commands import ROLES_THAT_MAY
-from record import NO, UNDECIDED, UNSENT, YES
+from record import NO, UNDECIDED, UNSENT, YES, Call
 
 RECEIPT_S = 60
 EXPIRY_SLACK_S = 1
+LINE_CACHE_S = 5
 WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
 OVERTAKINGS = 5
@@ -83,8 +84,23 @@ def may_have_expired(history, call) -> bool:
 
 def may_borrow_rights(history, call) -> bool:
     """Whether another login of its name may be live, where a line is a name alone."""
-    oldest = call.sent - history.run.login_lifetime_s - EXPIRY_SLACK_S
-    return any(each.got > oldest or each.answer != YES for each in history.namesakes(call))
+    run = history.run
+
+    def may_be_live(login: Call) -> bool:
+        # A copy with no answer may be decided for as long as its token lasts.
+        opened = login.got + (0 if login.answer == YES else run.token_lifetime_s)
+        unexpired = call.sent < opened + run.login_lifetime_s + EXPIRY_SLACK_S
+        return unexpired and not has_stopped(history, login, call.sent)
+
+    return any(map(may_be_live, history.namesakes(call)))
+
+
+def has_stopped(history, login: Call, by: float) -> bool:
+    """Whether its stop record must have taken effect at every server by then."""
+    stops = [each for each in history.copies("stop").get(login.request, ()) if each.answer == YES]
+    # An exec request that was sent again may have opened a second shell.
+    one_shell = len(history.copies("exec").get(login.request, ())) < 2
+    return bool(stops) and one_shell and by > stops[0].got + LINE_CACHE_S
 
 
 def role_permits(history, call):

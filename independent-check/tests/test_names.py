@@ -48,6 +48,15 @@ class Namesakes(Story):
         self.command(20)
         self.breaks("T2")
 
+    def test_it_lends_none_once_its_shell_has_stopped(self) -> None:
+        self.record.run.by_name = ("router",)
+        self.log_in(1, "u", "other")
+        self.call(2, "stop", device="router", token="t", request="r")
+        self.command(10)
+        self.holds()
+        self.call(3, "stop", device="router", token="u", request="other")
+        self.breaks("D2")
+
 
 class Logouts(Story):
     def log_out(self, at: float) -> None:
