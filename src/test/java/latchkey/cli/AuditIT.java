@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -61,7 +62,7 @@ class AuditIT {
       assertThat(fleet.logIn("job-0", device, "tty" + port)).isEqualTo("yes");
     }
     destroy("east-server-0");
-    List<JsonNode> found = search("--user JOB-0 --device east-ios-0");
+    List<JsonNode> found = awaitSuccesses("--user JOB-0 --device east-ios-0", 20);
     assertThat(found).hasSize(20);
     assertThat(found.stream().map(it -> it.get("time").asString()).toList()).isSorted();
 
@@ -81,7 +82,7 @@ class AuditIT {
           TestFleet.PATIENCE, () -> Files.exists(copies(member)), () -> member + " did not start");
       run(0, "status --wait 60");
     }
-    assertThat(search("--user job-0 --device east-ios-0")).isEqualTo(found);
+    assertThat(withoutSecondCopies(search("--user job-0 --device east-ios-0"))).isEqualTo(found);
   }
 
   @Test
@@ -126,7 +127,8 @@ class AuditIT {
       assertThat(fleet.logIn("job-2", device, id)).isEqualTo("yes");
       lab.slowDisk(id, 0);
     }
-    assertThat(search("--user job-2 --event redeem").stream().map(it -> it.get("port").asString()))
+    assertThat(awaitSuccesses("--user job-2 --event redeem", disks.size()))
+        .map(it -> it.get("port").asString())
         .isEqualTo(disks);
   }
 
@@ -243,6 +245,26 @@ class AuditIT {
     } catch (IOException e) {
       return "";
     }
+  }
+
+  /** A mint or a login is answered before its record is in the audit log. */
+  private static List<JsonNode> awaitSuccesses(String filters, int count) throws Exception {
+    Instant deadline = Instant.now().plus(TestFleet.PATIENCE);
+    List<JsonNode> found;
+    do {
+      found = withoutSecondCopies(search(filters));
+    } while (found.size() < count && Instant.now().isBefore(deadline));
+    return found;
+  }
+
+  /** Only a record that was recovered from the shard may repeat another. */
+  private static List<JsonNode> withoutSecondCopies(List<JsonNode> records) {
+    var seen = new HashSet<List<JsonNode>>();
+    return records.stream()
+        .filter(
+            it ->
+                seen.add(List.of(it.path("event"), it.path("token"))) || !it.has("recovered_from"))
+        .toList();
   }
 
   private static List<JsonNode> search(String filters) throws Exception {
