@@ -16,7 +16,6 @@ import latchkey.lab.FleetSize;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,13 +29,9 @@ class DrillIT {
 
   @TempDir Path dir;
 
-  @BeforeEach
-  void requireCpus() {
-    Cpus.require(8);
-  }
-
   @Test
   void promisesHoldThroughACutAFloodAndARestartStorm() throws Exception {
+    Cpus.require(12);
     JsonNode report =
         drill(
             WORKLOADS + "cut-and-storm.json",
@@ -52,6 +47,7 @@ class DrillIT {
 
   @Test
   void promisesHoldThroughKillsPausesAndLostDisks() throws Exception {
+    Cpus.require(12);
     JsonNode report = drill(WORKLOADS + "lost-disks.json");
 
     assertTested(report, "P1", "P2", "P3", "P5", "P6", "P9", "P11", "P12");
@@ -64,6 +60,7 @@ class DrillIT {
 
   @Test
   void noRevokedShellRunsAgainAfterItsLoginHasExpired() throws Exception {
+    Cpus.require(8);
     JsonNode report =
         drill(
             WORKLOADS + "expired-shells.json",
