@@ -64,6 +64,9 @@ filled the other four CPUs. The figures are for the 45 s after a warm-up of 50 s
   runs cannot say how much is due to hashing. That needs a machine for each process, which we did not run.
 - Four of the ten runs with a crowd denied good commands, one of them at 6d1bead. In the two that we read, the first example came within 8 s of the start, while the cold stores had no CPU.
 
+Two more runs of 6d1bead with the crowd ended later. Neither shed a sign-in or denied a command. Their authorize p99 was 15 and 22 ms, against 16 and 38 on the same
+machines without it, and a second control on another machine gave 10 where the first gave 23. So the noise is as large as the effect.
+
 A first attempt put a whole lab of 18 processes on eight CPUs. Its control was overloaded too, so it measured nothing.
 
 libsodium takes one lane and a salt of 16 bytes, which is what Latchkey writes. Java's code stays for imported hashes of other shapes and for making hashes, and `SodiumTest` holds the two to the same results.
