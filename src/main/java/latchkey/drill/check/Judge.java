@@ -143,7 +143,9 @@ record Judge(
 
   /** P12: a mint or a redemption has its answer in time, whatever one member does. */
   private void testHoldUp(Request request) {
-    if (cluster.mayMeetBadMember(request) && !excusesSilence(request)) {
+    if (cluster.mayMeetBadMember(request)
+        && !excusesSilence(request)
+        && !overloads.excusesDelay(request)) {
       boolean held =
           request.timed().tookUs() <= Times.HOLD_UP
               && (Answers.decided(request.timed()) || cluster.mayMeetHandOver(request));
@@ -154,13 +156,14 @@ record Judge(
   private boolean excusesSilence(Request request) {
     return request.timed().dueUs() < 0
         || cluster.explainsSilence(request)
-        || overloads.excusesRefusal(request)
         || mayUseNewerSignIn(request);
   }
 
   /** Returns whether a fault excuses it. */
   private boolean weighSilence(Request request) {
-    if (excusesSilence(request) || cluster.mayMeetHandOver(request)) {
+    if (excusesSilence(request)
+        || overloads.excusesRefusal(request)
+        || cluster.mayMeetHandOver(request)) {
       return true;
     }
     var what = "no fault explains it";

@@ -50,7 +50,7 @@ final class Line {
   private List<Bar> bars = List.of();
   private List<Login> revokedWhileOpen = List.of();
   private long coarseFromUs = Times.NEVER;
-  private long crowdedFromUs = Times.NEVER;
+  private List<Span> crowded = List.of();
 
   Line(Kind kind) {
     this.kind = kind;
@@ -90,10 +90,8 @@ final class Line {
       endedUs = Math.max(endedUs, login.endedUs());
       openedUs = Math.max(openedUs, login.openedUs());
       if (kind == Kind.SHARED) {
-        if (i - first >= MOST_REMEMBERED) {
-          crowdedFromUs = Math.min(crowdedFromUs, login.mayOpenUs());
-        }
-        coarseFromUs = Math.min(coarseFromUs, Math.min(crowdedFromUs, login.mayOutliveUs(run)));
+        long forgetsUs = i - first < MOST_REMEMBERED ? login.mayOutliveUs(run) : login.mayOpenUs();
+        coarseFromUs = Math.min(coarseFromUs, forgetsUs);
       }
     }
     findBars(logins.subList(first, logins.size()), shardHasUs);
@@ -113,6 +111,10 @@ final class Line {
     for (var login : stretch) {
       endedUs = Math.max(endedUs, login.endedUs());
       openedUs = Math.max(openedUs, login.openedUs());
+    }
+    if (kind == Kind.SHARED && stretch.size() > MOST_REMEMBERED) {
+      var span = new Span(stretch.get(MOST_REMEMBERED).mayOpenUs(), endedUs);
+      crowded = Stream.concat(crowded.stream(), Stream.of(span)).toList();
     }
     for (var login : stretch) {
       var revocation = login.revocation();
@@ -140,7 +142,7 @@ final class Line {
 
   /** Whether the store may have had too many logins here to know whose a logout ends. */
   boolean mayBeCrowded(Span when) {
-    return crowdedFromUs <= when.toUs();
+    return crowded.stream().anyMatch(span -> span.extendedBy(Times.LINE_CACHE).overlaps(when));
   }
 
   /** A request names no shell, so while a revoked one is open here, every permit is that one's. */

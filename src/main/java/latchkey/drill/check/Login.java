@@ -102,9 +102,7 @@ record Login(
     if (openedUs != Times.NEVER && countedUs == Times.NEVER) {
       return mayOpenUs;
     }
-    long expiryUs =
-        Math.min(
-            loggingOut.fromUs(), mayOpenUs + run.limits().loginLifetimeUs() - Times.CLOCK_SLACK);
+    long expiryUs = mayOpenUs + run.limits().loginLifetimeUs() - Times.CLOCK_SLACK;
     return endedUs < expiryUs ? Times.NEVER : expiryUs;
   }
 

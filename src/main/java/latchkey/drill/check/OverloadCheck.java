@@ -33,13 +33,22 @@ final class OverloadCheck {
 
   /**
    * Whether this is a mint or a sign-in that an overloaded region refused, or took no connection
-   * for. In the warm-up every server has just started, and so may refuse too.
+   * for. A lack of CPU is no reason to answer {@code throttled}.
    */
   boolean excusesRefusal(Request request) {
     return request.timed() instanceof Call call
         && !(request.owner() instanceof Change)
-        && (call.isTurnedAway() || call.answer() == Answer.UNREACHED)
-        && (call.sentUs() < cluster.run.warmupUs() || isUnderOverload(request));
+        && (call.answer() == Answer.UNREACHED
+            || (call.answer() == Answer.UNAVAILABLE && call.reason().equals("overloaded")))
+        && isUnderOverload(request);
+  }
+
+  /** Only full CPUs excuse a refusal that comes late. A cold server must refuse in time. */
+  boolean excusesDelay(Request request) {
+    return excusesRefusal(request)
+        && (request.timed().tookUs() <= Times.HOLD_UP
+            || full.get(request.region()).overlap(request.when())
+            || full.get(request.home()).overlap(request.when()));
   }
 
   /** Whether this good request is a command that had to be permitted in time despite overload. */

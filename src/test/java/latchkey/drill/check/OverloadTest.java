@@ -1,5 +1,6 @@
 package latchkey.drill.check;
 
+import static latchkey.drill.check.Check.P12;
 import static latchkey.drill.check.Check.P14;
 import static latchkey.drill.check.Check.WRONG_DENIAL;
 import static latchkey.drill.check.Script.EAST;
@@ -25,14 +26,16 @@ class OverloadTest {
     drill.overload(WEST, 20, 30);
     drill.overload(EAST, 40, 50);
     drill.refusedMint(25, "overloaded");
-    drill.refusedMint(31.9, "throttled");
+    drill.refusedMint(31.9, "overloaded");
     assertThat(drill.findings().unexplained(Operation.MINT)).isZero();
 
+    drill.refusedMint(5, "overloaded");
     drill.refusedMint(15, "overloaded");
+    drill.refusedMint(25, "throttled");
     drill.refusedMint(25, "no_store");
     drill.refusedMint(32.1, "overloaded");
     drill.refusedMint(45, "overloaded");
-    assertThat(drill.findings().unexplained(Operation.MINT)).isEqualTo(4);
+    assertThat(drill.findings().unexplained(Operation.MINT)).isEqualTo(6);
     assertThat(drill.violations()).isEmpty();
   }
 
@@ -68,6 +71,20 @@ class OverloadTest {
     drill.refusedMint(36, "overloaded");
     assertThat(drill.violations()).containsExactly(P14);
     assertThat(drill.findings().unexplained(Operation.MINT)).isOne();
+  }
+
+  @Test
+  void aColdServerBesideABadMemberMustRefuseAMintWithinTwoSeconds() {
+    drill.hit(Fault.Action.KILL, "west-server-1", 20, 21);
+    drill.hit(Fault.Action.PAUSE, "west-store-0-1", 15, 40);
+    drill.refusedMint(25, 2, "overloaded");
+    assertThat(drill.violations()).isEmpty();
+
+    drill.refusedMint(25, 2.1, "overloaded");
+    assertThat(drill.violations()).containsExactly(P12);
+
+    drill.overload(WEST, 24, 26);
+    assertThat(drill.violations()).isEmpty();
   }
 
   private static Exchange permit(double at, double tookS) {

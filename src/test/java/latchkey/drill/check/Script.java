@@ -229,16 +229,20 @@ public final class Script {
 
   /** A session whose mint a western server refuses for this reason. */
   public void refusedMint(double at, String reason) {
+    refusedMint(at, TOOK_S, reason);
+  }
+
+  void refusedMint(double at, double tookS, String reason) {
     var session = mint(jobSignIn(at - 0.04), IOS, at, Answer.UNAVAILABLE).session;
-    session.mints().set(0, refusal(at, reason));
+    session.mints().set(0, refusal(at, tookS, reason));
   }
 
   void refusedChange(double at, String reason) {
-    entries.add(new Change(Change.Origin.STEADY, List.of(), List.of(refusal(at, reason))));
+    entries.add(new Change(Change.Origin.STEADY, List.of(), List.of(refusal(at, TOOK_S, reason))));
   }
 
-  private static Call refusal(double at, String reason) {
-    return new Call(WEST_0, us(at), 0, (int) us(TOOK_S), Answer.UNAVAILABLE, 503, reason, "", 0);
+  private static Call refusal(double at, double tookS, String reason) {
+    return new Call(WEST_0, us(at), 0, (int) us(tookS), Answer.UNAVAILABLE, 503, reason, "", 0);
   }
 
   void cutLink(int region, int peer, double from, double to) {
