@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
@@ -91,7 +92,11 @@ final class Fleet {
     List<String> passwords =
         IntStream.range(0, Math.min(count, PASSWORDS)).mapToObj(_ -> newSecret()).toList();
     List<String> hashes =
-        passwords.parallelStream().map(password -> Passwords.hash(password, random)).toList();
+        passwords.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    hashesAtOnce(), password -> Passwords.hash(password, random)))
+            .toList();
     for (int i = 0; i < count; i++) {
       var engineer =
           new LabFile.Engineer(
@@ -159,5 +164,11 @@ final class Fleet {
     var bytes = new byte[12];
     random.nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
+  }
+
+  /** Each takes 19 MB, so one on every CPU may not fit a small heap. */
+  private static int hashesAtOnce() {
+    Runtime runtime = Runtime.getRuntime();
+    return Math.clamp(runtime.maxMemory() / (64 << 20), 1, runtime.availableProcessors());
   }
 }
