@@ -18,7 +18,8 @@ public final class Backlog {
 
   /** Notes the wait of some work that is being taken from the queue. */
   public void note(long waitedMs, long nowMs) {
-    if (!late || nowMs - notedAtMs > MEMORY_MS) {
+    // Notes come far apart in the worst overloads. Work that waited through the gap bridges it.
+    if (!late || nowMs - notedAtMs > MEMORY_MS + waitedMs) {
       lateSinceMs = nowMs;
     }
     late = waitedMs >= PROMPT_MS;
@@ -28,6 +29,7 @@ public final class Backlog {
 
   /** 0 unless every wait has been long for a while, and still is. */
   public long ms(long nowMs) {
-    return nowMs - notedAtMs > MEMORY_MS ? 0 : standingMs;
+    long lastMs = standingMs;
+    return nowMs - notedAtMs > MEMORY_MS + lastMs ? 0 : lastMs;
   }
 }

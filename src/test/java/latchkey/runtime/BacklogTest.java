@@ -16,11 +16,18 @@ class BacklogTest {
   }
 
   @Test
+  void aThreadWhoseTurnsAreLongIsNotTakenForIdle() {
+    backlog.note(300, 1000);
+    backlog.note(900, 1800);
+    assertThat(backlog.ms(2600)).isEqualTo(900);
+  }
+
+  @Test
   void aQueueThatStandsCountsUntilItIsEmptyOrIdle() {
     backlog.note(80, 1000);
     backlog.note(120, 1200);
     assertThat(backlog.ms(1300)).isEqualTo(120);
-    assertThat(backlog.ms(1800)).isZero();
+    assertThat(backlog.ms(1900)).isZero();
 
     backlog.note(1, 1400);
     assertThat(backlog.ms(1400)).isZero();
