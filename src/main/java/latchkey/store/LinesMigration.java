@@ -9,6 +9,7 @@ import latchkey.store.shells.Report;
 import latchkey.store.shells.Shell;
 import latchkey.store.shells.ShellCount;
 import latchkey.store.shells.Shells;
+import latchkey.wire.Feature;
 
 /**
  * Takes a shard's logins and bars from the first feature level to the second. Shells whose logins
@@ -35,7 +36,7 @@ final class LinesMigration {
               new LineLogins.Named(
                   login.token(), login.openedAtMs(), login.expiresAtMs(), revoked, false, 0));
       expiresAtMs = Math.max(expiresAtMs, login.expiresAtMs());
-      count = login.stopped() ? count : count.with(shellOf(login, nowMs));
+      count = login.stopped() ? count : count.with(shellOf(login, mirror.level(), nowMs));
     }
     if (line.bar != null) {
       logins = logins.anyRevoked() ? logins : logins.withUnnamedRevoked();
@@ -49,12 +50,13 @@ final class LinesMigration {
   }
 
   /** A shell that has started has had its exec, so that the next one is another shell's. */
-  private static Shell shellOf(Login login, long nowMs) {
+  private static Shell shellOf(Login login, int level, long nowMs) {
     long id = login.token().serial();
     Shell shell = Shell.opened(id, login.openedAtMs(), login.expiresAtMs());
     var start = new Report(id, login.task(), DeviceTimes.NONE, Report.UNTIMED, nowMs);
+    long exec = Feature.CAUTIOUS_GUESSES.isOnAt(level) ? Shell.FIRST_LEVEL_EXEC : id;
     return login.task().isEmpty()
         ? shell
-        : shell.withExec(id).startedBy(start, login.expiresAtMs());
+        : shell.withExec(exec).startedBy(start, login.expiresAtMs());
   }
 }

@@ -32,6 +32,7 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.tacacs.Caller;
 
 /** How commands find their login, and how a line is barred and opened again. */
 class LinesTest {
@@ -477,6 +478,64 @@ class LinesTest {
     assertThat(expired.stop()).isEqualTo(DONE);
 
     assertThat(unannounced.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void besideACoarseShellAStopEndsTheRightsThatItsElapsedTimePointsTo(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    west.logIn(alice, SWITCH);
+    west.logIn(BOB, SWITCH);
+    world.runFor(ofSeconds(15));
+    var mint = west.connect(alice, SWITCH).mint();
+    var elsewhere = new Caller(ALICE, "tty-b", "another-host");
+    var brief = world.history().shell(west.server(), mint, world.history().box(SWITCH), elsewhere);
+    assertThat(brief.redeem()).isEqualTo(ACCEPTED);
+    assertThat(brief.strayStop("task_id=76", "service=shell", "elapsed_time=9")).isEqualTo(DONE);
+    assertThat(brief.run("show version")).isEqualTo(PERMITTED);
+
+    assertThat(brief.stop()).isEqualTo(DONE);
+
+    assertThat(brief.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void butNotOnThatShellsOwnLineWhereItMayBeItsLateStop(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var coarse = west.logIn(alice, SWITCH);
+    coarse.close();
+    west.logIn(BOB, SWITCH);
+    world.runFor(ofSeconds(15));
+    var unannounced = west.connect(alice, SWITCH);
+    assertThat(unannounced.redeem()).isEqualTo(ACCEPTED);
+
+    assertThat(coarse.stop()).isEqualTo(DONE);
+
+    assertThat(unannounced.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void twoStopsEndTwoShellsWithOneTaskThoughTheFirstFitsBoth(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(ROUTER).setHabits(new Habits(true, true, false, true, true));
+    var former = west.open(west.connect(alice, ROUTER, "tty-a"));
+    world.runFor(ofSeconds(3));
+    former.close();
+    world.runFor(ofMillis(2000 - world.scheduler().nowMs() % 1000));
+    var brief = west.connect(alice, ROUTER, "tty-a");
+    brief.setTask(former.task());
+    assertThat(west.open(brief).stop()).isEqualTo(DONE);
+    assertThat(brief.closedSeconds()).isEqualTo(brief.openedSeconds());
+    assertThat(brief.run("show version")).as("it may be the former's").isEqualTo(PERMITTED);
+
+    assertThat(former.stop()).isEqualTo(DONE);
+
+    assertThat(brief.run("show version")).isEqualTo(NO_LOGIN);
   }
 
   @InWorlds

@@ -7,6 +7,7 @@ import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
 import static latchkey.simulation.world.Population.ALICE;
 import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,6 +74,24 @@ class UpgradesTest {
     assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
 
     assertThat(world.scheduler().nowMs() - electedMs).isGreaterThan(ofSeconds(2).toMillis());
+  }
+
+  @InWorlds
+  void aStartThatComesAgainAfterTheUpgradeAndItsStopBarsNoLaterShell(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var former = west.logIn(alice, SWITCH);
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(List.of(former.stop(), former.start())).containsOnly(Outcome.DONE);
+    var good = west.logIn(alice, SWITCH);
+
+    assertThat(west.revoke(former)).isEqualTo(SAVED);
+
+    world.runFor(ofSeconds(2));
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+    assertThat(west.connect(alice, SWITCH).name()).isEqualTo(ALICE);
   }
 
   private static World atTheFirstLevel(long seed) {

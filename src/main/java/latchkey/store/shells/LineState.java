@@ -42,7 +42,7 @@ public record LineState(
 
   /** Whether the stop record of any of its shells, open or gone, may still come. */
   boolean awaitsAStop() {
-    return count.shells().stream().anyMatch(shell -> !shell.hasAStop());
+    return count.shells().stream().anyMatch(shell -> !shell.hasAStop()) || count.untracked() > 0;
   }
 
   /** Whether a command may run, or a shell open. */
@@ -213,8 +213,9 @@ public record LineState(
   }
 
   private Doubts here(LineKind kind, Doubts doubts) {
-    return doubts.orBesideUnknown(
-        (kind == LineKind.SHARED && logins.anyToken()) || count.untracked() > 0);
+    return doubts
+        .orBesideUnknown(kind == LineKind.SHARED && logins.anyToken())
+        .besideUntracked(count.untracked() > 0);
   }
 
   private LineState with(LineLogins changed) {

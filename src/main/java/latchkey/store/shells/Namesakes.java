@@ -63,13 +63,18 @@ final class Namesakes {
     }
   }
 
-  /** Those that have shells. None on a platform whose addresses tell lines apart. */
-  private List<TrackedLine> of(DeviceLines device, Line line) {
+  /** Whether a record on this line may be that of a shell under another address. */
+  boolean spansAddresses(Line line) {
     if (line.kind() != LineKind.SHARED || !Feature.LINUX_LINES.isOnAt(table.mirror.level())) {
-      return List.of();
+      return false;
     }
     Device record = table.mirror.view().estate().devices().get(line.device());
-    if (record == null || !record.platform().checksAreAdvice()) {
+    return record != null && record.platform().checksAreAdvice();
+  }
+
+  /** Those that have shells. None on a platform whose addresses tell lines apart. */
+  private List<TrackedLine> of(DeviceLines device, Line line) {
+    if (!spansAddresses(line)) {
       return List.of();
     }
     Predicate<Line> onTheBox = it -> it.box().isEmpty() || it.box().equals(line.box());

@@ -112,13 +112,13 @@ final class RecentRecords {
     return newer.contains(id) || older.contains(id);
   }
 
-  /** Notes a port whose shell is no longer there to take its own late stop record. */
-  void addDropped(Line port) {
-    add(port.device(), idOf(port));
+  /** Notes a line whose shell is no longer there to take its own late stop record. */
+  void addDropped(Line line) {
+    add(line.device(), idOf(line));
   }
 
-  boolean hasDropped(Line port) {
-    return contains(port.device(), idOf(port));
+  boolean hasDropped(Line line) {
+    return contains(line.device(), idOf(line));
   }
 
   /** The device's, and perhaps a few of others. */
@@ -136,8 +136,8 @@ final class RecentRecords {
   }
 
   /** Without the device and the box, which may change in a hand-over. */
-  private static long idOf(Line port) {
-    return Digest.of(String.join("\0", port.loginName().text(), port.remoteAddress(), port.port()))
+  private static long idOf(Line line) {
+    return Digest.of(String.join("\0", line.loginName().text(), line.remoteAddress(), line.port()))
         .high();
   }
 

@@ -44,6 +44,9 @@ public record Shell(
    */
   private static final long LATEST_START_MS = 120_000;
 
+  /** In place of the exec permit of a shell that started at level 1, which kept none. */
+  public static final long FIRST_LEVEL_EXEC = -1;
+
   private static final long ROUNDING_S = 2;
 
   /** A device may count a shell's time from before its password was typed. */
@@ -65,6 +68,11 @@ public record Shell(
   /** Whether it was known to have ended seconds before the other opened. */
   boolean wasGoneLongBefore(Shell other) {
     return !counts() && untilMs - LATEST_RECORD_MS + 1000 * ROUNDING_S < other.openedAtMs;
+  }
+
+  /** Level 1 kept nothing by which a copy of its start record would be known. */
+  boolean startedAtTheFirstLevel() {
+    return exec == FIRST_LEVEL_EXEC && startedAtS == 0;
   }
 
   boolean awaitsStart(long nowMs) {

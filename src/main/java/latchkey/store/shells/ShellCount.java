@@ -135,7 +135,7 @@ public record ShellCount(
     int matched = match(stop, doubts);
     boolean awaited = find(it -> it.counts() && !it.started()) != NOWHERE;
     if (matched == NOWHERE) {
-      int guessed = doubts.besideUnknown() ? NOWHERE : guess(stop, doubts);
+      int guessed = doubts.besideUnknown() ? guessBesideUnknown(stop, doubts) : guess(stop, doubts);
       List<Shell> after =
           guessed == NOWHERE
               ? shells
@@ -151,6 +151,62 @@ public record ShellCount(
       // it.
       return keeping(new EarlyStop(stop.aSecondEarlier(), true));
     }
+    if (!doubts.cautious()) {
+      return takingOff(matched, stop, newestExpiryMs, doubts);
+    }
+    if (isOfEitherOfTwo(stop, shell, doubts)) {
+      return keeping(new EarlyStop(stop, false));
+    }
+    ShellCount left = takingOff(matched, stop, newestExpiryMs, doubts);
+    // A copy of a start from level 1 may still come, and must not begin another shell.
+    return shell.startedAtTheFirstLevel() && stop.times().madeS() > 1
+        ? left.keeping(new EarlyStop(stop.aSecondEarlier(), false))
+        : left.settling(shell, newestExpiryMs, doubts);
+  }
+
+  /**
+   * Whether the stop is either the late one of this shell, which is gone, or that of the next with
+   * its task, from the very second of that one's start. It then waits for the other one's stop.
+   */
+  private boolean isOfEitherOfTwo(Report stop, Shell shell, Doubts doubts) {
+    long madeS = stop.times().madeS();
+    return shell.state() == Shell.State.GONE
+        && shell.startedAtS() != 0
+        && shell.startedAtS() < madeS
+        && find(it -> it.counts() && it.startedAtS() == madeS && it.endsBy(stop, doubts)) != NOWHERE
+        && findWaitingFor(shell) == NOWHERE;
+  }
+
+  /**
+   * One of those two has had a stop, so the one that waited is the other's, unless it can be that
+   * of a third shell whose start is missing.
+   */
+  private ShellCount settling(Shell stopped, long newestExpiryMs, Doubts doubts) {
+    int waiting = stopped.startedAtS() == 0 ? NOWHERE : findWaitingFor(stopped);
+    int other = waiting == NOWHERE ? NOWHERE : match(earlyStops.get(waiting).stop(), doubts);
+    if (other == NOWHERE) {
+      return this;
+    }
+    Report stop = earlyStops.get(waiting).stop();
+    Shell shell = shells.get(other);
+    boolean ofTheTwo = stop.times().madeS() == Math.max(shell.startedAtS(), stopped.startedAtS());
+    boolean ofNoThird =
+        !doubts.besideUnknown()
+            && find(it -> !it.started()) == NOWHERE
+            && findInDoubt() == NOWHERE
+            && stop.arrivedAtMs() >= shell.openedAtMs();
+    return ofTheTwo && (shell.state() == Shell.State.GONE || (ofNoThird && !stopped.counts()))
+        ? new ShellCount(shells, Lists.without(earlyStops, waiting), untracked, blurred)
+            .takingOff(other, stop, newestExpiryMs, doubts)
+        : this;
+  }
+
+  private int findWaitingFor(Shell shell) {
+    return Lists.indexOf(earlyStops, it -> !it.awaited() && shell.mayEndBy(it.stop()));
+  }
+
+  private ShellCount takingOff(int matched, Report stop, long newestExpiryMs, Doubts doubts) {
+    Shell shell = shells.get(matched);
     boolean mayBeNewer = doubts.cautious() && shell.state() == Shell.State.GONE_AND_STARTED;
     // If several have this task, the stop may be another's, whose place then stands for this one.
     return (mayBeNewer ? displacing(shell) : this)
@@ -311,6 +367,20 @@ public record ShellCount(
     return doubts.cautious() && find(shell -> !shell.started()) == NOWHERE
         ? find(shell -> !shell.hasAStop() && shell.mayEndByAnotherClock(stop))
         : NOWHERE;
+  }
+
+  /** An elapsed time that points right at a shell is too short for one that expired long ago. */
+  private int guessBesideUnknown(Report stop, Doubts doubts) {
+    boolean timed = stop.elapsedMs() != Report.UNTIMED;
+    int guessed =
+        doubts.onlyLongExpired() && timed && find(Shell::started) == NOWHERE
+            ? guessWithoutStarts(stop)
+            : NOWHERE;
+    if (guessed == NOWHERE) {
+      return NOWHERE;
+    }
+    long afterMs = shells.get(guessed).openedAtMs() - (stop.arrivedAtMs() - stop.elapsedMs());
+    return Math.abs(afterMs) <= USUAL_DELAY_MS + ROUNDING_MS ? guessed : NOWHERE;
   }
 
   /**

@@ -365,10 +365,17 @@ public final class Shells {
   }
 
   private Doubts doubtsOn(DeviceLines device, Line line) {
-    boolean mayBeDropped =
-        line.kind() == LineKind.OWN_PORT && device.coarse.get(line.user()).ownPortsBelow() > 0;
-    return new Doubts(
-        table.has(Feature.CAUTIOUS_GUESSES), mayBeDropped && records.hasDropped(line));
+    boolean cautious = table.has(Feature.CAUTIOUS_GUESSES);
+    CoarseRecord coarse = device.coarse.get(line.user());
+    boolean mayBeDropped = line.kind() == LineKind.OWN_PORT && coarse.ownPortsBelow() > 0;
+    boolean onlyLongExpired =
+        cautious
+            && line.kind() == LineKind.SHARED
+            && line.number() < coarse.firstUnused()
+            && line.number() >= numbering.aboveLostShells(device)
+            && !table.namesakes.spansAddresses(line)
+            && !records.hasDropped(line);
+    return new Doubts(cautious, mayBeDropped && records.hasDropped(line), onlyLongExpired);
   }
 
   private void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {

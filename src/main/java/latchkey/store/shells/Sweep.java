@@ -145,6 +145,9 @@ final class Sweep {
         return;
       }
     } else if (excess > 0 && dormant) {
+      if (awaitsAStop && name.kind() == LineKind.SHARED) {
+        records.addDropped(name);
+      }
       table.coarsen(table.deviceOf(tracked), name, state);
       return;
     } else if (excess > 0 && state.weight() > 1) {
