@@ -13,6 +13,12 @@ import latchkey.model.DeviceTimes;
 public record Report(long id, String task, DeviceTimes times, long elapsedMs, long arrivedAtMs) {
   public static final long UNTIMED = -1;
 
+  /** As if it had been made when its shell began, so that no later shell's start fits it. */
+  Report fittingOnlyItsOwnStart() {
+    return new Report(
+        id, task, new DeviceTimes(times.beganS(), times.beganS()), elapsedMs, arrivedAtMs);
+  }
+
   Report aSecondEarlier() {
     return new Report(
         id, task, new DeviceTimes(times.madeS() - 1, times.beganS()), elapsedMs, arrivedAtMs);

@@ -159,8 +159,8 @@ public record ShellCount(
     }
     ShellCount left = takingOff(matched, stop, newestExpiryMs, doubts);
     // A copy of a start from level 1 may still come, and must not begin another shell.
-    return shell.startedAtTheFirstLevel() && stop.times().madeS() > 1
-        ? left.keeping(new EarlyStop(stop.aSecondEarlier(), false))
+    return shell.startedAtTheFirstLevel() && stop.times().beganS() > 0
+        ? left.keeping(new EarlyStop(stop.fittingOnlyItsOwnStart(), false))
         : left.settling(shell, newestExpiryMs, doubts);
   }
 
