@@ -539,6 +539,32 @@ class LinesTest {
   }
 
   @InWorlds
+  void aStopBeforeItsStartEndsItsShellThoughAFormerOneWithItsTaskTookIt(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(SWITCH).setHabits(new Habits(true, true, false, true, true));
+    var former = west.logIn(alice, SWITCH);
+    former.close();
+    world.runFor(ofSeconds(2));
+    var brief = west.connect(alice, SWITCH);
+    brief.setTask(former.task());
+    assertThat(brief.redeem()).isEqualTo(ACCEPTED);
+    brief.open();
+    world.runFor(ofSeconds(2));
+
+    assertThat(List.of(brief.stop(), brief.start())).containsOnly(DONE);
+
+    assertThat(brief.run("show version")).isEqualTo(NO_LOGIN);
+    assertThat(west.revoke(former)).isEqualTo(SAVED);
+    assertThat(west.connect(alice, SWITCH).name())
+        .as("one stop takes one off")
+        .isEqualTo("alice+1");
+    assertThat(former.stop()).isEqualTo(DONE);
+    assertThat(west.connect(alice, SWITCH).name()).isEqualTo(ALICE);
+  }
+
+  @InWorlds
   void aLoginEndsWithItsLifetimeAndOutlivesItsSignIn(long seed) {
     var world =
         World.threeRegions(seed, Map.of("login_lifetime", "60s", "sign_in_lifetime", "30s"));

@@ -134,6 +134,11 @@ public record Shell(
         id, State.OPEN, openedAtMs, newestExpiryMs, exec, true, other.task, other.startedAtS);
   }
 
+  Shell startedNoLaterThan(long latestS) {
+    return new Shell(
+        id, state, openedAtMs, untilMs, exec, started, task, Math.min(startedAtS, latestS));
+  }
+
   Shell lastingUntil(long leastMs) {
     return counts() && untilMs < leastMs
         ? new Shell(id, state, openedAtMs, leastMs, exec, started, task, startedAtS)

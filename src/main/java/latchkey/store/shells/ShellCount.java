@@ -5,6 +5,7 @@ import static latchkey.store.shells.Lists.NOWHERE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import latchkey.wire.Since;
 
 /**
  * The shells that may be open on a line. The count is never below the true number, however records
@@ -26,8 +27,17 @@ public record ShellCount(
   /**
    * @param awaited a shell that is still counted had no start when it came. Any other may be left
    *     over from before, and its task id be used again.
+   * @param spentOnS if not 0, it has already taken off a shell that started then
    */
-  public record EarlyStop(Report stop, boolean awaited) {}
+  public record EarlyStop(Report stop, boolean awaited, @Since(3) long spentOnS) {
+    static EarlyStop of(Report stop, boolean awaited) {
+      return new EarlyStop(stop, awaited, 0);
+    }
+
+    boolean isSpent() {
+      return spentOnS != 0;
+    }
+  }
 
   public static final ShellCount NONE = new ShellCount(List.of(), List.of(), 0, false);
 
@@ -109,8 +119,9 @@ public record ShellCount(
 
   ShellCount start(Report start, long newestExpiryMs, Doubts doubts) {
     long nowMs = start.arrivedAtMs();
-    Shell fresh = Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs);
-    int early = Lists.indexOf(earlyStops, it -> fresh.endsBy(it.stop(), doubts));
+    Shell fresh =
+        afterSpentStops(Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs));
+    int early = Lists.indexOf(earlyStops, it -> !it.isSpent() && fresh.endsBy(it.stop(), doubts));
     int waiting = findAwaitingStart(nowMs);
     if (early != NOWHERE) {
       int guessed = find(it -> it.awaitsStart(nowMs) && it.state() != Shell.State.OPEN);
@@ -121,14 +132,31 @@ public record ShellCount(
         return paired;
       }
       if (awaited || !shells.get(ended).counts() || findInDoubt() != NOWHERE) {
-        return (awaited && doubts.cautious() ? paired.displacing(shells.get(ended)) : paired)
-            .having(stopping(ended, newestExpiryMs));
+        ShellCount left =
+            (awaited && doubts.cautious() ? paired.displacing(shells.get(ended)) : paired)
+                .having(stopping(ended, newestExpiryMs));
+        return doubts.cautious() ? left.spending(earlyStops.get(early).stop(), fresh) : left;
       }
     }
-    return waiting == NOWHERE
-        ? with(fresh)
-        : having(
-            Lists.replacing(shells, waiting, shells.get(waiting).startedBy(start, newestExpiryMs)));
+    if (waiting == NOWHERE) {
+      return with(fresh);
+    }
+    Shell started = shells.get(waiting).startedBy(start, newestExpiryMs);
+    return having(Lists.replacing(shells, waiting, afterSpentStops(started)));
+  }
+
+  /**
+   * No two open shells have one task (RFC 8907 §8.3), so a later stop with this one's task ends its
+   * rights. A stop takes only one off, so it stays counted until the other shell's comes.
+   */
+  private Shell afterSpentStops(Shell started) {
+    int spent = Lists.indexOf(earlyStops, it -> it.isSpent() && started.mayEndBy(it.stop()));
+    if (spent == NOWHERE || started.startedAtS() == 0) {
+      return started;
+    }
+    Shell backdated = started.startedNoLaterThan(earlyStops.get(spent).spentOnS());
+    return new ShellCount(shells, Lists.without(earlyStops, spent), untracked, blurred)
+        .afterSpentStops(started.counts() ? backdated.probablyStopped() : backdated);
   }
 
   ShellCount stop(Report stop, long newestExpiryMs, Doubts doubts) {
@@ -140,7 +168,7 @@ public record ShellCount(
           guessed == NOWHERE
               ? shells
               : Lists.replacing(shells, guessed, shells.get(guessed).probablyStopped());
-      return having(after).keeping(new EarlyStop(stop, awaited));
+      return having(after).keeping(EarlyStop.of(stop, awaited));
     }
     Shell shell = shells.get(matched);
     if (doubts.cautious()
@@ -149,19 +177,30 @@ public record ShellCount(
         && stop.times().madeS() > 1) {
       // It may be that of a newer shell with this task. A start from an earlier second would show
       // it.
-      return keeping(new EarlyStop(stop.aSecondEarlier(), true));
+      return keeping(EarlyStop.of(stop.aSecondEarlier(), true));
     }
     if (!doubts.cautious()) {
       return takingOff(matched, stop, newestExpiryMs, doubts);
     }
     if (isOfEitherOfTwo(stop, shell, doubts)) {
-      return keeping(new EarlyStop(stop, false));
+      return keeping(EarlyStop.of(stop, false));
     }
     ShellCount left = takingOff(matched, stop, newestExpiryMs, doubts);
-    // A copy of a start from level 1 may still come, and must not begin another shell.
-    return shell.startedAtTheFirstLevel() && stop.times().beganS() > 0
-        ? left.keeping(new EarlyStop(stop.fittingOnlyItsOwnStart(), false))
-        : left.settling(shell, newestExpiryMs, doubts);
+    if (shell.startedAtTheFirstLevel() && stop.times().beganS() > 0) {
+      // A copy of its start may still come, and must not begin another shell.
+      return left.keeping(EarlyStop.of(stop.fittingOnlyItsOwnStart(), false));
+    }
+    return left.settling(shell, newestExpiryMs, doubts).spending(stop, shell);
+  }
+
+  /**
+   * A stop that does not say when its shell began may be that of a newer one, whose start is due.
+   */
+  private ShellCount spending(Report stop, Shell taken) {
+    boolean vague = stop.times().madeS() > 1 && stop.times().beganS() == 0;
+    return vague && taken.startedAtS() != 0 && !stop.task().isEmpty() && lacksAStart()
+        ? keeping(new EarlyStop(stop.aSecondEarlier(), true, taken.startedAtS()))
+        : this;
   }
 
   /**
@@ -192,7 +231,7 @@ public record ShellCount(
     boolean ofTheTwo = stop.times().madeS() == Math.max(shell.startedAtS(), stopped.startedAtS());
     boolean ofNoThird =
         !doubts.besideUnknown()
-            && find(it -> !it.started()) == NOWHERE
+            && !lacksAStart()
             && findInDoubt() == NOWHERE
             && stop.arrivedAtMs() >= shell.openedAtMs();
     return ofTheTwo && (shell.state() == Shell.State.GONE || (ofNoThird && !stopped.counts()))
@@ -219,8 +258,11 @@ public record ShellCount(
   }
 
   private ShellCount keeping(EarlyStop stop) {
+    int spent = Lists.indexOf(earlyStops, EarlyStop::isSpent);
     List<EarlyStop> room =
-        earlyStops.size() < MAX_EARLY_STOPS ? earlyStops : Lists.without(earlyStops, 0);
+        earlyStops.size() < MAX_EARLY_STOPS
+            ? earlyStops
+            : Lists.without(earlyStops, spent == NOWHERE ? 0 : spent);
     return new ShellCount(shells, Lists.plus(room, stop), untracked, blurred);
   }
 
@@ -246,7 +288,7 @@ public record ShellCount(
 
   ShellCount endingAll(long nowMs) {
     List<EarlyStop> leftOver =
-        earlyStops.stream().map(it -> new EarlyStop(it.stop(), false)).toList();
+        earlyStops.stream().map(it -> it.isSpent() ? it : EarlyStop.of(it.stop(), false)).toList();
     return new ShellCount(ending(_ -> true, nowMs).shells, leftOver, 0, false);
   }
 
@@ -268,7 +310,7 @@ public record ShellCount(
     List<Shell> kept = Lists.keeping(shells, shell -> shell.counts() || nowMs < shell.untilMs());
     List<EarlyStop> waiting =
         open() > 0
-            ? earlyStops
+            ? Lists.keeping(earlyStops, it -> !it.isSpent() || lacksAStart())
             : Lists.keeping(
                 earlyStops, it -> nowMs - it.stop().arrivedAtMs() < Shell.LATEST_RECORD_MS);
     return kept.size() == shells.size() && waiting.size() == earlyStops.size()
@@ -319,8 +361,12 @@ public record ShellCount(
     if (shell.counts() || own == NOWHERE) {
       return this;
     }
-    var awaited = new EarlyStop(earlyStops.get(own).stop(), true);
+    var awaited = EarlyStop.of(earlyStops.get(own).stop(), true);
     return new ShellCount(shells, Lists.replacing(earlyStops, own, awaited), untracked, blurred);
+  }
+
+  private boolean lacksAStart() {
+    return find(it -> !it.started()) != NOWHERE;
   }
 
   private int findInDoubt() {
@@ -364,7 +410,7 @@ public record ShellCount(
       return guessWithoutStarts(stop);
     }
     // Where a start is missing, the place of this stop's shell may have been taken by another.
-    return doubts.cautious() && find(shell -> !shell.started()) == NOWHERE
+    return doubts.cautious() && !lacksAStart()
         ? find(shell -> !shell.hasAStop() && shell.mayEndByAnotherClock(stop))
         : NOWHERE;
   }

@@ -34,7 +34,9 @@ class LineStateTest {
   static List<Rules> rules() {
     var all = new ArrayList<Rules>();
     for (Tasks tasks : Tasks.values()) {
-      all.add(new Rules(LineKind.SHARED, tasks, 3, THOROUGH));
+      if (THOROUGH || tasks != Tasks.REUSED_WITHOUT_ELAPSED) {
+        all.add(new Rules(LineKind.SHARED, tasks, 3, THOROUGH));
+      }
       all.add(new Rules(LineKind.SHARED, tasks, 2, true));
     }
     all.add(new Rules(LineKind.OWN_PORT, Tasks.UNIQUE, 3, true));

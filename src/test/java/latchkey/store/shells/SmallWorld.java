@@ -1,6 +1,7 @@
 package latchkey.store.shells;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import latchkey.model.DeviceTimes;
@@ -30,6 +31,8 @@ record SmallWorld(
   enum Tasks {
     UNIQUE,
     REUSED_WITH_TIMES,
+    /** A stop does not say when its shell began, and a task id is reused only once it is free. */
+    REUSED_WITHOUT_ELAPSED,
     REUSED_WITHOUT_TIMES
   }
 
@@ -226,19 +229,33 @@ record SmallWorld(
   }
 
   private Report stopOf(int shell) {
+    long beganS = rules.tasks() == Tasks.REUSED_WITHOUT_ELAPSED ? 0 : 1000L * (shell + 1);
     return record(
-        20 + shell,
-        shell,
-        new DeviceTimes(1000L * shells.get(shell).endedAfter() + 5, 1000L * (shell + 1)));
+        20 + shell, shell, new DeviceTimes(1000L * shells.get(shell).endedAfter() + 5, beganS));
   }
 
   private Report record(int id, int shell, DeviceTimes times) {
     return new Report(
         id,
-        rules.tasks() == Tasks.UNIQUE ? "task " + shell : "task",
-        rules.tasks() == Tasks.REUSED_WITH_TIMES ? times : DeviceTimes.NONE,
+        "task " + taskOf(shell),
+        rules.tasks() == Tasks.UNIQUE || rules.tasks() == Tasks.REUSED_WITHOUT_TIMES
+            ? DeviceTimes.NONE
+            : times,
         Report.UNTIMED,
         nowMs());
+  }
+
+  private int taskOf(int shell) {
+    if (rules.tasks() != Tasks.REUSED_WITHOUT_ELAPSED) {
+      return rules.tasks() == Tasks.UNIQUE ? shell : 0;
+    }
+    var taken = new BitSet();
+    for (int other = 0; other < shell; other++) {
+      if (shells.get(other).isOpen() || shells.get(other).endedAfter() > shell) {
+        taken.set(taskOf(other));
+      }
+    }
+    return taken.nextClearBit(0);
   }
 
   private SmallWorld on(int name, UnaryOperator<LineState> step) {
