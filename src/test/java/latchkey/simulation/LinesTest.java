@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -296,6 +297,53 @@ class LinesTest {
     assertThat(dropped.stop()).isEqualTo(DONE);
 
     assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void norDoesOneWithNoTimesThatRanForLongerThanTheNextShell(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "token_lifetime", "10s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(ROUTER).setHabits(new Habits(true, true, true, false, true));
+    var dropped = west.connect(alice, ROUTER, "tty-a");
+    assertThat(dropped.redeem()).isEqualTo(ACCEPTED);
+    dropped.open();
+    world.runFor(ofSeconds(80));
+    dropped.close();
+    var next = west.connect(alice, ROUTER, "tty-a");
+    next.setTask(dropped.task());
+    west.open(next);
+
+    assertThat(dropped.stop()).isEqualTo(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+    assertThat(next.stop()).isEqualTo(DONE);
+    assertThat(next.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void aShellThatWasDroppedOnOneBoxCastsNoDoubtOnAnother(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "token_lifetime", "10s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    Device ring = Population.network(WEST, Platform.IOS);
+    var caller = new Caller(ALICE, "tty-a", "desk");
+    IntFunction<Shell> logInOn =
+        box ->
+            world
+                .history()
+                .shell(
+                    west.server(),
+                    world.history().mint(west.server(), alice, ring),
+                    world.history().box(ring, box),
+                    caller);
+    west.open(logInOn.apply(1));
+    world.runFor(ofSeconds(80));
+    var brief = logInOn.apply(2);
+
+    assertThat(List.of(brief.redeem(), brief.stop())).containsExactly(ACCEPTED, DONE);
+
+    assertThat(brief.run("show version")).isEqualTo(NO_LOGIN);
   }
 
   @InWorlds

@@ -73,6 +73,14 @@ public record LineLogins(
     return !named.isEmpty() && Lists.indexOf(named, login -> !login.revoked()) == Lists.NOWHERE;
   }
 
+  /** False if some may have lost their names, and their times with them. */
+  boolean allOpenedAfter(long timeMs) {
+    return signIns.isEmpty()
+        && !named.isEmpty()
+        && named.size() < MAX_NAMED_BESIDE_UNNAMED
+        && named.stream().allMatch(login -> login.openedAtMs() > timeMs);
+  }
+
   public boolean hasUnnamed() {
     return anyToken || unnamedRevoked || !signIns.isEmpty();
   }

@@ -102,6 +102,9 @@ public record LineState(
   }
 
   public LineState stop(LineKind kind, Report stop, Doubts doubts) {
+    if (doubts.cautious() && here(kind, doubts).besideUnknown() && isOlderThanEveryLogin(stop)) {
+      return this;
+    }
     ShellCount left = count.stop(stop, expiresAtMs, here(kind, doubts));
     LineState after = counted(left, stop.arrivedAtMs());
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
@@ -196,6 +199,17 @@ public record LineState(
     return isReplacedBy(kind, mint)
         ? LineLogins.NONE
         : logins.without(login -> login.lastMint() != 0 && mint > login.lastMint());
+  }
+
+  /**
+   * With no times, only the elapsed time tells a forgotten shell from a newer one with its task.
+   */
+  private boolean isOlderThanEveryLogin(Report stop) {
+    long latestMs = stop.arrivedAtMs() - stop.elapsedMs() + ShellCount.PROMPT_MS;
+    return stop.times().madeS() == 0
+        && stop.elapsedMs() != Report.UNTIMED
+        && logins.allOpenedAfter(latestMs)
+        && count.shells().stream().allMatch(shell -> shell.openedAtMs() > latestMs);
   }
 
   /** A RADIUS record that repeats its login's Class is the one kind that says whose it is. */

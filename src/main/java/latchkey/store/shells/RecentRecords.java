@@ -115,10 +115,15 @@ final class RecentRecords {
   /** Notes a line whose shell is no longer there to take its own late stop record. */
   void addDropped(Line line) {
     add(line.device(), idOf(line));
+    if (!line.box().isEmpty()) {
+      add(line.device(), idOnItsBox(line));
+    }
   }
 
-  boolean hasDropped(Line line) {
-    return contains(line.device(), idOf(line));
+  /** Once its record has {@code moved}, the shell may have been noted under any box. */
+  boolean hasDropped(Line line, boolean moved) {
+    return contains(line.device(), idOf(line))
+        && (moved || line.box().isEmpty() || contains(line.device(), idOnItsBox(line)));
   }
 
   /** The device's, and perhaps a few of others. */
@@ -139,6 +144,10 @@ final class RecentRecords {
   private static long idOf(Line line) {
     return Digest.of(String.join("\0", line.loginName().text(), line.remoteAddress(), line.port()))
         .high();
+  }
+
+  private static long idOnItsBox(Line line) {
+    return idOf(line) ^ Digest.of(line.box()).high();
   }
 
   private static long idOf(String device, long record) {

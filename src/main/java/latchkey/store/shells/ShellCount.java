@@ -57,7 +57,7 @@ public record ShellCount(
   private static final long USUAL_DELAY_MS = 2000;
 
   /** A device may count a shell's time from before its password was typed. */
-  private static final long PROMPT_MS = 10_000;
+  static final long PROMPT_MS = 10_000;
 
   public int open() {
     int open = untracked;

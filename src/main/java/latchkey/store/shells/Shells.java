@@ -374,8 +374,12 @@ public final class Shells {
             && line.number() < coarse.firstUnused()
             && line.number() >= numbering.aboveLostShells(device)
             && !table.namesakes.spansAddresses(line)
-            && !records.hasDropped(line);
-    return new Doubts(cautious, mayBeDropped && records.hasDropped(line), onlyLongExpired);
+            && !hasDropped(line);
+    return new Doubts(cautious, mayBeDropped && hasDropped(line), onlyLongExpired);
+  }
+
+  private boolean hasDropped(Line line) {
+    return records.hasDropped(line, table.generationOf(line.device()) > 0);
   }
 
   private void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {
