@@ -42,20 +42,60 @@ In 58af5a0 and d81a4cb we also widened the checks for six cases in which we thou
 Five of 7,500 seeds then failed that had passed. Three of them could be fixed after all: a server had held a start from level 1 through the upgrade, and it began a line of any
 credential. Such a start is now ignored on an empty line, as level 1 ignored it.
 
-## What is left
+## A second round
 
-These still fail, each about once in 10,000 seeds. None permits a revoked shell.
+With the strict checks, 4 of 15,000 fresh seeds failed at 6f87d1a. Each fix below has a scenario in `LinesTest` or `UpgradesTest`.
 
-| Seed, at the commit where it was found | What happens |
-|---|---|
-| 738291070, 660182343 | No guess is made beside a coarse shell of the same user, so a stop with no start leaves the line its rights |
-| 650181036 | A closed shell that has had no stop takes the next one that has no start, with the same effect |
-| 500000487 | With no times and a reused task id, a start is taken for a copy, and its shell gets a later login's rights |
-| 500021199, 650181255, 660181254 | A start comes again across the upgrade from level 1, and counts as another shell. In the last, a mark on another of the user's credentials then bars a good shell |
-| 738291988 | An exec that counted twice is a shell with no start, which takes a later start after a close |
+| Fault | Seeds, at the commit where each was found | Fix |
+|---|---|---|
+| With no times, the stop of a forgotten shell took off a newer one with its task, and **a good command was denied** | 920801749 | Beside a forgotten shell, a stop is ignored if its elapsed time began over 10 s before every login on the line |
+| A shell started at level 1 and stopped after the upgrade. Its start then came again, and began a line of any credential | 500021199, 920821786 | Its stop waits for that start, and fits no later one |
+| No guess was made beside any coarse shell of the user, so a stop with no start left the line its rights | 738291070, 660182343, 910782366 | A coarsened line leaves an id among the recent records, as a port does. On other lines an elapsed time counts if it points to within 3 s of a login |
+| A shell that was dropped on one box of a network stopped guesses on all of its boxes | 920770988 | The id names the box too, unless the record has ever moved |
+| A stop fitted both a replaced shell and the next one. It went to the first, whose own stop then fitted nothing | 850710904 | It waits for the second stop |
+| A stop with no elapsed time overtook its start, and took off the former holder of its task id | 910790821 | It is kept as spent, and ends the rights of a start that fits it. That shell stays counted until the other stop comes |
 
-If an admin closes a shell whose start was lost, and its user logs in on that line within 2 minutes of the first login, the closed shell takes the new start. The line then
-counts one too many until it is closed again. Only the offset of the device's clock could tell the two apart, and a clock may be set.
+We first let the spent stop take the second shell off too. `LineStateTest` refuted that at once, since it lets two open shells share a task id. RFC 8907 forbids that, but a bar
+should not rest on it, so the spent stop ends only rights. The test now also has a device that reuses free task ids and gives no elapsed time. It found three more orders that left a line
+counted, which are fixed. With three shells that device takes 2.3 million states and 40 s, so `./latchkey test` runs it with two.
+
+## What cannot be decided
+
+In each case below, the shard gets the same requests at the same times in both histories, and they need different answers. It gives the answer that the second needs.
+The checks demand the other in the first history, and we left them so. Each therefore still fails about one seed in 10,000 to 30,000. None permits a revoked shell.
+
+**A whole shell at level 1, whose start comes again** (660181254, 910822096). A login, a start and a stop are handled at level 1, which then keeps only a hash of the stop.
+The level rises, and a start arrives on the empty line. Later the login is revoked, and the user logs in again.
+
+1. The start is a copy. The plain name is free, and a new shell there is good.
+2. The start is the first copy from a second shell of that login, which is open. A new login on the line would revive it.
+
+The requests differ only in a task id that level 1 did not keep, and its bytes are fixed. Ignoring such starts would pass the check, at the price of the second history.
+This is the one case that can bar a good shell, and an admin's close ends it.
+
+**A stop beside a closed shell, where no starts are sent** (650181036, 910820338). A opens at 13 s, and an admin closes its line at 27 s. B opens at 45 s. At 50 s a stop comes with 5 s elapsed.
+
+1. It is B's, and A's was lost. The line should deny.
+2. It is A's, 32 s late. B is good, and must be permitted.
+
+The device's time would tell if we knew its offset, but with no starts nothing bounds how late its records are.
+
+**A reused task id with no times** (500000487). Task 4 has come and gone. A logs in, and a start of task 4 comes. B logs in, and the start and stop of task 7 come.
+
+1. Task 4 is A's and task 7 is B's. A is left, and its rights end with its own login.
+2. The first start is a copy, task 7 is A's and was late, and B's start was lost. B is left, and needs its later rights.
+
+**A closed shell with no start** (738291988). A line counts a shell that had an exec and no start, and an admin closes it. Within 2 minutes B logs in, a start and its stop come, and B is revoked.
+
+1. They are B's. The plain name should come back.
+2. They are the closed shell's, late, and B's start was lost. B is open, so the bar must stand.
+
+Earlier starts on that line give the offset of the device's clock, but a clock may be set, and a guess never lifts a bar.
+
+**One stop for two shells with one task.** A is replaced on its port. B starts with A's task, and a stop with no elapsed time comes from that very second. No other stop ever comes.
+
+1. It is B's, and A's was lost. The line should deny.
+2. It is A's, which ended in that second. B is good.
 
 ## Planted bugs
 
