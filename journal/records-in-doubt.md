@@ -56,7 +56,7 @@ With the strict checks, 4 of 15,000 fresh seeds failed at 6f87d1a. Each fix belo
 | A stop with no elapsed time overtook its start, and took off the former holder of its task id | 910790821 | It is kept as spent, and ends the rights of a start that fits it. That shell stays counted until the other stop comes |
 
 We first let the spent stop take the second shell off too. `LineStateTest` refuted that at once, since it lets two open shells share a task id. RFC 8907 forbids that, but a bar
-should not rest on it, so the spent stop ends only rights. The test now also has a device that reuses free task ids and gives no elapsed time. It found three more orders that left a line
+should not rest on it, so the spent stop ends only rights. The test now also has a device that reuses free task ids and gives no elapsed time. It found four more orders that left a line
 counted, which are fixed. With three shells that device takes 2.3 million states and 40 s, so `./latchkey test` runs it with two.
 
 ## What cannot be decided

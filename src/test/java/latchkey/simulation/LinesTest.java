@@ -329,14 +329,11 @@ class LinesTest {
     Device ring = Population.network(WEST, Platform.IOS);
     var caller = new Caller(ALICE, "tty-a", "desk");
     IntFunction<Shell> logInOn =
-        box ->
-            world
-                .history()
-                .shell(
-                    west.server(),
-                    world.history().mint(west.server(), alice, ring),
-                    world.history().box(ring, box),
-                    caller);
+        box -> {
+          var mint = world.history().mint(west.server(), alice, ring);
+          mint.attempt().await();
+          return world.history().shell(west.server(), mint, world.history().box(ring, box), caller);
+        };
     west.open(logInOn.apply(1));
     world.runFor(ofSeconds(80));
     var brief = logInOn.apply(2);
