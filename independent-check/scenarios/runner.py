@@ -6,7 +6,7 @@ from pathlib import Path
 
 from cluster.lab import Lab
 from scenarios import audit, authority, cuts, lifetimes, lines, lost_write, marks, override, races
-from scenarios import late_requests, restores, sequences, shared_lifetimes
+from scenarios import late_requests, overload, restores, sequences, shared_lifetimes
 from scenarios.scene import Broken, Scene
 
 GROUPS = {
@@ -43,6 +43,7 @@ GROUPS = {
         lost_write.spent_code_and_mark_after_a_wipe,
         lost_write.spent_code_and_mark_after_a_rollback,
         restores.restored_region_loses_no_mark,
+        overload.open_shells_come_before_new_work,
     ],
     "lifetimes": [
         sequences.random_sequences,
