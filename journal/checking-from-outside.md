@@ -324,3 +324,22 @@ README's list of what is not checked.
 | Access | A certificate's role on the link; a PROXY header from an unlisted sender; a RADIUS login with no Message-Authenticator |
 | Reports | What `revoke` says of each region; `/readyz`; audit records other than accounting and overrides, such as a token's second use |
 | Clients | The commands' exit codes, `latchkey ssh` and the Java client |
+
+## Overload, and the records of successes
+
+P14 has a directed scenario, and is not part of the load under faults, since Python cannot overload a server that has a whole CPU. The
+scenario gives one server a quarter of a CPU, and floods it from two processes of their own, so that the flood cannot delay the measurements.
+
+Commands and a light job's mints passed from the start. A revocation on a new connection did not.
+
+| Commit | The revocation | What we thought |
+|---|---|---|
+| Shortly before 04970e1 | Its connection was closed after 9.2 s | The flood shared the admin's address, which was unfair. We gave it its own |
+| 04970e1 | Saved after 10.7 s, of which about 10 s went on connecting | 234 connections waited in the kernel to be accepted, ahead of any fair queue. Setting up TLS seemed too costly |
+| be0ddd6, which sets TLS up later | Saved after 10 to 12 s | The queue drained at two or three a second, or about one for each turn of the busy thread that also served requests |
+| After 7b56746, which accepts on a thread of its own | In time, in 7 runs of 7 | The heavy job had 24 to 65% of its mints refused, and the light job none |
+
+The rule for P13 looks for every sign-in, mint, login and change by its id. It was added just before replies stopped waiting for their
+records, and held for 32,565 cases afterwards.
+
+The check also found that on IOS a stop with no start record sometimes left a login's rights in place (1 of 2,526 cases; fixed in d81a4cb).
