@@ -38,7 +38,7 @@ Waiting mints are ordered by what their principal has had lately. Round robin wo
 ## Wrong guesses
 
 - **No news is good news.** A backlog was forgotten after 500 ms without a note, so that an idle thread would not seem late. But a starved thread's turn can take longer than that, and then the signal
-  vanishes just when it matters. In the run above, 3,000 mints were let in while commands waited for seconds, and this is the likely cause. A wait now bridges the gap that it spans. That run has not been repeated.
+  vanishes just when it matters. In the run above, 3,000 mints were let in while commands waited for seconds, and this is the likely cause. A wait now bridges the gap that it spans. That run has not been repeated. A step to about twenty times the capacity for 45 s then denied nothing and took 1,181 ms at most (b7ed6e2), but mints needed 12 s to recover.
 - **Shedding accounting records.** The design ranks them below redemptions, so a server that was a second behind answered them with ERROR (6275fca). But a device then asks its next server, up to three times, and
   the connection is most of a request's cost. A restart storm shed 80,000 to 94,000, and its commands still waited 5 s. Removed in 7b56746.
 - **Denying at 2.8 s from arrival, however late the request was read.** After a pause that denied good commands whose devices would have waited. A request now always gets a second.
