@@ -610,6 +610,46 @@ class LinesTest {
   }
 
   @InWorlds
+  void aStopFromTheSecondOfTheNextStartIsNotUsedTwiceWhenItsOwnStartComes(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(ROUTER).setHabits(new Habits(true, true, false, true, true));
+    var former = west.connect(alice, ROUTER, "tty-a");
+    assertThat(former.redeem()).isEqualTo(ACCEPTED);
+    former.open();
+    world.runFor(ofMillis(3000 - world.scheduler().nowMs() % 1000));
+    assertThat(former.stop()).isEqualTo(DONE);
+    var next = west.connect(alice, ROUTER, "tty-a");
+    next.setTask(former.task());
+    assertThat(west.open(next).openedSeconds()).isEqualTo(former.closedSeconds());
+
+    assertThat(former.start()).isEqualTo(DONE);
+
+    world.runFor(ofSeconds(5));
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aShellWhoseStopWasLostGetsNoRightsFromTheNextWithItsTask(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "20s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(SWITCH).setHabits(new Habits(true, true, false, true, true));
+    var former = west.logIn(alice, SWITCH);
+    former.close();
+    world.runFor(ofSeconds(21));
+    var next = west.connect(alice, SWITCH);
+    next.setTask(former.task());
+    west.open(next);
+    world.runFor(ofSeconds(2));
+
+    assertThat(next.stop()).isEqualTo(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
   void aLoginEndsWithItsLifetimeAndOutlivesItsSignIn(long seed) {
     var world =
         World.threeRegions(seed, Map.of("login_lifetime", "60s", "sign_in_lifetime", "30s"));

@@ -103,6 +103,15 @@ public record Shell(
         && (earlierMs < 0 || earlierMs > LATEST_RECORD_MS);
   }
 
+  /**
+   * For a stop that fits it and does not say when its shell began. No two open shells have one task
+   * (RFC 8907 §8.3), so one from a later second is this shell's or a newer one's.
+   */
+  boolean surelyEndedBy(Report stop) {
+    DeviceTimes times = stop.times();
+    return startedAtS != 0 && startedAtS < times.madeS() && times.beganS() == 0 && !task.isEmpty();
+  }
+
   private boolean fits(DeviceTimes stop) {
     if (startedAtS == 0 || stop.madeS() == 0) {
       return true;

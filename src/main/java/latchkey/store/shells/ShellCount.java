@@ -155,8 +155,13 @@ public record ShellCount(
       return started;
     }
     Shell backdated = started.startedNoLaterThan(earlyStops.get(spent).spentOnS());
+    // The start may be that of a shell which is gone, in the place of one that is open.
+    boolean inItsPlace =
+        started.counts()
+            && findInDoubt() == NOWHERE
+            && find(it -> !it.counts() && !it.started()) == NOWHERE;
     return new ShellCount(shells, Lists.without(earlyStops, spent), untracked, blurred)
-        .afterSpentStops(started.counts() ? backdated.probablyStopped() : backdated);
+        .afterSpentStops(inItsPlace ? backdated.probablyStopped() : backdated);
   }
 
   ShellCount stop(Report stop, long newestExpiryMs, Doubts doubts) {
@@ -197,8 +202,7 @@ public record ShellCount(
    * A stop that does not say when its shell began may be that of a newer one, whose start is due.
    */
   private ShellCount spending(Report stop, Shell taken) {
-    boolean vague = stop.times().madeS() > 1 && stop.times().beganS() == 0;
-    return vague && taken.startedAtS() != 0 && !stop.task().isEmpty() && lacksAStart()
+    return taken.surelyEndedBy(stop) && lacksAStart()
         ? keeping(new EarlyStop(stop.aSecondEarlier(), true, taken.startedAtS()))
         : this;
   }
@@ -248,12 +252,11 @@ public record ShellCount(
     Shell shell = shells.get(matched);
     boolean mayBeNewer = doubts.cautious() && shell.state() == Shell.State.GONE_AND_STARTED;
     // If several have this task, the stop may be another's, whose place then stands for this one.
+    boolean lends = shell.counts() && !(doubts.cautious() && shell.surelyEndedBy(stop));
     return (mayBeNewer ? displacing(shell) : this)
         .having(
             stopping(matched, newestExpiryMs).stream()
-                .map(
-                    it ->
-                        shell.counts() && it.mayEndBy(stop) ? it.lastingUntil(shell.untilMs()) : it)
+                .map(it -> lends && it.mayEndBy(stop) ? it.lastingUntil(shell.untilMs()) : it)
                 .toList());
   }
 

@@ -40,6 +40,7 @@ class LineStateTest {
       all.add(new Rules(LineKind.SHARED, tasks, 2, true));
     }
     all.add(new Rules(LineKind.OWN_PORT, Tasks.UNIQUE, 3, true));
+    all.add(new Rules(LineKind.OWN_PORT, Tasks.REUSED_WITHOUT_ELAPSED, THOROUGH ? 3 : 2, true));
     return all;
   }
 
