@@ -3,6 +3,7 @@ package latchkey.store.shells;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -91,7 +92,9 @@ final class Sweep {
       if (kept instanceof TrackedLine tracked) {
         restIfIdle(tracked, nowMs);
       }
-      if (!isLeftAsItIs(head, nowMs)) {
+      if (isLeftAsItIs(head, nowMs)) {
+        assert aVisitChangesNothing(table.lines.open(kept), nowMs, oldestMint);
+      } else {
         long before = table.weight();
         visit(table.lines.open(kept), nowMs, oldestMint);
         excess -= before - table.weight();
@@ -111,6 +114,12 @@ final class Sweep {
         && head.expiresAtMs() >= nowMs - lifetimeMs / 4
         && (excess <= 0 || head.weight() == 1)
         && !table.mayBeTouched(head);
+  }
+
+  private boolean aVisitChangesNothing(TrackedLine tracked, long nowMs, long oldestMint) {
+    TrackedLine before = table.lines.get(table.deviceOf(tracked), tracked.line());
+    visit(tracked, nowMs, oldestMint);
+    return Objects.equals(before, table.lines.get(table.deviceOf(tracked), tracked.line()));
   }
 
   /** A line's last change may be its neighbour's doing in this step, so it is looked up again. */
