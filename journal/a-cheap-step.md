@@ -49,6 +49,8 @@ and names would save perhaps 40, at the price of a cache miss for each read and 
 
 ## What failed, and what is left
 
+- The sweep at first passed any line whose shells all count. A change made at the same time let such a line drop old stop records, and the
+  assertion caught that in 3 of 200 seeds. It now visits every line that keeps a stop record.
 - Start times as plain fields were meant to halve the cards that a collection scans. The pause did not fall; only the garbage did.
 - `-XX:MaxTenuringThreshold=1`, which members have, gained nothing here, before or after. The tables are without it.
 - The goal of 5 µs is missed. Before the look-ups were changed, about a fifth of the step was first touches of hash tables by name or address: the

@@ -23,7 +23,7 @@ final class PackedLine {
   /**
    * What can be read without unpacking.
    *
-   * @param allOpen it has shells, and keeps none that has gone
+   * @param allOpen it has shells, and keeps none that has gone, and no stop record
    */
   record Head(
       long number,
@@ -74,7 +74,9 @@ final class PackedLine {
         tracked.checkedAt(),
         state.expiresAtMs(),
         state.weight(),
-        state.hasShells() && count.open() == count.untracked() + count.shells().size(),
+        state.hasShells()
+            && count.open() == count.untracked() + count.shells().size()
+            && count.earlyStops().isEmpty(),
         state.isBarred());
   }
 
