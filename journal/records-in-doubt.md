@@ -54,17 +54,24 @@ With the strict checks, 4 of 15,000 fresh seeds failed at 6f87d1a. Each fix belo
 | A shell that was dropped on one box of a network stopped guesses on all of its boxes | 920770988 | The id names the box too, unless the record has ever moved |
 | A stop fitted both a replaced shell and the next one. It went to the first, whose own stop then fitted nothing | 850710904 | It waits for the second stop |
 | A stop with no elapsed time overtook its start, and took off the former holder of its task id | 910790821 | It is kept as spent, and ends the rights of a start that fits it. That shell stays counted until the other stop comes |
+| A shell whose stop was lost got the rights of the next one with its task, when that one stopped | 930821603 | A stop from a later second than the newer start lends no rights |
 
 We first let the spent stop take the second shell off too. `LineStateTest` refuted that at once, since it lets two open shells share a task id. RFC 8907 forbids that, but a bar
 should not rest on it, so the spent stop ends only rights. The test now also has a device that reuses free task ids and gives no elapsed time. It found four more orders that left a line
 counted, which are fixed. With three shells that device takes 2.3 million states and 40 s, so `./latchkey test` runs it with two.
 
+The spent stop then denied a good shell in seed 930800200, because it came from the very second of the newer start, and so was the former shell's. The exhaustive check has no
+such ties. A stop is now spent only on a start from an earlier second.
+
+Moving seed 930826495 permitted a revoked shell, and the fault was the simulated admin's. A swap of addresses had been saved, and the admin had not heard so. They listed a record,
+checked the box that it used to name, and closed a line with an open shell on the other. They now check both boxes until they have heard.
+
 ## What cannot be decided
 
 In each case below, the shard gets the same requests at the same times in both histories, and they need different answers. It gives the answer that the second needs.
-The checks demand the other in the first history, and we left them so. Each therefore still fails about one seed in 10,000 to 30,000. None permits a revoked shell.
+The checks demand the other in the first history, and we left them so. Together they still fail about 3 seeds in 10,000. None permits a revoked shell.
 
-**A whole shell at level 1, whose start comes again** (660181254, 910822096). A login, a start and a stop are handled at level 1, which then keeps only a hash of the stop.
+**A whole shell at level 1, whose start comes again** (660181254, 910822096, 930771520, 930800688). A login, a start and a stop are handled at level 1, which then keeps only a hash of the stop.
 The level rises, and a start arrives on the empty line. Later the login is revoked, and the user logs in again.
 
 1. The start is a copy. The plain name is free, and a new shell there is good.
@@ -73,14 +80,14 @@ The level rises, and a start arrives on the empty line. Later the login is revok
 The requests differ only in a task id that level 1 did not keep, and its bytes are fixed. Ignoring such starts would pass the check, at the price of the second history.
 This is the one case that can bar a good shell, and an admin's close ends it.
 
-**A stop beside a closed shell, where no starts are sent** (650181036, 910820338). A opens at 13 s, and an admin closes its line at 27 s. B opens at 45 s. At 50 s a stop comes with 5 s elapsed.
+**A stop beside a closed shell, where no starts are sent** (650181036, 910820338, 930781519). A opens at 13 s, and an admin closes its line at 27 s. B opens at 45 s. At 50 s a stop comes with 5 s elapsed.
 
 1. It is B's, and A's was lost. The line should deny.
 2. It is A's, 32 s late. B is good, and must be permitted.
 
 The device's time would tell if we knew its offset, but with no starts nothing bounds how late its records are.
 
-**A reused task id with no times** (500000487). Task 4 has come and gone. A logs in, and a start of task 4 comes. B logs in, and the start and stop of task 7 come.
+**A reused task id with no times** (500000487, 930770304, 940820480). Task 4 has come and gone. A logs in, and a start of task 4 comes. B logs in, and the start and stop of task 7 come.
 
 1. Task 4 is A's and task 7 is B's. A is left, and its rights end with its own login.
 2. The first start is a copy, task 7 is A's and was late, and B's start was lost. B is left, and needs its later rights.
@@ -92,10 +99,17 @@ The device's time would tell if we knew its offset, but with no starts nothing b
 
 Earlier starts on that line give the offset of the device's clock, but a clock may be set, and a guess never lifts a bar.
 
-**One stop for two shells with one task.** A is replaced on its port. B starts with A's task, and a stop with no elapsed time comes from that very second. No other stop ever comes.
+**One stop for two shells with one task** (no seed so far). A is replaced on its port. B starts with A's task, and a stop with no elapsed time comes from that very second. No other stop ever comes.
 
 1. It is B's, and A's was lost. The line should deny.
 2. It is A's, which ended in that second. B is good.
+
+## What is left
+
+Two other seeds fail at f7ad711, and are not fixed.
+
+- In moving seed 930795716 a region that had not heard of a device's move acknowledged a stop and a start at the old shard. The new shard had gone on without it, so its line stayed counted, and a mark cost a numbered name.
+- In seed 930781482 a starved store leader was replaced only after about 1.4 s. A command from another region, which had waited for it, was denied at 1.5 s (P12).
 
 ## Planted bugs
 
