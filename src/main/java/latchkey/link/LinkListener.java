@@ -127,6 +127,9 @@ public final class LinkListener implements AutoCloseable {
           channel,
           route.loop().carrier(lane),
           () -> {
+            if (!channel.isActive()) {
+              return; // It closed on the way, and its handlers are gone.
+            }
             var writer = new FrameWriter(channel);
             var requests = new Requests(caller, route.loop(), route.service(), writer);
             channel.pipeline().remove(this).addLast(new Frame.Decoder(), requests);

@@ -18,6 +18,11 @@ public interface Audit {
     return record(event, fields);
   }
 
+  /** The same for a vital record of something that happened at this earlier Unix time. */
+  default CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
+    return recordVital(event, fields);
+  }
+
   /** The same for a record that nobody waits for. It may reach the disk a moment later. */
   default void note(String event, String... fields) {
     record(event, fields);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -257,6 +258,14 @@ public final class Broker {
             core.witness.tell(note.get());
           }
         });
+  }
+
+  /**
+   * The regions with a shard that holds records of these times which a search cannot see yet, or
+   * that cannot say. Never fails.
+   */
+  public CompletableFuture<Set<String>> regionsWithStrandedRecords(long fromMs, long untilMs) {
+    return core.loop.call(() -> Depositor.regionsWithStranded(core, fromMs, untilMs));
   }
 
   public CompletableFuture<Survey> survey() {

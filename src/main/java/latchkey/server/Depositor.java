@@ -2,9 +2,10 @@ package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.store.Deposit;
@@ -61,6 +62,29 @@ final class Depositor {
     this.core = core;
     this.shard = shard;
     this.near = near;
+  }
+
+  /** Call it on the loop. */
+  static CompletableFuture<Set<String>> regionsWithStranded(Core core, long fromMs, long untilMs) {
+    var regions = new TreeSet<String>();
+    var asked = new ArrayList<CompletableFuture<?>>();
+    if (Feature.DEPOSITS.isOnAt(core.mirror.level())) {
+      core.shards.forEach(
+          (shard, client) ->
+              asked.add(
+                  client
+                      .holdsStranded(fromMs, untilMs)
+                      .exceptionally(_ -> true)
+                      .thenAccept(
+                          stranded -> {
+                            if (stranded) {
+                              regions.add(
+                                  core.around.layout().regions().get(shard.region()).name());
+                            }
+                          })));
+    }
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> regions);
   }
 
   void start() {
@@ -161,8 +185,7 @@ final class Depositor {
       fields.addAll(List.of("token", deposit.tokenId()));
     }
     fields.addAll(List.of("recovered_from", record.server()));
-    fields.addAll(List.of("decided_at", Instant.ofEpochMilli(deposit.decidedAtMs()).toString()));
-    settleAfter(
-        deposit.id(), core.audit.recordVital(record.event(), fields.toArray(String[]::new)));
+    String[] all = fields.toArray(String[]::new);
+    settleAfter(deposit.id(), core.audit.recordLate(deposit.decidedAtMs(), record.event(), all));
   }
 }

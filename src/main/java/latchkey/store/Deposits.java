@@ -19,6 +19,7 @@ final class Deposits {
   /** Past this many, servers wait for the audit log themselves. */
   private static final int MOST = 200_000;
 
+  private static final long STRANDED_MS = 1000;
   private static final int MOST_GIVEN_AT_ONCE = 2000;
   private static final Codec<Deposit> CODEC = Codec.of(Deposit.class);
 
@@ -36,6 +37,13 @@ final class Deposits {
 
   boolean wouldChange(StoreCommand.Settle settle, long nowMs) {
     return settle.kept().length > 0 || isOldestOverdue(settle, nowMs);
+  }
+
+  /** Whether a record of these times has waited for longer than its own server would take. */
+  boolean anyStranded(long fromMs, long untilMs, long nowMs) {
+    long beforeMs = Math.min(untilMs, nowMs - STRANDED_MS);
+    return held.values().stream()
+        .anyMatch(it -> it.decidedAtMs() >= fromMs && it.decidedAtMs() < beforeMs);
   }
 
   /** What it gives out is given to nobody else until it is overdue again. */

@@ -53,6 +53,14 @@ public final class StoreClient {
     return group.call(new StoreRequest.Settle(settle), Unsettled.class, timeoutMs);
   }
 
+  /** Whether it holds records of these times that may not be in the audit log. */
+  public CompletableFuture<Boolean> holdsStranded(long fromMs, long untilMs) {
+    var request = new StoreRequest.FindStranded(fromMs, untilMs);
+    return group
+        .call(request, StoreRequest.Stranded.class, READ_TIMEOUT_MS)
+        .thenApply(StoreRequest.Stranded::any);
+  }
+
   public CompletableFuture<LiveLines> liveLines(long markIndex, List<Line> lines, long timeoutMs) {
     return group.call(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
   }

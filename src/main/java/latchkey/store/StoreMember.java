@@ -116,6 +116,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           StoreRequest.ReadLines _,
           StoreRequest.ReadBusyLines _,
           StoreRequest.ListLogins _,
+          StoreRequest.FindStranded _,
           StoreRequest.Settle _ ->
           server;
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
@@ -145,6 +146,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           state.deposits.wouldChange(settle, replica.nowMs())
               ? replica.submit(settle)
               : completedFuture(new Unsettled(List.of()));
+      case StoreRequest.FindStranded(long fromMs, long untilMs) ->
+          replica
+              .barrier()
+              .thenApply(_ -> state.deposits.anyStranded(fromMs, untilMs, replica.nowMs()))
+              .thenApply(StoreRequest.Stranded::new);
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());

@@ -62,4 +62,10 @@ sealed interface StoreRequest {
 
   @Since(3)
   record Settle(StoreCommand.Settle command) implements StoreRequest {}
+
+  /** Gives {@link Stranded}, for the deposits that were decided in these times. */
+  @Since(3)
+  record FindStranded(long fromMs, long untilMs) implements StoreRequest {}
+
+  record Stranded(boolean any) {}
 }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.SimulatedAudit.State;
@@ -59,13 +60,21 @@ class DepositsTest {
     var world = remembering(seed);
     Server dead = logInAndDieBeforeWriting(world);
 
+    long diedAtMs = dead.process().wallMs();
+
     world.servers().forEach(server -> server.audit().become(State.FAILING));
     world.runFor(ofSeconds(100));
     assertThat(kept(world)).isEmpty();
+    assertThat(stranded(world, 0, Long.MAX_VALUE)).containsExactly(WEST.label());
+    assertThat(stranded(world, diedAtMs + 5000, Long.MAX_VALUE)).isEmpty();
+    assertThat(stranded(world, 0, diedAtMs - 5000)).isEmpty();
     world.servers().forEach(server -> server.audit().become(State.WORKING));
     world.runFor(ofSeconds(40));
 
     assertRecoveredOnce(world, dead);
+    assertThat(stranded(world, 0, Long.MAX_VALUE)).isEmpty();
+    assertThat(kept(world))
+        .allMatch(it -> Math.abs(Long.parseLong(it.get("time")) - diedAtMs) < 2000);
   }
 
   @InWorlds
@@ -79,6 +88,12 @@ class DepositsTest {
     world.runFor(ofSeconds(2));
 
     assertThat(west.tryMint(job, ROUTER)).isEqualTo(NO_ANSWER);
+  }
+
+  private static Set<String> stranded(World world, long fromMs, long untilMs) {
+    var regions = world.servers().getLast().regionsWithStrandedRecords(fromMs, untilMs);
+    world.runUntil(regions::isDone);
+    return regions.resultNow();
   }
 
   private static World remembering(long seed) {
@@ -108,8 +123,7 @@ class DepositsTest {
                     .containsEntry("outcome", "ok")
                     .containsEntry("device", ROUTER.name())
                     .containsEntry("token", records.getFirst().get("token"))
-                    .containsEntry("recovered_from", dead.machine().id())
-                    .containsKey("decided_at"));
+                    .containsEntry("recovered_from", dead.machine().id()));
   }
 
   private static List<Map<String, String>> kept(World world) {

@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -90,9 +91,14 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             filters,
             "source",
             call.source());
+    // The first page asks for them all, so that a silent shard holds up no other.
+    CompletableFuture<Set<String>> stranded =
+        cursor.isPresent()
+            ? CompletableFuture.completedFuture(Set.of())
+            : broker.regionsWithStrandedRecords(since.timeMs(), search.untilMs());
     return cluster
         .search(search, Set.copyOf(cursor.map(Cursor::silent).orElse(List.of())))
-        .thenApply(AuditEndpoints::reply);
+        .thenCombineAsync(stranded, AuditEndpoints::reply);
   }
 
   private static List<Key> keys(Parameters given) {
@@ -124,14 +130,16 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   }
 
   /** The records are JSON already, and go out as they are stored, but for secrets. */
-  private static Reply reply(ClusterSearch.Answer answer) {
+  private static Reply reply(ClusterSearch.Answer answer, Set<String> stranded) {
+    var unanswered = new LinkedHashSet<>(answer.unanswered());
+    unanswered.addAll(stranded);
     return Reply.json(
         StreamedJson.object(
             json -> {
               json.writeArrayPropertyStart("records");
               answer.found().lines().lines().map(Remasking::apply).forEach(json::writeRawValue);
               json.writeEndArray().writeArrayPropertyStart("unanswered");
-              answer.unanswered().forEach(json::writeString);
+              unanswered.forEach(json::writeString);
               json.writeEndArray();
               answer
                   .found()

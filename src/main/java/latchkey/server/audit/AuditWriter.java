@@ -83,6 +83,11 @@ public final class AuditWriter implements Audit, Closeable {
   }
 
   @Override
+  public CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
+    return submit(new Entry(wallMs, event, fields, true));
+  }
+
+  @Override
   public void note(String event, String... fields) {
     if (takesOrdinary()) {
       Entry entry = entry(event, fields, false);

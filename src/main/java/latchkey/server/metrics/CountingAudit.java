@@ -78,6 +78,12 @@ public final class CountingAudit implements Audit {
     return log.recordVital(event, fields);
   }
 
+  /** The server that answered the request has counted it. */
+  @Override
+  public CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
+    return log.recordLate(wallMs, event, fields);
+  }
+
   @Override
   public void noteStranger(String source, String event, String... fields) {
     count(event, fields);

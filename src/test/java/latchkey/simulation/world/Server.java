@@ -144,6 +144,10 @@ public final class Server extends Node {
     return broker.view();
   }
 
+  public CompletableFuture<Set<String>> regionsWithStrandedRecords(long fromMs, long untilMs) {
+    return broker.regionsWithStrandedRecords(fromMs, untilMs);
+  }
+
   public CompletableFuture<Survey> survey() {
     return broker.survey();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,14 @@ public final class SimulatedAudit implements Audit {
   @Override
   public CompletableFuture<Void> recordVital(String event, String... fields) {
     return answer(state == State.WORKING || state == State.IN_RESERVE, event, fields);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
+    String[] all = Arrays.copyOf(fields, fields.length + 2);
+    all[fields.length] = "time";
+    all[fields.length + 1] = Long.toString(wallMs);
+    return recordVital(event, all);
   }
 
   @Override
