@@ -61,7 +61,8 @@ should not rest on it, so the spent stop ends only rights. The test now also has
 counted, which are fixed. With three shells that device takes 2.3 million states and 40 s, so `./latchkey test` runs it with two.
 
 The spent stop then denied a good shell in seed 930800200, because it came from the very second of the newer start, and so was the former shell's. The exhaustive check has no
-such ties. A stop is now spent only on a start from an earlier second.
+such ties. A stop is now spent only on a start from an earlier second. The stop that waits had a like fault in seed 940820856, where the second stop was a third shell's.
+It now settles nothing while another shell with that task is gone and has had no stop. So two of our own fixes denied a good shell, and only 10,000 seeds showed it.
 
 Moving seed 930826495 permitted a revoked shell, and the fault was the simulated admin's. A swap of addresses had been saved, and the admin had not heard so. They listed a record,
 checked the box that it used to name, and closed a line with an open shell on the other. They now check both boxes until they have heard.
@@ -80,7 +81,7 @@ The level rises, and a start arrives on the empty line. Later the login is revok
 The requests differ only in a task id that level 1 did not keep, and its bytes are fixed. Ignoring such starts would pass the check, at the price of the second history.
 This is the one case that can bar a good shell, and an admin's close ends it.
 
-**A stop beside a closed shell, where no starts are sent** (650181036, 910820338, 930781519). A opens at 13 s, and an admin closes its line at 27 s. B opens at 45 s. At 50 s a stop comes with 5 s elapsed.
+**A stop beside a closed shell, where no starts are sent** (650181036, 910820338, 930781519, 940780504). A opens at 13 s, and an admin closes its line at 27 s. B opens at 45 s. At 50 s a stop comes with 5 s elapsed.
 
 1. It is B's, and A's was lost. The line should deny.
 2. It is A's, 32 s late. B is good, and must be permitted.
@@ -106,10 +107,12 @@ Earlier starts on that line give the offset of the device's clock, but a clock m
 
 ## What is left
 
-Two other seeds fail at f7ad711, and are not fixed.
+Four other seeds failed among the last 30,000, and are not fixed.
 
 - In moving seed 930795716 a region that had not heard of a device's move acknowledged a stop and a start at the old shard. The new shard had gone on without it, so its line stayed counted, and a mark cost a numbered name.
 - In seed 930781482 a starved store leader was replaced only after about 1.4 s. A command from another region, which had waited for it, was denied at 1.5 s (P12).
+- In seed 940770555 a shell ended in the second of its start, beside a coarse shell of its user, and its stop had no elapsed time. The stop might be the coarse shell's, so the line kept its rights.
+- Seed 940821113 gave a needless numbered name on a device with no times and reused task ids, after several moves and closes. We have not traced it.
 
 ## Planted bugs
 

@@ -18,6 +18,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -647,6 +648,26 @@ class LinesTest {
     assertThat(next.stop()).isEqualTo(DONE);
 
     assertThat(next.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void twoLateStopsOfTwoReplacedShellsEndNoThirdWithTheirTask(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var shells = new ArrayList<>(List.of(west.open(west.connect(alice, ROUTER, "tty-a"))));
+    for (long runMs : new long[] {5000, 1000}) {
+      world.runFor(ofMillis(runMs - world.scheduler().nowMs() % 1000));
+      shells.getLast().close();
+      var next = west.connect(alice, ROUTER, "tty-a");
+      next.setTask(shells.getLast().task());
+      assertThat(west.open(next).openedSeconds()).isEqualTo(shells.getLast().closedSeconds());
+      shells.add(next);
+    }
+
+    assertThat(List.of(shells.get(1).stop(), shells.get(0).stop())).containsOnly(DONE);
+
+    assertThat(shells.getLast().run("show version")).isEqualTo(PERMITTED);
   }
 
   @InWorlds

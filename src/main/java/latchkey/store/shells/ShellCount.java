@@ -221,8 +221,8 @@ public record ShellCount(
   }
 
   /**
-   * One of those two has had a stop, so the one that waited is the other's, unless it can be that
-   * of a third shell whose start is missing.
+   * One of those two has had a stop, so the one that waited is the other's, unless either can be
+   * that of a third shell.
    */
   private ShellCount settling(Shell stopped, long newestExpiryMs, Doubts doubts) {
     int waiting = stopped.startedAtS() == 0 ? NOWHERE : findWaitingFor(stopped);
@@ -237,6 +237,7 @@ public record ShellCount(
         !doubts.besideUnknown()
             && !lacksAStart()
             && findInDoubt() == NOWHERE
+            && find(it -> !it.counts() && it.task().equals(stopped.task())) == NOWHERE
             && stop.arrivedAtMs() >= shell.openedAtMs();
     return ofTheTwo && (shell.state() == Shell.State.GONE || (ofNoThird && !stopped.counts()))
         ? new ShellCount(shells, Lists.without(earlyStops, waiting), untracked, blurred)
