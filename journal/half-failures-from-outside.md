@@ -36,8 +36,8 @@ was revoked and stopped, and the late start then arrived. The line kept one shel
 
 ## On separate machines
 
-"The first set" of faults is the README's half failures, and "the second" its regions' faults.
-The [README](../independent-check/README.md#results-on-separate-machines) has the method and each promise's counts. These are all the runs.
+"The first set" of faults is the half failures in the table further down, and "the second" the regions' faults.
+The [README](../independent-check/README.md#results-on-separate-machines) has the method. These are all the runs up to 0.2.0, which asked for 360 logins a second.
 
 | Commit | Faults | Logins a second | Result |
 |---|---|---|---|
@@ -58,6 +58,41 @@ None of the three failed runs had a wrong yes or a wrong no. All three were aske
 showed the host withholding 20 to 50% of the load machine's CPUs, and once half of a server's. We replaced that machine before the third run, and
 the new one fared no better. We infer that the waits were the load's own, but a wait cannot be split between a client and a server
 afterwards. Before the last run we measured the load machine first, and we changed no limit.
+
+| Faults | What was done |
+|---|---|
+| Half failures | A store leader cut off from the servers, one way and both; a leader's disk capped at 20 operations a second; a store's and the directory's leader with a hung disk; a server cut off from the cluster; machines destroyed and replaced |
+| Regions | A heal to one region whose directory member waits below its floor; a heal after the ceiling; a region's power loss; another during a cut, followed by `latchkey vouch` |
+| Random | 33 overlapping kills, pauses, power losses, slow disks, cuts and isolations in 300 s |
+
+Each cell gives the cases, with the violations in bold. A dash means that the run's faults gave no case.
+
+| Run | A | B | C | D | E | F | G |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Faults | Half failures | Regions | Random | Half failures | Regions | Random | Both sets |
+| Commit | cfc2a27 | cfc2a27 | ea2f05a | 1269dc5 | 1269dc5 | 1269dc5 | 61d6617 |
+| Logins a second | 369 | 345 | 370 | 287 | 258 | 232 | 346 |
+| P1 | 4,954 | 4,575 | 5,389 | 3,048 | 3,444 | 3,227 | 3,506 |
+| P2 | 9,008 | 6,110 | 9,434 | 5,547 | 4,614 | 5,634 | 5,174 |
+| P3 | 411 | 345 | 434 | 325 | 348 | 408 | 278 |
+| P4 | - | 338 | 74 | - | 321 | 73 | 209 |
+| P5 | - | 29,547 | 39,149 | - | 24,272 **(4)** | 24,391 **(2)** | 20,165 |
+| P6 | 119,161 | 74,515 | 112,457 | 78,031 **(7)** | 59,339 **(6)** | 66,908 **(11)** | 68,668 |
+| P7 | - | 114,637 | 28,575 | - | 81,941 | 13,819 | 55,031 |
+| P8 | 1,777 | 2,867 | 1,657 | 1,080 | 2,206 | 1,661 | 1,860 |
+| P9 | 2,599 | 8,961 | 6,452 | 1,518 | 6,355 **(3)** | 4,004 | 3,481 |
+| P10 | - | 15,351 | 14,676 | - | 11,865 | 6,578 | 11,568 |
+| P11 | 135,062 | 33,277 | 199,764 | 53,658 | 24,105 | 128,898 | 69,848 |
+| P12 | 120,930 | 152,552 | 220,017 | 66,153 | 131,150 | 130,670 **(3)** | 129,413 |
+| Records kept (A1) | 234,637 | 210,143 | 249,419 | 150,422 | 157,724 | 151,446 | 161,189 |
+| Answered in 2 s (D3) | 616,087 | 605,916 | 679,997 | 394,161 **(111)** | 433,002 **(101)** | 405,342 **(79)** | 432,516 |
+| Served (S1) | 911,112 | 831,052 | 966,920 | 586,081 | 624,569 | 588,821 | 630,975 |
+| Bars and names (M5, M6) | 12,960 | 7,856 | 12,741 | 7,570 | 5,698 | 7,193 | 6,397 |
+| Expiry (T2) | 47,623 | 44,861 | 54,075 | 29,111 | 33,634 | 31,736 | 29,765 |
+| The other rules | 1,405,693 | 1,327,686 | 1,497,976 | 901,661 | 983,590 | 909,393 | 981,527 |
+
+Run G had the half failures and the regions' faults in 240 s, without the hung directory disk or a destroyed machine. In it, one bad
+member held up a login for at most 0.75 s. The last permit came 0.81 s after "saved", or 1.4 s after a heal.
 
 ## Wrong guesses, all in the check
 
