@@ -105,6 +105,9 @@ Earlier starts on that line give the offset of the device's clock, but a clock m
 1. It is B's, and A's was lost. The line should deny.
 2. It is A's, which ended in that second. B is good.
 
+An id for each coarsened line undid much of the coarsening: 3,000 lines of one user left 24 KB where the test of the budget allows 6.5. So a user's first
+32 lines on a device are noted by name, and after that one id puts all of them in doubt.
+
 ## What is left
 
 Four other seeds failed among the last 30,000, and are not fixed.

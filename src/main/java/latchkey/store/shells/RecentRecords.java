@@ -15,6 +15,7 @@ import latchkey.wire.FrozenPart;
  */
 final class RecentRecords {
   static final int PER_GENERATION = 1 << 20;
+  private static final int MOST_COARSENED_BY_NAME = 32;
 
   /** The bits of a kept id that come from its device's name, so that they can be handed over. */
   private static final long DEVICE_BITS = -1L << 44;
@@ -120,6 +121,28 @@ final class RecentRecords {
     }
   }
 
+  /**
+   * The same for a line that is coarsened to save memory. Past a few of its principal's lines on
+   * the device, one note stands for them all.
+   */
+  void addCoarsened(Line line) {
+    if (hasCoarsened(line, false)) {
+      return;
+    }
+    int place = 0;
+    while (!add(line.device(), idOfPlace(line, place))) {
+      place++;
+    }
+    if (place < MOST_COARSENED_BY_NAME) {
+      addDropped(line);
+    }
+  }
+
+  boolean hasCoarsened(Line line, boolean moved) {
+    return hasDropped(line, moved)
+        || contains(line.device(), idOfPlace(line, MOST_COARSENED_BY_NAME));
+  }
+
   /** Once its record has {@code moved}, the shell may have been noted under any box. */
   boolean hasDropped(Line line, boolean moved) {
     return contains(line.device(), idOf(line))
@@ -144,6 +167,11 @@ final class RecentRecords {
   private static long idOf(Line line) {
     return Digest.of(String.join("\0", line.loginName().text(), line.remoteAddress(), line.port()))
         .high();
+  }
+
+  /** Counts a principal's coarsened lines on a device. */
+  private static long idOfPlace(Line line, int place) {
+    return Digest.of(place + " " + line.user()).high();
   }
 
   private static long idOnItsBox(Line line) {

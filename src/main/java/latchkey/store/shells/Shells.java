@@ -374,12 +374,13 @@ public final class Shells {
             && line.number() < coarse.firstUnused()
             && line.number() >= numbering.aboveLostShells(device)
             && !table.namesakes.spansAddresses(line)
-            && !hasDropped(line);
-    return new Doubts(cautious, mayBeDropped && hasDropped(line), onlyLongExpired);
+            && !records.hasCoarsened(line, hasMoved(line));
+    return new Doubts(
+        cautious, mayBeDropped && records.hasDropped(line, hasMoved(line)), onlyLongExpired);
   }
 
-  private boolean hasDropped(Line line) {
-    return records.hasDropped(line, table.generationOf(line.device()) > 0);
+  private boolean hasMoved(Line line) {
+    return table.generationOf(line.device()) > 0;
   }
 
   private void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {

@@ -155,7 +155,7 @@ final class Sweep {
       }
     } else if (excess > 0 && dormant) {
       if (awaitsAStop && name.kind() == LineKind.SHARED) {
-        records.addDropped(name);
+        records.addCoarsened(name);
       }
       table.coarsen(table.deviceOf(tracked), name, state);
       return;
