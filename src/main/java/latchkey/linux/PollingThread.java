@@ -34,6 +34,7 @@ public final class PollingThread {
   }
 
   private void run(Runnable turn, Runnable release) {
+    Priority.takeTurns(Priority.Turn.MEDIUM);
     try {
       while (!stopping) {
         turn.run();

@@ -14,6 +14,7 @@ import latchkey.link.Credentials;
 import latchkey.link.Halt;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
+import latchkey.linux.Priority;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ final class Node {
 
   Node(ProcessConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
+    Priority.takeTurns(Priority.Turn.BRIEF);
     this.config = config;
     credentials = config.keys().credentials(config.identity());
     addresses =
