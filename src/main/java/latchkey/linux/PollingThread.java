@@ -34,7 +34,6 @@ public final class PollingThread {
   }
 
   private void run(Runnable turn, Runnable release) {
-    Priority.takeTurns(Priority.Turn.MEDIUM);
     try {
       while (!stopping) {
         turn.run();

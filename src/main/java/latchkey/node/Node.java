@@ -14,7 +14,6 @@ import latchkey.link.Credentials;
 import latchkey.link.Halt;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
-import latchkey.linux.Priority;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +34,6 @@ final class Node {
 
   Node(ProcessConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
-    Priority.takeTurns(Priority.Turn.BRIEF);
     this.config = config;
     credentials = config.keys().credentials(config.identity());
     addresses =
