@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Feeds the loop its frequent requests, the most urgent first and a few at a time (P14). What does
  * not wait here, such as a revocation, a lease or a command's line, is therefore never far behind.
  * Any thread may call it.
- *
- * <p>Requests that come while the last ones are being decided could only wait at the shard. They
- * wait here instead, until the first answer, and then share one wake-up and one packet.
  */
 final class Turns {
   /** The most urgent first. */
@@ -34,14 +31,12 @@ final class Turns {
   private record Waiting(Runnable work, long cameAtMs) {}
 
   private static final int AT_A_TIME = 64;
-  private static final long LONGEST_HOLD_MS = 1;
   private static final int MAX_WAITING_PER_RANK = 100_000;
 
   private final Loop loop;
   private final Map<Rank, Queue<Waiting>> queues = new EnumMap<>(Rank.class);
   private final Backlog backlog = new Backlog();
   private boolean due;
-  private Loop.@Nullable Timer hold;
 
   Turns(Loop loop) {
     this.loop = loop;
@@ -50,8 +45,7 @@ final class Turns {
   /** As {@link Loop#call}. The work may start late, so take its deadline beforehand. */
   <T> CompletableFuture<T> call(Rank rank, Supplier<CompletableFuture<T>> work) {
     try {
-      return CompletableFuture.supplyAsync(work, task -> add(rank, task))
-          .thenCompose(started -> started.whenComplete((_, _) -> endHold()));
+      return CompletableFuture.supplyAsync(work, task -> add(rank, task)).thenCompose(it -> it);
     } catch (Refused full) {
       return failedFuture(full);
     }
@@ -81,7 +75,7 @@ final class Turns {
     long nowMs = loop.monotonicMs();
     backlog.note(longestWaitMs(nowMs), nowMs);
     for (int ran = 0; ran < AT_A_TIME; ran++) {
-      Waiting next = nextOrRest(ran > 0);
+      Waiting next = next();
       if (next == null) {
         return;
       }
@@ -89,14 +83,6 @@ final class Turns {
     }
     // A timer, unlike a task, lets the loop read its sockets first.
     loop.schedule(0, this::runSome);
-  }
-
-  private synchronized void endHold() {
-    if (hold != null) {
-      hold.cancel();
-      hold = null;
-      loop.execute(this::runSome);
-    }
   }
 
   private synchronized long longestWaitMs(long nowMs) {
@@ -108,14 +94,13 @@ final class Turns {
     return longestMs;
   }
 
-  private synchronized @Nullable Waiting nextOrRest(boolean anyStarted) {
+  private synchronized @Nullable Waiting next() {
     for (Queue<Waiting> queue : queues.values()) {
       if (!queue.isEmpty()) {
         return queue.remove();
       }
     }
-    due = anyStarted;
-    hold = anyStarted ? loop.schedule(LONGEST_HOLD_MS, this::endHold) : null;
+    due = false;
     return null;
   }
 }
