@@ -10,7 +10,7 @@ package latchkey.consensus.raft;
  */
 public record Timing(int electionMs, int heartbeatMs, int trailMs, int restMs) {
   /** For a store shard, whose members share a region. */
-  public static final Timing REGION = new Timing(400, 80, 3, 10);
+  public static final Timing REGION = new Timing(400, 80, 8, 20);
 
   /** For the directory, over round trips of up to 400 ms. */
   public static final Timing WAN = new Timing(1500, 100, 0, 0);
