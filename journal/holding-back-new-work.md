@@ -38,7 +38,7 @@ Waiting mints are ordered by what their principal has had lately. Round robin wo
 ## Wrong guesses
 
 - **No news is good news.** A backlog was forgotten after 500 ms without a note, so that an idle thread would not seem late. But a starved thread's turn can take longer than that, and then the signal
-  vanishes just when it matters. In the run above, 3,000 mints were let in while commands waited for seconds, and this is the likely cause. A wait now bridges the gap that it spans. That run has not been repeated. A step to about twenty times the capacity for 45 s then denied nothing and took 1,181 ms at most (b7ed6e2), but mints needed 12 s to recover.
+  vanishes just when it matters. In the run above, 3,000 mints were let in while commands waited for seconds, and this is the likely cause. A wait now bridges the gap that it spans. Two repeats at 7a5f10a had no command time out. A step to about twenty times the capacity for 45 s then denied nothing and took 1,181 ms at most (b7ed6e2), but mints needed 12 s to recover.
 - **Shedding accounting records.** The design ranks them below redemptions, so a server that was a second behind answered them with ERROR (6275fca). But a device then asks its next server, up to three times, and
   the connection is most of a request's cost. A restart storm shed 80,000 to 94,000, and its commands still waited 5 s. Removed in 7b56746.
 - **Denying at 2.8 s from arrival, however late the request was read.** After a pause that denied good commands whose devices would have waited. A request now always gets a second.
@@ -59,3 +59,28 @@ At half the scale, on a host that withheld much CPU, no good command was denied,
 The warm-up is then bound by the compilers, which get a fraction of a core, and the first server to open gets the whole region's open shells. No refusal of new work helps with that.
 
 Not built: moving devices on from a server that has more than its share. An ERROR to a login would do it safely, but a device that lists one server would lose that login.
+
+## The reruns, and a slower rise
+
+[Overload](../docs/overload.md#what-was-measured) lists six runs of 7a5f10a, which all failed. In the overload, completed sessions swung between 41 and 779 a second, where about 250 fit.
+Once a backlog clears, the rate grows sixfold each second, but a session's commands come seconds later. So each recovery lets in the next flood.
+
+We tried a ceiling of one and a half times the recent rate, which doubles every 2 s after the backlog was last over 550 ms. **It is not in the product**: its runs ended after the last changes had closed.
+
+| Ceiling | `bench/overload.json` on 8 CPUs | With four pauses (seed 910107) |
+|---|---|---|
+| None (7a5f10a) | 74 late (seed 910105); 100 denied on a slow machine (910106) | 2 denied |
+| After every long backlog (26bb417) | None broke P14 (910105, 910106, 910118), though 910106 still failed on mints that found no connection. It failed five tests: a single stall must be forgotten quickly | 12 late |
+| Only after a second one within 30 s (5bbcce3) | Passed (910105, 910128). The slowest took 1,715 and 1,790 ms | Passed, on another machine. 1,023 mints still timed out |
+
+The rate still swings with the ceiling, and on one machine it cost a quarter of the completed sessions (53,958 without, 41,308 with). These are few runs, and P14 was only just missed without it.
+
+In the restart storm every example of a late or unanswered command came in the first seconds after a server opened. In one run the warm-ups had played only 30 to 70 of their 200 sessions in 3.5 to 4.2 s.
+A longer warm-up would turn those time-outs into closed ports, which serve devices no better, so we did not try it. The checker counts silence as a permit where a denial is owed, so these runs also break P6 and P9.
+On 8 CPUs all such cases were time-outs. We did not keep the examples of the full-scale run, so there that is only likely.
+
+At scale 0.06 (26bb417, seed 910119) no good command was denied or late, the last server answered after 10.4 s, and 90% of sessions completed. Five mints that found no connection broke P12.
+a548f32 could not be judged on 8 CPUs, because its load ran seconds late. At scales 0.06 and 0.12 (seeds 910119 and 910108) it had 2,697 and 1,151 command time-outs, against 0 and 296.
+
+A 60 s cut of the peak on 32 CPUs (26bb417 with a probe added, seed 910202) completed 99.95% of its measured sessions. But it held up as many as 2,000 mints a second in its first 25 s, and denied one good command, for a reason that we did not keep.
+With the throttle off it passed, and completed 99.92%, but commands ran up to 9 s behind their schedule in the warm-up. We did not find which queue holds back mints all through the full-scale storm.
