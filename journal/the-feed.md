@@ -58,6 +58,19 @@ cache. If another edit passes between the chunks the draft starts again, three c
 The same test with drafts (f7d7c21; 300 mints and 10 marks a second, one run, on a machine with a load
 average of 70 to 110): the longest mint took 0.25 s and the longest revocation 0.70 s, and none failed.
 
+The switch still works out what each edited record inherits, on the loop of every process. That grew slow unnoticed, once an address was
+sought among the vacated ones at all 129 prefix lengths. In a crowded lab, an import of 450,000 devices then cost servers their leases.
+We first blamed the heaps that grow slowly, but the lab lost its leases with the flags of 0.2.0 too.
+
+| The switch of 450,000 devices in one mirror, one run each | All new | All there already |
+|---|---|---|
+| 0.2.0 (a548f32) | 717 ms | 762 ms |
+| Every length (1e1a3b5) | 2,044 ms | 695 ms |
+| Only the lengths that were ever vacated, and new names are not sorted | 237 ms | 358 ms |
+
+The last two gave equal lineages over 33,533 random changes. A change of up to 100 edits still tries every length, since finding the
+lengths means reading every vacated address.
+
 ## Later: pages from the nearest member
 
 On separate machines, a region 80 and 150 ms from the others lost its lease for over 12 s while a million

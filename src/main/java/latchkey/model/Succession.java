@@ -3,6 +3,7 @@ package latchkey.model;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import latchkey.model.Lineage.Origin;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ final class Succession {
   /** How deep origins are nested while {@link Lineages#former} is not kept. */
   private static final int NESTED_DEPTH = 4;
 
+  static final int FEW_EDITS = 100;
+
   private final Estate before;
   private final Estate after;
   private final long index;
@@ -33,6 +37,9 @@ final class Succession {
   private final Table<String, Lineage>.Editor replaced;
   private final Table<Prefix, Origin>.Editor vacated;
   private final List<Origin> justVacated = new ArrayList<>();
+
+  /** Has the length of each prefix that was ever vacated. */
+  private final BitSet vacatedLengths = new BitSet();
 
   /** What each record inherits by address. */
   private final Map<String, List<Origin>> taken = new TreeMap<>();
@@ -51,16 +58,25 @@ final class Succession {
   }
 
   Lineages of(List<String> edited) {
-    var names = new TreeSet<>(edited);
-    names.removeIf(
-        name ->
-            Objects.equals(placeIn(before, name), placeIn(after, name))
-                && addressesIn(before, name).equals(addressesIn(after, name)));
-    if (names.isEmpty()) {
+    var names = new TreeSet<String>();
+    // A large import is nearly all new names. They vacate nothing, so their order does not matter.
+    var added = new ArrayList<Device>();
+    for (String name : edited) {
+      Device old = before.devices().get(name);
+      Device now = after.devices().get(name);
+      if (old == null && now != null && before.lineages().of(name) == null) {
+        added.add(now);
+      } else if (hasMoved(old, now)) {
+        names.add(name);
+      }
+    }
+    if (names.isEmpty() && added.isEmpty()) {
       return before.lineages();
     }
     names.forEach(this::vacate);
+    findVacatedLengths(edited.size());
     names.forEach(this::occupy);
+    added.forEach(now -> now.addresses().forEach(address -> occupy(now, address)));
     names.addAll(taken.keySet());
     names.forEach(this::succeed);
     taken.values().forEach(origins -> origins.forEach(this::noteSuccession));
@@ -79,6 +95,22 @@ final class Succession {
         .distinct()
         .forEach(name -> begin(name, lineageBefore(requireNonNull(placeIn(before, name))), false));
     return new Lineages(byName.done(), vacated.done(), replaced.done());
+  }
+
+  private static boolean hasMoved(@Nullable Device old, @Nullable Device now) {
+    return old == null || now == null
+        ? !Objects.equals(old, now)
+        : !Place.of(old).equals(Place.of(now)) || !old.addresses().equals(now.addresses());
+  }
+
+  /** A small change tries every length, which costs it less than reading every vacated address. */
+  private void findVacatedLengths(int edits) {
+    if (edits <= FEW_EDITS) {
+      vacatedLengths.set(0, Prefix.MAX_LENGTH + 1);
+    } else {
+      Stream.concat(before.lineages().vacated().values(), justVacated.stream())
+          .forEach(origin -> vacatedLengths.set(origin.from().place().prefix().length()));
+    }
   }
 
   private boolean sharesItsLines(Lineage left, @Nullable Place now) {
@@ -116,7 +148,9 @@ final class Succession {
         return; // It has inherited from whoever had them before it.
       }
     }
-    for (int length = address.length(); length >= 0; length--) {
+    for (int length = vacatedLengths.previousSetBit(address.length());
+        length >= 0;
+        length = vacatedLengths.previousSetBit(length - 1)) {
       Origin left = vacated.get(address.shortenedTo(length));
       if (left != null) {
         take(now, new Origin(left.from(), address, left.leftAt()));
