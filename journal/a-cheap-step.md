@@ -46,6 +46,8 @@ and names would save perhaps 40, at the price of a cache miss for each read and 
   and each insertion would move them all.
 - **The sweep keeps its pace and its cursor,** which are in the snapshot. With assertions on, as in the simulation, it visits each line that
   it would pass and checks that nothing changes, and each packed line is unpacked and compared.
+- **The product runs with assertions on, too,** which the tables above overlook. One run of each gave 6.7 µs without them, 9.6 with all, and
+  7.8 with all but the sweep's. So the product turns off that one. It keeps the comparison of a packed line, where a lost field could lift a bar.
 
 ## What failed, and what is left
 
