@@ -98,9 +98,10 @@ final class Succession {
   }
 
   private static boolean hasMoved(@Nullable Device old, @Nullable Device now) {
-    return old == null || now == null
-        ? !Objects.equals(old, now)
-        : !Place.of(old).equals(Place.of(now)) || !old.addresses().equals(now.addresses());
+    if (old == null || now == null) {
+      return !Objects.equals(old, now);
+    }
+    return !Place.of(old).equals(Place.of(now)) || !old.addresses().equals(now.addresses());
   }
 
   /** A small change tries every length, which costs it less than reading every vacated address. */
