@@ -13,7 +13,9 @@ import latchkey.drill.history.Answer;
 public final class Findings {
   private static final String UNEXPLAINED = "unexplained";
   private static final int EXAMPLES = 3;
-  private static final int SYMPTOMS_PER_CHECK = 12;
+
+  /** A reason can be any text of a server's. Symptoms past this many are kept as one. */
+  private static final int SYMPTOMS_PER_CHECK = 100;
 
   private static final class Counts<K extends Enum<K>> {
     private final Map<K, long[]> counts;
@@ -96,7 +98,7 @@ public final class Findings {
     return healToReopenMaxUs;
   }
 
-  /** The first few symptoms of each violated check, and then of unexplained silence. */
+  /** The symptoms of each violated check, and then of unexplained silence. */
   public List<Symptom> symptoms() {
     return symptoms.values().stream()
         .flatMap(ofCheck -> ofCheck.values().stream())
@@ -145,11 +147,9 @@ public final class Findings {
 
   private void keep(String check, Example example) {
     var ofCheck = symptoms.computeIfAbsent(check, _ -> new LinkedHashMap<>());
-    var what = example.what();
+    boolean fits = ofCheck.size() < SYMPTOMS_PER_CHECK || ofCheck.containsKey(example.what());
+    var what = fits ? example.what() : "other symptoms";
     var known = ofCheck.getOrDefault(what, new Symptom(check, what, 0, new ArrayList<>()));
-    if (known.cases() == 0 && ofCheck.size() == SYMPTOMS_PER_CHECK) {
-      return;
-    }
     if (known.cases() < EXAMPLES) {
       known.examples().add(example.context().get());
     }

@@ -1,6 +1,7 @@
 package latchkey.drill.report;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -18,9 +19,12 @@ final class Summary {
     }
     var symptoms = figures.symptoms();
     symptoms.forEach(symptom -> lines.add(heading(symptom)));
-    if (!figures.passed() && !symptoms.isEmpty()) {
-      lines.add("For example (the report has more):");
-      symptoms.getFirst().examples().getFirst().forEach(line -> lines.add("  " + line));
+    var shown = new HashSet<String>();
+    for (var symptom : symptoms) {
+      if (!figures.passed() && shown.add(symptom.check())) {
+        lines.add("An example of " + symptom.check() + " (the report has more):");
+        symptom.examples().getFirst().forEach(line -> lines.add("  " + line));
+      }
     }
     lines.add(
         heading(figures)

@@ -161,6 +161,19 @@ class FaultsTest {
   }
 
   @Test
+  void everyStatedReasonHasAnExampleAndNoCaseIsDropped() {
+    var shell = drill.logIn(IOS, 1);
+    for (int i = 0; i < 150; i++) {
+      shell.denied(2 + i / 10.0, WEST_0, "reason " + i);
+    }
+
+    var symptoms = drill.findings().symptoms();
+    assertThat(symptoms.stream().mapToLong(Symptom::cases).sum()).isEqualTo(150);
+    assertThat(symptoms.get(99).examples().getFirst().getFirst()).endsWith("NO (reason 99)");
+    assertThat(symptoms.getLast().examples().getFirst().getFirst()).endsWith("NO (reason 100)");
+  }
+
+  @Test
   void anExampleNamesTheSessionServerMarkAndFault() {
     drill.hit(KILL, "west-server-0", 10, 11);
     drill.revoke(drill.logIn(IOS, 1).command(30, YES), 5);
