@@ -36,6 +36,8 @@ public final class Sockets {
     /** IP_BIND_ADDRESS_NO_PORT: only the whole four-tuple has to be free. */
     PICK_PORT_ON_CONNECT(0, 24, 1),
     NO_DELAY(6, 1, 1),
+    /** SO_TIMESTAMPNS, for a {@link StampedReader}. */
+    STAMP_ARRIVALS(1, 35, 1),
     /** The kernel lowers this to net.core.rmem_max. */
     LARGE_RECEIVE_BUFFER(1, 8, 4 << 20),
     /**

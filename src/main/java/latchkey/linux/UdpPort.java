@@ -2,7 +2,6 @@ package latchkey.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -37,17 +36,6 @@ public final class UdpPort {
     }
   }
 
-  // The fields of struct msghdr, and of the one struct iovec that is kept right after it.
-  private static final int NAME = 0;
-  private static final int NAME_LENGTH = 8;
-  private static final int VECTORS = 16;
-  private static final int VECTOR_COUNT = 24;
-  private static final int CONTROL = 32;
-  private static final int CONTROL_LENGTH = 40;
-  private static final int DATA = 56;
-  private static final int DATA_LENGTH = 64;
-  private static final int MESSAGE_BYTES = 72;
-
   // A struct cmsghdr with an in_pktinfo or an in6_pktinfo, and where each names an interface.
   private static final int CONTROL_BYTES = 40;
   private static final int IPV4_INTERFACE = 16;
@@ -55,7 +43,7 @@ public final class UdpPort {
 
   private final Linux linux = new Linux();
   private final Arena arena = Arena.ofAuto();
-  private final MemorySegment message = arena.allocate(MESSAGE_BYTES, Long.BYTES);
+  private final Message message;
   private final MemorySegment peer = arena.allocate(Addresses.BYTES, Integer.BYTES);
   private final MemorySegment local = arena.allocate(CONTROL_BYTES, Long.BYTES);
   private final MemorySegment data;
@@ -72,11 +60,7 @@ public final class UdpPort {
   public UdpPort(InetSocketAddress address, int maxBytes) {
     data = arena.allocate(maxBytes);
     dataBytes = data.asByteBuffer();
-    message.set(JAVA_LONG, NAME, peer.address());
-    message.set(JAVA_LONG, VECTORS, message.address() + DATA);
-    message.set(JAVA_LONG, VECTOR_COUNT, 1);
-    message.set(JAVA_LONG, CONTROL, local.address());
-    message.set(JAVA_LONG, DATA, data.address());
+    message = new Message(arena, peer, local, data);
 
     var sockets = new Sockets();
     InetAddress host = sockets.widened(address.getAddress());
@@ -112,8 +96,7 @@ public final class UdpPort {
     // The way back may lead through another interface than the one that this came by.
     local.set(JAVA_INT, ipv6 ? IPV6_INTERFACE : IPV4_INTERFACE, 0);
     return new Envelope(
-        peer.toArray(JAVA_BYTE),
-        local.asSlice(0, message.get(JAVA_LONG, CONTROL_LENGTH)).toArray(JAVA_BYTE));
+        peer.toArray(JAVA_BYTE), local.asSlice(0, message.controlBytes()).toArray(JAVA_BYTE));
   }
 
   /** Valid until the next {@link #receive} or {@link #reply}. */
@@ -130,9 +113,6 @@ public final class UdpPort {
   }
 
   private int transfer(Call call, long controlBytes, long dataLength) {
-    message.set(JAVA_INT, NAME_LENGTH, Addresses.BYTES);
-    message.set(JAVA_LONG, CONTROL_LENGTH, controlBytes);
-    message.set(JAVA_LONG, DATA_LENGTH, dataLength);
-    return linux.call(call, fd, message.address(), 0);
+    return linux.call(call, fd, message.with(controlBytes, dataLength), 0);
   }
 }

@@ -1,7 +1,6 @@
 package latchkey.drill.load.device;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,15 +13,15 @@ final class Flight {
       Stream.of(Refusal.values()).collect(Collectors.toMap(Refusal::message, Refusal::code));
 
   final long deadlineUs;
-  private final Set<Flight> inFlight;
+  private final Network network;
   private final BiConsumer<Answer, String> then;
   private Runnable hangUp = () -> {};
+  private boolean awaitsPrompt;
 
-  Flight(Set<Flight> inFlight, long deadlineUs, BiConsumer<Answer, String> then) {
-    this.inFlight = inFlight;
+  Flight(Network network, long deadlineUs, BiConsumer<Answer, String> then) {
+    this.network = network;
     this.deadlineUs = deadlineUs;
     this.then = then;
-    inFlight.add(this);
   }
 
   /** Sets what frees the exchange's socket, or its place on one. */
@@ -30,8 +29,17 @@ final class Flight {
     this.hangUp = hangUp;
   }
 
+  /** Says whether the device must reply to what the server says next. */
+  void awaitPrompt(boolean awaits) {
+    if (awaits != awaitsPrompt) {
+      awaitsPrompt = awaits;
+      network.countPrompts(awaits ? 1 : -1);
+    }
+  }
+
   void end(Answer answer, String message) {
-    if (inFlight.remove(this)) {
+    if (network.forget(this)) {
+      awaitPrompt(false);
       then.accept(answer, message.isEmpty() ? "" : CODES.getOrDefault(message, message));
       hangUp.run();
     }

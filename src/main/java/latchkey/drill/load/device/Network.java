@@ -36,7 +36,18 @@ final class Network {
   }
 
   Flight flight(long deadlineUs, BiConsumer<Answer, String> then) {
-    return new Flight(inFlight, deadlineUs, then);
+    var flight = new Flight(this, deadlineUs, then);
+    inFlight.add(flight);
+    return flight;
+  }
+
+  /** Returns whether it was still in flight. */
+  boolean forget(Flight flight) {
+    return inFlight.remove(flight);
+  }
+
+  void countPrompts(int change) {
+    stage.reactor().countPrompts(change);
   }
 
   Socket connect(Sockets.Type transport, Device device, int server, Socket.Listener listener) {

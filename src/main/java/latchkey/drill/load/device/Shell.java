@@ -124,7 +124,7 @@ final class Shell {
                       server,
                       question.dueUs,
                       (int) (sentUs - question.dueUs),
-                      (int) (stage.nowUs() - sentUs),
+                      (int) Math.max(0, stage.reactor().heardUs() - sentUs),
                       answer,
                       reason);
               session.exchanges().add(exchange);

@@ -96,9 +96,12 @@ final class TacacsDialect implements Dialect {
     int sessionId = random.nextInt();
     boolean exec = kind == Kind.EXEC || kind == Kind.LOOK_UP;
     Conversation conversation = (reply, flight) -> hear(reply, exec, flight);
-    return (server, alone, flight) ->
-        TacacsConnection.to(network, login.device(), server, alone)
-            .begin(sessionId, opening, conversation, flight);
+    boolean prompted = opening instanceof AuthenticationStart start && start.data().isEmpty();
+    return (server, alone, flight) -> {
+      flight.awaitPrompt(prompted);
+      TacacsConnection.to(network, login.device(), server, alone)
+          .begin(sessionId, opening, conversation, flight);
+    };
   }
 
   /**
@@ -180,6 +183,7 @@ final class TacacsDialect implements Dialect {
       case GET_USER, GET_PASSWORD -> {
         if (prompts) {
           boolean user = reply.status() == AuthenticationReply.Status.GET_USER;
+          flight.awaitPrompt(user);
           return new AuthenticationContinue(user ? login.user() : login.token(), false);
         }
         flight.end(Answer.MALFORMED, "a prompt in a PAP login");

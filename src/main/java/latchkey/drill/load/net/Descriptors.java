@@ -57,6 +57,7 @@ final class Descriptors {
     }
     var descriptor = new Descriptor(Linux.checked("socket", fd));
     sockets.set(fd, option);
+    sockets.set(fd, Sockets.Option.STAMP_ARRIVALS);
     poller.watchEdges(fd, descriptor, false);
     return descriptor;
   }

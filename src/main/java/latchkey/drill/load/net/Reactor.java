@@ -6,22 +6,29 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Lateness;
 import latchkey.linux.Poller;
 import latchkey.linux.Priority;
 import latchkey.linux.Sockets;
+import latchkey.linux.StampedReader;
 import org.HdrHistogram.Histogram;
 
 /**
  * One thread that runs timers and sockets. Only {@link #execute}, {@link #stop} and {@link #ended}
  * may be called from other threads.
+ *
+ * <p>A busy thread wakes only on its ticks, since waking costs a third of what a request does.
+ * Answers wait for it, and are timed by when the kernel got them: see {@link #heardUs}.
  */
 public final class Reactor implements Executor {
-  /** So that a backlog of timers cannot keep answers unread, and make them look slow. */
-  private static final int TIMERS_PER_POLL = 4;
+  /** So that a backlog of timers cannot keep answers unread. */
+  private static final int TIMERS_PER_POLL = 32;
 
   private static final long TICK_US = 1_000;
+
+  private static final long NOT_DELIVERING = Long.MIN_VALUE;
 
   private record Timer(long dueUs, long setUs, Runnable task) implements Comparable<Timer> {
     @Override
@@ -33,6 +40,7 @@ public final class Reactor implements Executor {
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
   final Descriptors descriptors = new Descriptors(poller, sockets);
+  final StampedReader reader = new StampedReader();
   private final Clock clock;
   private final long measureFromUs;
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
@@ -41,6 +49,11 @@ public final class Reactor implements Executor {
   private final long phaseUs = ThreadLocalRandom.current().nextLong(TICK_US);
   private long maxDelayUs;
   private boolean stopping;
+  private int prompts;
+  private long arrivedUs = NOT_DELIVERING;
+
+  /** When the poll before this one began. What was there by then has been read. */
+  private long drainedUs = Long.MIN_VALUE;
 
   private Reactor(Clock clock, long measureFromUs) {
     this.clock = clock;
@@ -56,6 +69,21 @@ public final class Reactor implements Executor {
 
   public long nowUs() {
     return clock.nowUs();
+  }
+
+  /**
+   * While a listener is given bytes, this is when they reached the machine. Otherwise it is now.
+   */
+  public long heardUs() {
+    return arrivedUs == NOT_DELIVERING ? nowUs() : arrivedUs;
+  }
+
+  /**
+   * Counts exchanges that wait for a prompt. While there are any, the thread wakes for every
+   * answer, because the time that it took to reply to a prompt would count as the server's.
+   */
+  public void countPrompts(int change) {
+    prompts += change;
   }
 
   /**
@@ -89,12 +117,30 @@ public final class Reactor implements Executor {
     return ended;
   }
 
+  /** Hands over what the reader has just read. */
+  void deliverTo(Socket.Listener listener) {
+    long ageUs = reader.ageUs();
+    // A segment that came out of order, or a step of the wall clock, makes the age too large.
+    arrivedUs = Math.max(nowUs() - ageUs, drainedUs);
+    listener.received(reader.bytes());
+    arrivedUs = NOT_DELIVERING;
+  }
+
   private void run() {
     try {
       Priority.raiseThread();
       while (!stopping) {
         runDueTimers();
-        poller.poll(timers.isEmpty() ? SECOND : Math.max(0, timers.element().dueUs - nowUs()));
+        long idleUs = idleUs();
+        if (prompts > 0 || idleUs > TICK_US) {
+          poll(idleUs);
+        } else {
+          if (idleUs > 0) {
+            LockSupport.parkNanos(idleUs * 1000);
+            runDueTimers();
+          }
+          poll(0);
+        }
       }
       ended.complete(
           new Lateness(
@@ -109,6 +155,16 @@ public final class Reactor implements Executor {
       descriptors.closeAll();
       poller.close();
     }
+  }
+
+  private long idleUs() {
+    return timers.isEmpty() ? SECOND : Math.max(0, timers.element().dueUs - nowUs());
+  }
+
+  private void poll(long timeoutUs) {
+    long beganUs = nowUs();
+    poller.poll(timeoutUs);
+    drainedUs = beganUs;
   }
 
   private void runDueTimers() {

@@ -96,15 +96,13 @@ public final class Socket {
   void ready() {
     flush();
     while (descriptor != null) {
-      int count = sockets.receive(descriptor.fd);
+      int count = reactor.reader.read(descriptor.fd);
       if (count == -Linux.EAGAIN) {
         return;
       }
       if (count > 0) {
-        var bytes = new byte[count];
-        sockets.received().get(bytes);
         answered = true;
-        listener.received(bytes);
+        reactor.deliverTo(listener);
       } else {
         failWithError(count);
       }

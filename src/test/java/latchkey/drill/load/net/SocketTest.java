@@ -28,6 +28,7 @@ class SocketTest implements Socket.Listener {
 
   private final Reactor reactor = Reactor.start("test", new Clock(Clock.epochUs()), 0);
   private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+  private volatile long heardUs;
 
   @AfterEach
   void stop() {
@@ -101,6 +102,42 @@ class SocketTest implements Socket.Listener {
     }
   }
 
+  @Test
+  void anAnswerThatIsReadLateIsTimedByWhenItCame() throws Exception {
+    try (var listener = new ServerSocket(0, 1, SERVER)) {
+      connect(DEVICE, listener, new byte[] {1});
+      try (var accepted = listener.accept()) {
+        // The kernel starts to stamp a moment after the first socket asks, so one may go without.
+        boolean stamped;
+        do {
+          var resume = holdThread();
+          long beforeUs = reactor.nowUs();
+          accepted.getOutputStream().write(2);
+          Thread.sleep(5);
+          long resumedUs = reactor.nowUs();
+          resume.complete(null);
+
+          assertThat(heard.poll(10, SECONDS)).isEqualTo(new byte[] {2});
+          assertThat(heardUs).isBetween(beforeUs, reactor.nowUs());
+          stamped = heardUs < resumedUs;
+        } while (!stamped);
+      }
+    }
+  }
+
+  /** Keeps the thread busy until the result is completed. */
+  private CompletableFuture<Void> holdThread() {
+    var held = new CompletableFuture<Void>();
+    var resume = new CompletableFuture<Void>();
+    reactor.execute(
+        () -> {
+          held.complete(null);
+          resume.join();
+        });
+    held.join();
+    return resume;
+  }
+
   private Socket connect(InetAddress device, ServerSocket listener, byte[] bytes) {
     var target = (InetSocketAddress) listener.getLocalSocketAddress();
     return CompletableFuture.supplyAsync(
@@ -120,6 +157,7 @@ class SocketTest implements Socket.Listener {
 
   @Override
   public void received(byte[] bytes) {
+    heardUs = reactor.heardUs();
     heard.add(bytes);
   }
 
