@@ -20,6 +20,8 @@ final class Allowance {
   private static final long STEP_MS = 100;
   private static final double GROWTH_PER_STEP = 1.2;
   private static final double WARY_GROWTH_PER_STEP = 1.1;
+  private static final double FIRST_HEADROOM = 1.5;
+  private static final double HEADROOM_DOUBLES_MS = 2000;
   private static final double UNLIMITED_PER_S = 1e6;
   private static final double USUAL_OVER_MS = 4000;
   private static final double BURST_S = 0.05;
@@ -33,6 +35,7 @@ final class Allowance {
   private long steppedAtMs;
   private long lastBacklogMs;
   private long taken;
+  private long overloadedAtMs = Long.MIN_VALUE / 2;
 
   Allowance(LongSupplier backlogMs, double leastPerS, long nowMs) {
     this.backlogMs = backlogMs;
@@ -63,6 +66,7 @@ final class Allowance {
     perS = firstPerS;
     steppedAtMs = nowMs;
     lastBacklogMs = 0;
+    overloadedAtMs = Long.MIN_VALUE / 2;
     taken = 0;
   }
 
@@ -73,6 +77,15 @@ final class Allowance {
   /** As of the last step. */
   long backlogMs() {
     return lastBacklogMs;
+  }
+
+  /**
+   * A session's commands come seconds after its mint. So when a backlog has just cleared, a fast
+   * rise would let in far too much before the next one showed.
+   */
+  private double ceilingPerS(long nowMs) {
+    double headroom = FIRST_HEADROOM * Math.pow(2, (nowMs - overloadedAtMs) / HEADROOM_DOUBLES_MS);
+    return headroom * Math.max(usualPerS, Math.max(leastPerS, 1));
   }
 
   private void step(long nowMs) {
@@ -86,8 +99,9 @@ final class Allowance {
     } else {
       double growth = lateMs < Backlog.PROMPT_MS ? GROWTH_PER_STEP : WARY_GROWTH_PER_STEP;
       perS = Math.max(perS, usualPerS) * Math.pow(growth, (double) elapsedMs / STEP_MS);
-      perS = Math.min(perS, UNLIMITED_PER_S);
+      perS = Math.min(perS, Math.min(ceilingPerS(nowMs), UNLIMITED_PER_S));
     }
+    overloadedAtMs = lateMs >= VERY_LATE_MS ? nowMs : overloadedAtMs;
     lastBacklogMs = lateMs;
     steppedAtMs = nowMs;
     taken = 0;
