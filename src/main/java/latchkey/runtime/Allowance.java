@@ -20,6 +20,7 @@ final class Allowance {
   private static final long STEP_MS = 100;
   private static final double GROWTH_PER_STEP = 1.2;
   private static final double WARY_GROWTH_PER_STEP = 1.1;
+  private static final long RELAPSE_MS = 30_000;
   private static final double FIRST_HEADROOM = 1.5;
   private static final double HEADROOM_DOUBLES_MS = 2000;
   private static final double UNLIMITED_PER_S = 1e6;
@@ -35,7 +36,9 @@ final class Allowance {
   private long steppedAtMs;
   private long lastBacklogMs;
   private long taken;
-  private long overloadedAtMs = Long.MIN_VALUE / 2;
+  private long veryLateAtMs = Long.MIN_VALUE / 2;
+  private boolean clearedSince = true;
+  private boolean relapsed;
 
   Allowance(LongSupplier backlogMs, double leastPerS, long nowMs) {
     this.backlogMs = backlogMs;
@@ -66,7 +69,9 @@ final class Allowance {
     perS = firstPerS;
     steppedAtMs = nowMs;
     lastBacklogMs = 0;
-    overloadedAtMs = Long.MIN_VALUE / 2;
+    veryLateAtMs = Long.MIN_VALUE / 2;
+    clearedSince = true;
+    relapsed = false;
     taken = 0;
   }
 
@@ -80,12 +85,21 @@ final class Allowance {
   }
 
   /**
-   * A session's commands come seconds after its mint. So when a backlog has just cleared, a fast
-   * rise would let in far too much before the next one showed.
+   * A session's commands come seconds after its mint. So a fast rise can let in far too much before
+   * a backlog shows. Once that has happened, the next rise is slow.
    */
   private double ceilingPerS(long nowMs) {
-    double headroom = FIRST_HEADROOM * Math.pow(2, (nowMs - overloadedAtMs) / HEADROOM_DOUBLES_MS);
-    return headroom * Math.max(usualPerS, Math.max(leastPerS, 1));
+    double headroom = FIRST_HEADROOM * Math.pow(2, (nowMs - veryLateAtMs) / HEADROOM_DOUBLES_MS);
+    return relapsed ? headroom * Math.max(usualPerS, Math.max(leastPerS, 1)) : UNLIMITED_PER_S;
+  }
+
+  private void noteRelapse(long lateMs, long nowMs) {
+    if (lateMs >= VERY_LATE_MS) {
+      relapsed = clearedSince ? nowMs - veryLateAtMs < RELAPSE_MS : relapsed;
+      clearedSince = false;
+      veryLateAtMs = nowMs;
+    }
+    clearedSince |= lateMs < LATE_MS;
   }
 
   private void step(long nowMs) {
@@ -101,7 +115,7 @@ final class Allowance {
       perS = Math.max(perS, usualPerS) * Math.pow(growth, (double) elapsedMs / STEP_MS);
       perS = Math.min(perS, Math.min(ceilingPerS(nowMs), UNLIMITED_PER_S));
     }
-    overloadedAtMs = lateMs >= VERY_LATE_MS ? nowMs : overloadedAtMs;
+    noteRelapse(lateMs, nowMs);
     lastBacklogMs = lateMs;
     steppedAtMs = nowMs;
     taken = 0;

@@ -60,6 +60,23 @@ class ThrottleTest {
   }
 
   @Test
+  void afterARelapseTheRateRisesSlowlyAndStillAllTheWay() {
+    var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
+    backlogMs = 600;
+    offer(throttle, 3000);
+    backlogMs = 0;
+    assertThat(admitted(offer(throttle, 2000))).isGreaterThan(300);
+
+    backlogMs = 600;
+    offer(throttle, 8000);
+    backlogMs = 0;
+
+    assertThat(admitted(offer(throttle, 2000))).isLessThan(200);
+    offer(throttle, 4000);
+    assertThat(admitted(offer(throttle, 1000))).isEqualTo(1000);
+  }
+
+  @Test
   void aBusyMachineThatKeepsUpRefusesNothing() {
     var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
     offer(throttle, 10_000);
