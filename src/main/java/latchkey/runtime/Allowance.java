@@ -1,50 +1,70 @@
 package latchkey.runtime;
 
+import static latchkey.runtime.Capacity.UNLIMITED_PER_S;
+import static latchkey.runtime.Capacity.moved;
+
 import java.util.function.LongSupplier;
 
 /**
- * The rate at which new work may start. While older work is late it is a share of the recent rate,
- * the smaller the later. While that is prompt it grows, until it limits nothing. For one thread at
- * a time.
+ * The rate at which new work may start. It is a share of the room that the {@link Capacity} leaves,
+ * the smaller the later older work is. For one thread at a time.
+ *
+ * <p>journal/holding-back-new-work.md compares this law with others.
  */
 final class Allowance {
-  /** From here on the rate may rise only a little above the usual one. */
-  private static final long LATE_MS = 100;
-
-  /** From here on it falls below the usual one. A busy machine that keeps up stays under this. */
+  /** Limits begin here, and hold the backlog here. A busy machine that keeps up stays under it. */
   private static final long OVERLOADED_MS = 250;
+
+  /** A long flood is held here instead, since a longer queue would only slow the recovery. */
+  private static final long FLOODED_MS = 150;
+
+  /** Once limits have begun, the process counts as full down to here. */
+  private static final long FULL_MS = 100;
 
   /** From here on only the least rate is allowed. */
   private static final long VERY_LATE_MS = 550;
 
+  /** A backlog that new work cannot correct is often a stall, and says less of the capacity. */
+  private static final double WEIGHT_IF_VERY_LATE = 0.3;
+
+  /**
+   * A flood begins at this many times the capacity, retries included, and is whole at twice that.
+   */
+  private static final double FLOOD_TIMES_CAPACITY = 2;
+
+  private static final double TREND_OVER_MS = 300;
+  private static final double DEMAND_OVER_MS = 500;
   private static final long STEP_MS = 100;
-  private static final double GROWTH_PER_STEP = 1.2;
-  private static final double WARY_GROWTH_PER_STEP = 1.1;
-  private static final long RELAPSE_MS = 30_000;
-  private static final double FIRST_HEADROOM = 1.5;
-  private static final double HEADROOM_DOUBLES_MS = 2000;
-  private static final double UNLIMITED_PER_S = 1e6;
-  private static final double USUAL_OVER_MS = 4000;
   private static final double BURST_S = 0.05;
 
   private final LongSupplier backlogMs;
   private final double leastPerS;
+  private final Capacity capacity;
   private double perS = UNLIMITED_PER_S;
-  private double usualPerS;
+  private double demandPerS;
   private double credit;
   private long creditedAtMs;
   private long steppedAtMs;
   private long lastBacklogMs;
+  private double earlierBacklogMs;
+
+  /** These three are since the last step. */
+  private long offered;
+
   private long taken;
-  private long veryLateAtMs = Long.MIN_VALUE / 2;
-  private boolean clearedSince = true;
-  private boolean relapsed;
+  private boolean heldBack;
 
   Allowance(LongSupplier backlogMs, double leastPerS, long nowMs) {
     this.backlogMs = backlogMs;
     this.leastPerS = leastPerS;
+    capacity = new Capacity(leastPerS);
     creditedAtMs = nowMs;
     steppedAtMs = nowMs - STEP_MS;
+  }
+
+  /** Counts one more that wants to start. */
+  void offer() {
+    offered++;
   }
 
   /** Whether one more may start now. If so, it is counted. */
@@ -56,6 +76,7 @@ final class Allowance {
       credit = Math.min(credit + perS * (nowMs - creditedAtMs) / 1000, 1 + perS * BURST_S);
       creditedAtMs = nowMs;
       if (credit < 1) {
+        heldBack = true;
         return false;
       }
       credit--;
@@ -67,11 +88,9 @@ final class Allowance {
   /** Grows from this rate, unless older work is late. */
   void startAt(double firstPerS, long nowMs) {
     perS = firstPerS;
+    capacity.guess(firstPerS / 2); // With no backlog, the share is about two.
     steppedAtMs = nowMs;
     lastBacklogMs = 0;
-    veryLateAtMs = Long.MIN_VALUE / 2;
-    clearedSince = true;
-    relapsed = false;
     taken = 0;
   }
 
@@ -79,45 +98,52 @@ final class Allowance {
     return perS < UNLIMITED_PER_S;
   }
 
+  /** Whether the rate is limited, and yet no lower than what is asked for. */
+  boolean meetsTheDemand() {
+    return isLimiting() && demandPerS <= perS;
+  }
+
+  /** About how many could start in this time, once older work is no longer late. */
+  double roomIn(long ms) {
+    return Math.max(perS, capacity.roomPerS()) * ms / 1000;
+  }
+
   /** As of the last step. */
   long backlogMs() {
     return lastBacklogMs;
   }
 
-  /**
-   * A session's commands come seconds after its mint. So a fast rise can let in far too much before
-   * a backlog shows. Once that has happened, the next rise is slow.
-   */
-  private double ceilingPerS(long nowMs) {
-    double headroom = FIRST_HEADROOM * Math.pow(2, (nowMs - veryLateAtMs) / HEADROOM_DOUBLES_MS);
-    return relapsed ? headroom * Math.max(usualPerS, Math.max(leastPerS, 1)) : UNLIMITED_PER_S;
-  }
-
-  private void noteRelapse(long lateMs, long nowMs) {
-    if (lateMs >= VERY_LATE_MS) {
-      relapsed = clearedSince ? nowMs - veryLateAtMs < RELAPSE_MS : relapsed;
-      clearedSince = false;
-      veryLateAtMs = nowMs;
-    }
-    clearedSince |= lateMs < LATE_MS;
-  }
-
   private void step(long nowMs) {
     long elapsedMs = nowMs - steppedAtMs;
-    double recentPerS = taken * 1000.0 / elapsedMs;
-    usualPerS += (recentPerS - usualPerS) * Math.min(1, elapsedMs / USUAL_OVER_MS);
-    long lateMs = backlogMs.getAsLong();
-    if (lateMs >= LATE_MS) {
-      double share = Math.max(0, VERY_LATE_MS - lateMs) / (double) (VERY_LATE_MS - OVERLOADED_MS);
-      perS = Math.max(leastPerS, share * Math.max(usualPerS, Math.min(perS, recentPerS) / 2));
-    } else {
-      double growth = lateMs < Backlog.PROMPT_MS ? GROWTH_PER_STEP : WARY_GROWTH_PER_STEP;
-      perS = Math.max(perS, usualPerS) * Math.pow(growth, (double) elapsedMs / STEP_MS);
-      perS = Math.min(perS, Math.min(ceilingPerS(nowMs), UNLIMITED_PER_S));
-    }
-    noteRelapse(lateMs, nowMs);
-    lastBacklogMs = lateMs;
+    demandPerS = moved(demandPerS, offered * 1000.0 / elapsedMs, elapsedMs / DEMAND_OVER_MS);
+    earlierBacklogMs = moved(earlierBacklogMs, lastBacklogMs, elapsedMs / TREND_OVER_MS);
+    lastBacklogMs = backlogMs.getAsLong();
+    estimate(elapsedMs);
+    perS = Math.max(leastPerS, share() * capacity.roomPerS());
+
     steppedAtMs = nowMs;
+    offered = 0;
     taken = 0;
+    heldBack = false;
+  }
+
+  private void estimate(long elapsedMs) {
+    capacity.noteStarted(taken, elapsedMs);
+    if (lastBacklogMs < (capacity.confidence() > 0 ? FULL_MS : OVERLOADED_MS)) {
+      capacity.notePrompt(elapsedMs, heldBack);
+      return;
+    }
+    // Nobody looked at the backlog between the steps, so a long gap is no long measurement.
+    long seenMs = Math.min(elapsedMs, VERY_LATE_MS);
+    capacity.noteFull(
+        seenMs * (lastBacklogMs < VERY_LATE_MS ? 1 : WEIGHT_IF_VERY_LATE),
+        Math.max(0, lastBacklogMs - earlierBacklogMs) / TREND_OVER_MS);
+  }
+
+  /** More than the whole while the backlog is shorter than wanted, and then less. */
+  private double share() {
+    double flood = Math.clamp(demandPerS / (1 + FLOOD_TIMES_CAPACITY * capacity.perS()) - 1, 0, 1);
+    double wantedMs = moved(OVERLOADED_MS, FLOODED_MS, flood * capacity.confidence());
+    return Math.max(0, VERY_LATE_MS - lastBacklogMs) / (VERY_LATE_MS - wantedMs);
   }
 }

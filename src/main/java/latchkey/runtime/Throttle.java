@@ -28,6 +28,12 @@ public final class Throttle {
   /** A backlog this long will outlast anybody's patience. */
   public static final long HOPELESS_MS = 2000;
 
+  /**
+   * More may wait than will get a turn, so that the lightest can be chosen. The rest go at once.
+   */
+  private static final int PLACES_PER_TURN = 2;
+
+  private static final int SPARE_PLACES = 8;
   private static final long TICK_MS = 10;
   private static final int FIRST_RATE_TIMES_LEAST = 10;
   private static final CompletableFuture<Boolean> AT_ONCE = completedFuture(true);
@@ -40,7 +46,7 @@ public final class Throttle {
   private boolean ticking;
   private boolean serving;
 
-  /** Once one has waited in vain, the overload counts as lasting until refusals have ceased. */
+  /** A refusal makes the overload count as lasting, until they cease or the demand is met. */
   private long refusedAtMs = Long.MIN_VALUE / 2;
 
   /** {@code backlogMs} says how late the older work is, as a {@link Backlog} does. */
@@ -56,6 +62,7 @@ public final class Throttle {
     CompletableFuture<Boolean> pushedOut = null;
     synchronized (this) {
       long nowMs = loop.monotonicMs();
+      allowance.offer();
       if (queue.isEmpty() && start(nowMs)) {
         if (allowance.isLimiting()) {
           queue.served(sender, nowMs);
@@ -67,6 +74,10 @@ public final class Throttle {
       queue.add(sender, turn, nowMs);
       if (queue.size() > limits.waiting()) {
         pushedOut = queue.dropHeaviest();
+      } else if (queue.size()
+          > SPARE_PLACES + PLACES_PER_TURN * allowance.roomIn(longestWaitMs(nowMs))) {
+        pushedOut = queue.dropHeaviest();
+        refusedAtMs = nowMs;
       }
       tickSoon();
     }
@@ -96,6 +107,11 @@ public final class Throttle {
     }
     inside += limits.atOnce() == Limits.ANY_NUMBER ? 0 : 1;
     return true;
+  }
+
+  private long longestWaitMs(long nowMs) {
+    boolean lasting = nowMs - refusedAtMs < limits.patienceMs() && !allowance.meetsTheDemand();
+    return lasting || allowance.backlogMs() >= HOPELESS_MS ? limits.briefMs() : limits.patienceMs();
   }
 
   private void tickSoon() {
@@ -129,10 +145,7 @@ public final class Throttle {
   private synchronized @Nullable Runnable next() {
     long nowMs = loop.monotonicMs();
     boolean admitted = !queue.isEmpty() && start(nowMs);
-    boolean lasting =
-        nowMs - refusedAtMs < limits.patienceMs() || allowance.backlogMs() >= HOPELESS_MS;
-    long longestWaitMs = lasting ? limits.briefMs() : limits.patienceMs();
-    if (!admitted && !queue.hasAnyFromBefore(nowMs - longestWaitMs)) {
+    if (!admitted && !queue.hasAnyFromBefore(nowMs - longestWaitMs(nowMs))) {
       serving = false;
       return null;
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
@@ -28,6 +29,10 @@ public final class Mints {
   public record MintedToken(Token token, String id, String user, long expiresAtMs) {}
 
   private static final long TIMEOUT_MS = 2500;
+
+  /** Wrapped already, or a future would wrap each refusal of a flood and trace its stack. */
+  private static final CompletionException SHED =
+      new CompletionException(new Refused(Refusal.OVERLOADED));
 
   private final Core core;
   private final Throttle throttle;
@@ -84,7 +89,7 @@ public final class Mints {
           .thenCompose(
               admitted -> {
                 if (!admitted) {
-                  return failedFuture(new Refused(Refusal.OVERLOADED));
+                  return failedFuture(SHED);
                 }
                 latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
                 return core.turns.call(Turns.Rank.MINT, this::underALease);

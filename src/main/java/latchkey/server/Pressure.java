@@ -15,6 +15,9 @@ public final class Pressure {
   /** The witness's word counts for no longer, since it may be its last for a while. */
   private static final long NEWS_LASTS_MS = 1000;
 
+  /** Mints give way first by this much, since a client needs a connection even to be refused. */
+  private static final long MINTS_FIRST_MS = 200;
+
   private record News(long regionMs, long heardAtMs) {}
 
   private final Loop loop;
@@ -50,12 +53,12 @@ public final class Pressure {
 
   /** For work that costs only this server's CPU. */
   public Throttle throttle(Throttle.Limits limits) {
-    return added(new Throttle(loop, limits, this::ownOrStartingMs));
+    return added(new Throttle(loop, limits, () -> unlessStarting(ownMs() - MINTS_FIRST_MS)));
   }
 
   /** For work that brings more work to the whole region. */
   Throttle regionalThrottle(Throttle.Limits limits) {
-    return added(new Throttle(loop, limits, () -> Math.max(ownOrStartingMs(), regionMs())));
+    return added(new Throttle(loop, limits, () -> unlessStarting(Math.max(ownMs(), regionMs()))));
   }
 
   /** For when the device ports open: commands get a new server's first CPU. */
@@ -73,7 +76,7 @@ public final class Pressure {
   }
 
   /** A server that is starting has no CPU to spare. */
-  private long ownOrStartingMs() {
-    return portsOpen.getAsBoolean() ? ownMs() : Throttle.HOPELESS_MS;
+  private long unlessStarting(long backlogMs) {
+    return portsOpen.getAsBoolean() ? Math.max(0, backlogMs) : Throttle.HOPELESS_MS;
   }
 }

@@ -60,20 +60,26 @@ class ThrottleTest {
   }
 
   @Test
-  void afterARelapseTheRateRisesSlowlyAndStillAllTheWay() {
+  void afterALongOverloadTheRateRisesSlowlyAndStillAllTheWay() {
     var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
-    backlogMs = 600;
-    offer(throttle, 3000);
-    backlogMs = 0;
-    assertThat(admitted(offer(throttle, 2000))).isGreaterThan(300);
-
-    backlogMs = 600;
-    offer(throttle, 8000);
+    backlogMs = 450;
+    offer(throttle, 15_000);
     backlogMs = 0;
 
     assertThat(admitted(offer(throttle, 2000))).isLessThan(200);
-    offer(throttle, 4000);
+    offer(throttle, 8000);
     assertThat(admitted(offer(throttle, 1000))).isEqualTo(1000);
+  }
+
+  @Test
+  void inAFloodMostAreRefusedWithoutAWait() {
+    var throttle = new Throttle(loop, BY_RATE, () -> 600);
+    offer(throttle, 3000);
+
+    var turns = Stream.generate(() -> throttle.enter("sender")).limit(1000).toList();
+
+    assertThat(turns).filteredOn(turn -> !turn.isDone()).hasSizeLessThan(20);
+    assertThat(throttle.enter("another")).isNotDone();
   }
 
   @Test

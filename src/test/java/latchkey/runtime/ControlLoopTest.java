@@ -1,0 +1,105 @@
+package latchkey.runtime;
+
+import static latchkey.runtime.LoadModel.CAPACITY_PER_S;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
+import latchkey.runtime.LoadModel.Second;
+import latchkey.runtime.LoadModel.Sessions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** P14's throttle in a closed loop, with a modelled CPU behind it. */
+class ControlLoopTest {
+  private static final long SEED = 23;
+  private static final long PROMISED_MS = 2000;
+
+  @ParameterizedTest
+  @CsvSource({"USUAL, 2", "USUAL, 5", "SHORT, 2", "SHORT, 5", "LONG, 2", "LONG, 5"})
+  void aFloodIsHeldNearTheCapacityAndLeavesNoTrace(Sessions sessions, double times) {
+    var seconds = new LoadModel(SEED, sessions).run(170, during(40, 160, times, 0.5), _ -> 1);
+
+    assertThat(slowestMs(seconds)).isLessThan(PROMISED_MS);
+    for (int from = 110; from < 160; from += 5) {
+      assertThat(admittedPerS(seconds.subList(from, from + 5)) / CAPACITY_PER_S)
+          .isBetween(0.7, 1.3);
+    }
+    assertThat(admittedPerS(seconds.subList(40, 160)) / CAPACITY_PER_S).isGreaterThan(0.9);
+    assertThat(refused(seconds.subList(162, 170))).isZero();
+  }
+
+  @Test
+  void aSecondFloodMeetsTheLimitThatTheFirstLeft() {
+    var first = during(20, 60, 2, 0.5);
+    var second = during(75, 90, 10, 0);
+    var seconds =
+        new LoadModel(SEED, Sessions.USUAL)
+            .run(90, atS -> first.applyAsDouble(atS) + second.applyAsDouble(atS), _ -> 1);
+
+    assertThat(seconds.get(75).admitted).isLessThan(4 * CAPACITY_PER_S);
+    assertThat(slowestMs(seconds)).isLessThan(500);
+  }
+
+  @Test
+  void theRateFollowsACapacityThatHalvesAndComesBack() {
+    var seconds = new LoadModel(SEED, Sessions.USUAL).run(130, _ -> 3, during(40, 100, 0.5, 1));
+
+    assertThat(slowestMs(seconds)).isLessThan(1000);
+    assertThat(admittedPerS(seconds.subList(80, 100)) / CAPACITY_PER_S).isBetween(0.35, 0.55);
+    assertThat(admittedPerS(seconds.subList(110, 130)) / CAPACITY_PER_S).isBetween(0.85, 1.15);
+  }
+
+  @Test
+  void aBusyServerWithShortPausesRefusesNothing() {
+    var random = new Random(SEED);
+    double[] speedByTenth = random.doubles(1200).map(draw -> draw < 0.04 ? 0 : 1.04).toArray();
+
+    var seconds =
+        new LoadModel(SEED, Sessions.USUAL)
+            .run(120, _ -> 0.85, atS -> speedByTenth[(int) (atS * 10)]);
+
+    assertThat(slowestMs(seconds)).isGreaterThan(150);
+    assertThat(refused(seconds)).isZero();
+  }
+
+  @Test
+  void norDoesOneThatStallsOrGetsABurstOrASuddenRise() {
+    var stalled = new LoadModel(SEED, Sessions.USUAL).run(50, _ -> 0.6, during(40, 41, 0, 1));
+    var burst = new LoadModel(SEED, Sessions.USUAL).run(50, during(40, 41, 3, 0.5), _ -> 1);
+    var risen = new LoadModel(SEED, Sessions.USUAL).run(60, during(0, 20, 0.05, 0.9), _ -> 1);
+
+    assertThat(List.of(refused(stalled), refused(burst), refused(risen))).containsOnly(0);
+  }
+
+  @Test
+  void aColdServerRefusesOnlyUntilItHasCaughtUp() {
+    var model = new LoadModel(SEED, Sessions.USUAL);
+    model.restartAt(40);
+
+    var seconds = model.run(60, _ -> 0.7, atS -> atS < 40 ? 1 : Math.min(1, (atS - 38) / 7));
+
+    int lost = seconds.stream().mapToInt(second -> second.offered - second.admitted).sum();
+    assertThat(slowestMs(seconds)).isGreaterThan(250);
+    assertThat(lost).isLessThan(CAPACITY_PER_S / 2);
+    assertThat(refused(seconds.subList(46, 60))).isZero();
+  }
+
+  private static DoubleUnaryOperator during(int fromS, int untilS, double then, double otherwise) {
+    return atS -> fromS <= atS && atS < untilS ? then : otherwise;
+  }
+
+  private static double admittedPerS(List<Second> seconds) {
+    return seconds.stream().mapToInt(second -> second.admitted).average().orElseThrow();
+  }
+
+  private static int refused(List<Second> seconds) {
+    return seconds.stream().mapToInt(second -> second.refusedAtFirst).sum();
+  }
+
+  private static long slowestMs(List<Second> seconds) {
+    return seconds.stream().mapToLong(second -> second.slowestMs).max().orElseThrow();
+  }
+}
