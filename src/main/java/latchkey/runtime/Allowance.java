@@ -103,9 +103,13 @@ final class Allowance {
     return isLimiting() && demandPerS <= perS;
   }
 
-  /** About how many could start in this time, once older work is no longer late. */
-  double roomIn(long ms) {
-    return Math.max(perS, capacity.roomPerS()) * ms / 1000;
+  /** Whether far more is asked for than a well measured capacity allows. */
+  boolean isFlooded() {
+    return flood() > 0.5;
+  }
+
+  double perS() {
+    return perS;
   }
 
   /** As of the last step. */
@@ -142,8 +146,13 @@ final class Allowance {
 
   /** More than the whole while the backlog is shorter than wanted, and then less. */
   private double share() {
-    double flood = Math.clamp(demandPerS / (1 + FLOOD_TIMES_CAPACITY * capacity.perS()) - 1, 0, 1);
-    double wantedMs = moved(OVERLOADED_MS, FLOODED_MS, flood * capacity.confidence());
+    double wantedMs = moved(OVERLOADED_MS, FLOODED_MS, flood());
     return Math.max(0, VERY_LATE_MS - lastBacklogMs) / (VERY_LATE_MS - wantedMs);
+  }
+
+  /** From 0 to 1, by the surplus of demand and by how sure that is. */
+  private double flood() {
+    double surplus = demandPerS / (1 + FLOOD_TIMES_CAPACITY * capacity.perS()) - 1;
+    return Math.clamp(surplus, 0, 1) * capacity.confidence();
   }
 }

@@ -28,6 +28,9 @@ public final class Throttle {
   /** A backlog this long will outlast anybody's patience. */
   public static final long HOPELESS_MS = 2000;
 
+  /** The sender then still has time to ask another server. */
+  private static final long HOPELESS_WAIT_MS = 200;
+
   /**
    * More may wait than will get a turn, so that the lightest can be chosen. The rest go at once.
    */
@@ -74,8 +77,7 @@ public final class Throttle {
       queue.add(sender, turn, nowMs);
       if (queue.size() > limits.waiting()) {
         pushedOut = queue.dropHeaviest();
-      } else if (queue.size()
-          > SPARE_PLACES + PLACES_PER_TURN * allowance.roomIn(longestWaitMs(nowMs))) {
+      } else if (isLasting(nowMs) && queue.size() > placesWorthHaving(nowMs)) {
         pushedOut = queue.dropHeaviest();
         refusedAtMs = nowMs;
       }
@@ -109,9 +111,25 @@ public final class Throttle {
     return true;
   }
 
+  private boolean isLasting(long nowMs) {
+    return isHopeless()
+        || allowance.isFlooded()
+        || (nowMs - refusedAtMs < limits.patienceMs() && !allowance.meetsTheDemand());
+  }
+
+  private boolean isHopeless() {
+    return allowance.backlogMs() >= HOPELESS_MS;
+  }
+
   private long longestWaitMs(long nowMs) {
-    boolean lasting = nowMs - refusedAtMs < limits.patienceMs() && !allowance.meetsTheDemand();
-    return lasting || allowance.backlogMs() >= HOPELESS_MS ? limits.briefMs() : limits.patienceMs();
+    if (isHopeless()) {
+      return Math.min(limits.briefMs(), HOPELESS_WAIT_MS);
+    }
+    return isLasting(nowMs) ? limits.briefMs() : limits.patienceMs();
+  }
+
+  private double placesWorthHaving(long nowMs) {
+    return SPARE_PLACES + PLACES_PER_TURN * allowance.perS() * longestWaitMs(nowMs) / 1000;
   }
 
   private void tickSoon() {
