@@ -17,11 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Series;
 
 /** Finds a request's endpoint, and turns whatever that does into a counted reply. */
 final class Router {
+  /** Made once, since a flood gets it many times for each mint that is served. */
+  private static final Reply OVERLOADED =
+      Rejection.of(new Refused(Refusal.OVERLOADED), null).reply();
 
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Counter requests;
@@ -60,7 +64,10 @@ final class Router {
     }
     Refused refused =
         cause instanceof Refused known ? known : new Refused(Refused.reasonOf(thrown));
-    return Rejection.of(refused, null).reply();
+    boolean shed =
+        refused.refusal() == Refusal.OVERLOADED
+            && refused.getMessage().equals(Refusal.OVERLOADED.message());
+    return shed ? OVERLOADED : Rejection.of(refused, null).reply();
   }
 
   FullHttpResponse respond(Call call, Reply reply) {
