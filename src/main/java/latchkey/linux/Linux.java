@@ -86,6 +86,11 @@ public final class Linux {
     }
   }
 
+  static void writeTimespec(long micros, MemorySegment timespec) {
+    timespec.set(JAVA_LONG, 0, micros / 1_000_000);
+    timespec.set(JAVA_LONG, Long.BYTES, micros % 1_000_000 * 1000);
+  }
+
   private static MethodHandle link() {
     if (!System.getProperty("os.name").equals("Linux")
         || !(X86 || System.getProperty("os.arch").equals("aarch64"))) {

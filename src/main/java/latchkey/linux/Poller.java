@@ -170,8 +170,7 @@ public final class Poller implements Executor, AutoCloseable {
       ready =
           linux.call(Call.EPOLL_PWAIT, epoll, events.address(), MAX_EVENTS, timeoutUs / 1000, 0);
     } else {
-      argument.set(JAVA_LONG, 0, timeoutUs / 1_000_000);
-      argument.set(JAVA_LONG, Long.BYTES, timeoutUs % 1_000_000 * 1000);
+      Linux.writeTimespec(timeoutUs, argument);
       ready =
           linux.call(Call.EPOLL_PWAIT2, epoll, events.address(), MAX_EVENTS, argument.address(), 0);
     }

@@ -1,6 +1,7 @@
 package latchkey.drill.load.device;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -13,15 +14,19 @@ final class Flight {
       Stream.of(Refusal.values()).collect(Collectors.toMap(Refusal::message, Refusal::code));
 
   final long deadlineUs;
-  private final Network network;
+
+  /** Whether the device must reply to what the server says next. */
+  boolean awaitsPrompt;
+
+  private final Set<Flight> inFlight;
   private final BiConsumer<Answer, String> then;
   private Runnable hangUp = () -> {};
-  private boolean awaitsPrompt;
 
-  Flight(Network network, long deadlineUs, BiConsumer<Answer, String> then) {
-    this.network = network;
+  Flight(Set<Flight> inFlight, long deadlineUs, BiConsumer<Answer, String> then) {
+    this.inFlight = inFlight;
     this.deadlineUs = deadlineUs;
     this.then = then;
+    inFlight.add(this);
   }
 
   /** Sets what frees the exchange's socket, or its place on one. */
@@ -29,17 +34,8 @@ final class Flight {
     this.hangUp = hangUp;
   }
 
-  /** Says whether the device must reply to what the server says next. */
-  void awaitPrompt(boolean awaits) {
-    if (awaits != awaitsPrompt) {
-      awaitsPrompt = awaits;
-      network.countPrompts(awaits ? 1 : -1);
-    }
-  }
-
   void end(Answer answer, String message) {
-    if (network.forget(this)) {
-      awaitPrompt(false);
+    if (inFlight.remove(this)) {
       then.accept(answer, message.isEmpty() ? "" : CODES.getOrDefault(message, message));
       hangUp.run();
     }

@@ -36,18 +36,7 @@ final class Network {
   }
 
   Flight flight(long deadlineUs, BiConsumer<Answer, String> then) {
-    var flight = new Flight(this, deadlineUs, then);
-    inFlight.add(flight);
-    return flight;
-  }
-
-  /** Returns whether it was still in flight. */
-  boolean forget(Flight flight) {
-    return inFlight.remove(flight);
-  }
-
-  void countPrompts(int change) {
-    stage.reactor().countPrompts(change);
+    return new Flight(inFlight, deadlineUs, then);
   }
 
   Socket connect(Sockets.Type transport, Device device, int server, Socket.Listener listener) {

@@ -71,6 +71,9 @@ final class TacacsConnection implements Socket.Listener {
     flight.onEnd(
         () -> {
           open.computeIfPresent(sessionId, (_, it) -> it.flight == flight ? null : it);
+          if (flight.awaitsPrompt) {
+            heedPrompts();
+          }
           closeIfSpent();
         });
     send(Header.opening(opening, sessionId, singleConnect), opening, conversation, flight);
@@ -121,7 +124,15 @@ final class TacacsConnection implements Socket.Listener {
       bytes = ByteBuffer.allocate(preamble.length + bytes.length).put(preamble).put(bytes).array();
       preamble = new byte[0];
     }
+    if (header.type() == Header.AUTHENTICATION) {
+      heedPrompts();
+    }
     socket.send(bytes);
+  }
+
+  /** The time that a device takes to reply to a prompt would count as the server's. */
+  private void heedPrompts() {
+    socket.setUrgent(open.values().stream().anyMatch(it -> it.flight.awaitsPrompt));
   }
 
   private void abandon(Answer answer, String reason) {

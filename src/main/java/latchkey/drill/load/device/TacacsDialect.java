@@ -98,7 +98,7 @@ final class TacacsDialect implements Dialect {
     Conversation conversation = (reply, flight) -> hear(reply, exec, flight);
     boolean prompted = opening instanceof AuthenticationStart start && start.data().isEmpty();
     return (server, alone, flight) -> {
-      flight.awaitPrompt(prompted);
+      flight.awaitsPrompt = prompted;
       TacacsConnection.to(network, login.device(), server, alone)
           .begin(sessionId, opening, conversation, flight);
     };
@@ -183,7 +183,7 @@ final class TacacsDialect implements Dialect {
       case GET_USER, GET_PASSWORD -> {
         if (prompts) {
           boolean user = reply.status() == AuthenticationReply.Status.GET_USER;
-          flight.awaitPrompt(user);
+          flight.awaitsPrompt = user;
           return new AuthenticationContinue(user ? login.user() : login.token(), false);
         }
         flight.end(Answer.MALFORMED, "a prompt in a PAP login");

@@ -2,13 +2,15 @@ package latchkey.drill.load.net;
 
 import static latchkey.drill.history.Clock.SECOND;
 
+import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Lateness;
+import latchkey.linux.Nap;
 import latchkey.linux.Poller;
 import latchkey.linux.Priority;
 import latchkey.linux.Sockets;
@@ -26,7 +28,9 @@ public final class Reactor implements Executor {
   /** So that a backlog of timers cannot keep answers unread. */
   private static final int TIMERS_PER_POLL = 32;
 
-  private static final long TICK_US = 1_000;
+  private static final int TIMERS_PER_URGENT_POLL = 4;
+
+  private static final long TICK_US = 2_000;
 
   private static final long NOT_DELIVERING = Long.MIN_VALUE;
 
@@ -41,6 +45,11 @@ public final class Reactor implements Executor {
   final Sockets sockets = new Sockets();
   final Descriptors descriptors = new Descriptors(poller, sockets);
   final StampedReader reader = new StampedReader();
+
+  /** The descriptors whose next bytes must wake the thread. */
+  final Set<Integer> urgent = new LinkedHashSet<>();
+
+  private final Nap nap = new Nap();
   private final Clock clock;
   private final long measureFromUs;
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
@@ -49,7 +58,6 @@ public final class Reactor implements Executor {
   private final long phaseUs = ThreadLocalRandom.current().nextLong(TICK_US);
   private long maxDelayUs;
   private boolean stopping;
-  private int prompts;
   private long arrivedUs = NOT_DELIVERING;
 
   /** When the poll before this one began. What was there by then has been read. */
@@ -76,14 +84,6 @@ public final class Reactor implements Executor {
    */
   public long heardUs() {
     return arrivedUs == NOT_DELIVERING ? nowUs() : arrivedUs;
-  }
-
-  /**
-   * Counts exchanges that wait for a prompt. While there are any, the thread wakes for every
-   * answer, because the time that it took to reply to a prompt would count as the server's.
-   */
-  public void countPrompts(int change) {
-    prompts += change;
   }
 
   /**
@@ -132,11 +132,11 @@ public final class Reactor implements Executor {
       while (!stopping) {
         runDueTimers();
         long idleUs = idleUs();
-        if (prompts > 0 || idleUs > TICK_US) {
+        if (urgent.size() > Nap.MOST_DESCRIPTORS || idleUs > TICK_US) {
           poll(idleUs);
         } else {
           if (idleUs > 0) {
-            LockSupport.parkNanos(idleUs * 1000);
+            nap.take(idleUs, urgent);
             runDueTimers();
           }
           poll(0);
@@ -168,7 +168,8 @@ public final class Reactor implements Executor {
   }
 
   private void runDueTimers() {
-    for (int i = 0; i < TIMERS_PER_POLL && !timers.isEmpty(); i++) {
+    int most = urgent.isEmpty() ? TIMERS_PER_POLL : TIMERS_PER_URGENT_POLL;
+    for (int i = 0; i < most && !timers.isEmpty(); i++) {
       long nowUs = nowUs();
       if (nowUs < timers.element().dueUs) {
         return;

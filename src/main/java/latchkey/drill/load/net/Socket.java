@@ -31,6 +31,7 @@ public final class Socket {
   private @Nullable Descriptor descriptor;
   private boolean reusable;
   private boolean answered;
+  private boolean urgent;
   private boolean wanted = true;
 
   /**
@@ -82,6 +83,18 @@ public final class Socket {
     answered = false;
     unsent.add(bytes);
     flush();
+  }
+
+  /** While this is set, bytes are read as they come, and not on the thread's next tick. */
+  public void setUrgent(boolean wanted) {
+    if (descriptor != null && wanted != urgent) {
+      urgent = wanted;
+      if (urgent) {
+        reactor.urgent.add(descriptor.fd);
+      } else {
+        reactor.urgent.remove(descriptor.fd);
+      }
+    }
   }
 
   /**
@@ -140,6 +153,7 @@ public final class Socket {
     if (descriptor == null) {
       return;
     }
+    setUrgent(false);
     if (keep) {
       reactor.descriptors.keep(descriptor);
     } else {

@@ -125,6 +125,18 @@ class SocketTest implements Socket.Listener {
     }
   }
 
+  @Test
+  void aSocketThatIsClosedWhileUrgentNoLongerWakesTheThread() throws Exception {
+    try (var listener = new ServerSocket(0, 1, SERVER)) {
+      Socket socket = connect(DEVICE, listener, new byte[] {1});
+      CompletableFuture.runAsync(() -> socket.setUrgent(true), reactor).join();
+      assertThat(reactor.urgent).hasSize(1);
+
+      CompletableFuture.runAsync(socket::close, reactor).join();
+      assertThat(reactor.urgent).isEmpty();
+    }
+  }
+
   /** Keeps the thread busy until the result is completed. */
   private CompletableFuture<Void> holdThread() {
     var held = new CompletableFuture<Void>();
