@@ -70,8 +70,8 @@ We tried a ceiling of one and a half times the recent rate, which doubles every 
 | Ceiling | `bench/overload.json` on 8 CPUs | With four pauses (seed 910107) |
 |---|---|---|
 | None (7a5f10a) | 74 late (seed 910105); 100 denied on a slow machine (910106) | 2 denied |
-| After every long backlog (26bb417) | None broke P14 (910105, 910106, 910118), though 910106 still failed on mints that found no connection. It failed five tests: a single stall must be forgotten quickly | 12 late |
-| Only after a second one within 30 s (5bbcce3) | Passed (910105, 910128). The slowest took 1,715 and 1,790 ms | Passed, on another machine. 1,023 mints still timed out |
+| After every long backlog (88d2992) | None broke P14 (910105, 910106, 910118), though 910106 still failed on mints that found no connection. It failed five tests: a single stall must be forgotten quickly | 12 late |
+| Only after a second one within 30 s (6f37a99) | Passed (910105, 910128). The slowest took 1,715 and 1,790 ms | Passed, on another machine. 1,023 mints still timed out |
 
 The rate still swings with the ceiling, and on one machine it cost a quarter of the completed sessions (53,958 without, 41,308 with). These are few runs, and P14 was only just missed without it.
 
@@ -79,8 +79,8 @@ In the restart storm every example of a late or unanswered command came in the f
 A longer warm-up would turn those time-outs into closed ports, which serve devices no better, so we did not try it. The checker counts silence as a permit where a denial is owed, so these runs also break P6 and P9.
 On 8 CPUs all such cases were time-outs. We did not keep the examples of the full-scale run, so there that is only likely.
 
-At scale 0.06 (26bb417, seed 910119) no good command was denied or late, the last server answered after 10.4 s, and 90% of sessions completed. Five mints that found no connection broke P12.
+At scale 0.06 (88d2992, seed 910119) no good command was denied or late, the last server answered after 10.4 s, and 90% of sessions completed. Five mints that found no connection broke P12.
 a548f32 could not be judged on 8 CPUs, because its load ran seconds late. At scales 0.06 and 0.12 (seeds 910119 and 910108) it had 2,697 and 1,151 command time-outs, against 0 and 296.
 
-A 60 s cut of the peak on 32 CPUs (26bb417 with a probe added, seed 910202) completed 99.95% of its measured sessions. But it held up as many as 2,000 mints a second in its first 25 s, and denied one good command, for a reason that we did not keep.
+A 60 s cut of the peak on 32 CPUs (88d2992 with a probe added, seed 910202) completed 99.95% of its measured sessions. But it held up as many as 2,000 mints a second in its first 25 s, and denied one good command, for a reason that we did not keep.
 With the throttle off it passed, and completed 99.92%, but commands ran up to 9 s behind their schedule in the warm-up. We did not find which queue holds back mints all through the full-scale storm.

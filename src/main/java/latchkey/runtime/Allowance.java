@@ -120,7 +120,7 @@ final class Allowance {
   private void step(long nowMs) {
     long elapsedMs = nowMs - steppedAtMs;
     demandPerS = moved(demandPerS, offered * 1000.0 / elapsedMs, elapsedMs / DEMAND_OVER_MS);
-    earlierBacklogMs = moved(earlierBacklogMs, lastBacklogMs, elapsedMs / TREND_OVER_MS);
+    earlierBacklogMs = moved(earlierBacklogMs, (double) lastBacklogMs, elapsedMs / TREND_OVER_MS);
     lastBacklogMs = backlogMs.getAsLong();
     estimate(elapsedMs);
     perS = Math.max(leastPerS, share() * capacity.roomPerS());

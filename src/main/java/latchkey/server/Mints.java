@@ -31,8 +31,7 @@ public final class Mints {
   private static final long TIMEOUT_MS = 2500;
 
   /** Wrapped already, or a future would wrap each refusal of a flood and trace its stack. */
-  private static final CompletionException SHED =
-      new CompletionException(new Refused(Refusal.OVERLOADED));
+  private final CompletionException shed = new CompletionException(new Refused(Refusal.OVERLOADED));
 
   private final Core core;
   private final Throttle throttle;
@@ -89,7 +88,7 @@ public final class Mints {
           .thenCompose(
               admitted -> {
                 if (!admitted) {
-                  return failedFuture(SHED);
+                  return failedFuture(shed);
                 }
                 latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
                 return core.turns.call(Turns.Rank.MINT, this::underALease);
