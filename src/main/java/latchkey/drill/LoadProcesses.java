@@ -12,7 +12,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.History;
 import latchkey.drill.load.plan.Part;
-import latchkey.linux.Priority;
 
 /** The parts of a load as child processes, each with its own descriptors, heap and history file. */
 final class LoadProcesses implements AutoCloseable {
@@ -60,7 +59,6 @@ final class LoadProcesses implements AutoCloseable {
       if (process.inputReader(UTF_8).lines().noneMatch(PartRun.READY::equals)) {
         throw new IllegalStateException("a load process failed while preparing");
       }
-      Priority.raiseSessionOf(process.pid());
     }
     long startS = Math.ceilDiv(Clock.epochUs() + PartRun.LAYOUT_US, Clock.SECOND);
     for (Process process : processes) {

@@ -13,6 +13,7 @@ import latchkey.drill.history.Clock;
 import latchkey.drill.history.HistoryWriter;
 import latchkey.drill.load.LoadProcess;
 import latchkey.drill.load.plan.Plan;
+import latchkey.linux.Priority;
 import latchkey.model.Settings;
 
 /**
@@ -38,7 +39,13 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
   /** Without a start time, it prints {@code ready} once prepared and reads one from its input. */
   public void run(OptionalLong startEpochUs, Path historyFile)
       throws IOException, InterruptedException {
-    run(() -> startEpochUs.isPresent() ? startEpochUs.getAsLong() : askForStart(), historyFile);
+    run(
+        () -> {
+          // Mints are timed on the HTTPS threads, and the JVM's own threads can hold up all others.
+          Priority.raiseProcess();
+          return startEpochUs.isPresent() ? startEpochUs.getAsLong() : askForStart();
+        },
+        historyFile);
   }
 
   /** For the only part of a load, which need wait for no other. */
@@ -68,6 +75,7 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
 
   /** The end of the input then ends this process, so that it cannot outlive whoever started it. */
   private static long askForStart() throws IOException {
+    Priority.raiseOwnSession();
     System.out.println(READY);
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     String line = input.readLine();

@@ -18,6 +18,8 @@ public final class Priority {
   /** About thirty times an ordinary share. */
   private static final int HIGH = -15;
 
+  private static final int RAISED = -10;
+
   private Priority() {}
 
   /** The same factory, whose threads yield the CPU to the process's others. */
@@ -35,10 +37,39 @@ public final class Priority {
     new Linux().call(Call.SETPRIORITY, PRIO_PROCESS, 0, HIGH);
   }
 
-  /** Linux may share CPUs out by session first. This too needs the right to raise a priority. */
-  public static void raiseSessionOf(long pid) {
+  /**
+   * Puts this process's threads a little behind those that {@link #raiseThread} raises. The JVM's
+   * compilers stay as they are: nothing waits for them, and they would take whole CPUs.
+   */
+  public static void raiseProcess() throws IOException {
+    var linux = new Linux();
+    try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        try {
+          if (!Files.readString(thread.resolve("comm")).contains("Compiler")) {
+            long id = Long.parseLong(thread.getFileName().toString());
+            linux.call(Call.SETPRIORITY, PRIO_PROCESS, id, RAISED);
+          }
+        } catch (IOException _) {
+          // It has just ended.
+        }
+      }
+    }
+  }
+
+  /**
+   * Linux may share CPUs out by session first, so this moves the process to a session of its own
+   * and raises that. A terminal's signals then no longer reach it. A shell's job cannot move, and
+   * stays.
+   */
+  public static void raiseOwnSession() {
+    var linux = new Linux();
+    linux.call(Call.SETSID, 0);
+    if (linux.call(Call.GETSID, 0) != ProcessHandle.current().pid()) {
+      return;
+    }
     try {
-      Files.writeString(Path.of("/proc/" + pid + "/autogroup"), Integer.toString(HIGH));
+      Files.writeString(Path.of("/proc/self/autogroup"), Integer.toString(HIGH));
     } catch (IOException _) {
       // Sessions are not groups here, or this one keeps its ordinary share.
     }
