@@ -126,9 +126,6 @@ Each row is one run of 70 s on 32 virtual CPUs, with the load's cores taken from
 
 Under that skew, the six device threads of a process were between 58.5% and 60.5% busy. On 8 CPUs, the three drills of `DrillIT` that start their own lab ran 3.8 to 4.3 ms late at p99.
 
-The next thing to try is to wake only on ticks, and to take each answer's time from the kernel (`SO_TIMESTAMPNS`), so that reading it late adds nothing to a wait. That should bring back the
-batches, and so about 70 µs, or 8.5 cores. A login would have to go on waking its thread, since each of its steps waits for the last.
-
 ### What a denial shows (d929af4)
 
 The P9 check took any FAIL for the mark being enforced, so denials under overload made 123,000 later permits look like lifted marks. Merely ignoring those denials would have
@@ -167,3 +164,69 @@ servers overloaded for that long after the load fell.
 
 The grammar was compared with the broker's on 62 awkward lines, for both roles and five platforms. They differ on two: `| e x` on Linux, and `| i a >x` on IOS and IOS XR. The broker denies
 both, so a workload with those lines would fail.
+
+## Waking only on ticks (0.3.0)
+
+The load still took 9 to 11 cores at the peak, and the goal was 5. **It is now a fifth cheaper, and within a fifth or so of what a C loop pays for the same connections.**
+That is 5 cores at the speed of a quiet host, and up to 10 at that of a full one.
+
+The same build cost from 47 to 105 µs for an exchange, by the minute and the machine, so alternate runs showed nothing. Two builds therefore ran at the same time, as the two parts of one load of 600 sessions a second,
+against one warm lab on 8 virtual CPUs. Each row below is one such run, measured for 20 s. It counts every thread of a process but the JIT compilers.
+
+### Where the time went (b37bf76)
+
+| Share of the samples | Work |
+|---|---|
+| 26% | `connect`, which on loopback runs both ends of the handshake |
+| 12% | `send`, with the delivery, the server's ACK and its wake-up |
+| 10% | The reset, which also frees the server's socket |
+| 3% | `bind` and `recv`. The search for a port, inside `connect`, is 2%: a reset leaves nothing in TIME_WAIT |
+| 14% | Sleeping and waking, 0.7 times for each connection |
+| about 23% | The device threads' Java code. No method had over 3%, and the MD5 pads had 2% |
+| 5%, 4%, 1.5% | Mints, the collector, and writing the history |
+
+A short connection takes five system calls. Entering and leaving them is 2%, so io_uring has little to save. The keeper takes 0.2 cores in a full restart storm, and was left alone.
+
+### The floor
+
+A C loop opened ten connections on each 1 ms tick to a server that only answers. The variants took turns every 30 ticks. These are microseconds of its CPU for one connection, on a busy host.
+
+| Variant | µs | |
+|---|---|---|
+| The drill's calls | 52.4 | The peak's 96,000 connections a second are then 5.0 cores |
+| No arrival stamps; no epoll; Reno; 64 source ports | 52.2; 51.9; 51.7; 52.0 | Nothing |
+| Twenty on each 2 ms tick | 50.6 | Chosen |
+| The server turns off `TCP_QUICKACK` on its listener | 49.0 | It saves a packet. A device that writes a header and a body apart would wait 40 ms, unless the server then asked for the ACK. Not built |
+| A TCP of our own on a TUN device, with no retransmission | 35 to 37, beside 47 | The server's half stays in the caller. A quarter is not worth needing root and testing less |
+
+An open-loop C client of whole sessions, with a new socket for each exchange, carried 12,000 exchanges a second on one such CPU, and fell behind at under 16,000. That is 63 µs or more.
+
+### Each change by itself
+
+| Change | µs for an exchange, without and with | Sleeps for an exchange |
+|---|---|---|
+| Sleep until the next tick, and time answers by `SO_TIMESTAMPNS` (fffccb2) | 74.2, 65.2 | 0.50, 0.23 |
+| The same, beside an overloaded lab | 112.9, 111.6 | 0.35, 0.32 |
+| Only the socket that awaits a prompt ends a sleep (fe1cdac) | 49.6, 48.6 | 0.20, 0.19 |
+| A tick of 2 ms, not 1 (fe1cdac) | 47.7, 43.8 | 0.20, 0.10 |
+| All three, and then with the parts swapped | 51.6, 43.0; 51.7, 40.6 | 0.54, 0.10 |
+
+In those last runs the p99 lateness was 0.4 to 0.6 ms for both builds. The median command took 0.25 ms from when due for both, and from the send 0.12 ms before and 0.06 ms after:
+the load's own waking is no longer in it. The first change woke for every answer while any login awaited a prompt, which beside a slow lab is most of the time.
+
+A separate model review of fffccb2: as strict, since a stamp is never before the arrival.
+
+### Priority (ec8a6f5)
+
+Only the device threads had been raised, and only the lab's own load processes had their session raised. Mints are timed on the HTTPS threads, and a collector's thread can hold up all others.
+One run of `DrillIT` on a full machine had its separately started parts 1.5 s late. We could not bring that much about again. With twelve spinning sessions beside the lab, the change took the
+greatest lateness from 126 ms to 19 ms, and the mints' p99 from 49 ms to 24 ms. The compilers are not raised, since they would take whole CPUs from a lab that is warming up.
+
+### What did not work
+
+| Guess | Result |
+|---|---|
+| Half as many threads | 65.1 µs beside 67.2. On a slow machine they ran 20 to 45 ms late at p99, and with 360 sessions a second for a thread, 455 ms |
+| G1 with a 16 MB young generation and huge pages | 7% cheaper than ZGC, but 6 to 13 ms late at p99, beside 4 to 7 |
+| The serial collector with 8 MB | 3 to 7% cheaper, but 10 to 29 ms late at p99 |
+| The load's weight makes Linux crowd the lab's threads together, and leave CPUs idle | With nice -15, nice -5, `SCHED_RR`, or two CPUs for the load, 1.5 to 1.7 of 8 CPUs were idle while 3.4 to 4.1 server threads waited. A trace showed threads queued on busy CPUs while others were halted |
