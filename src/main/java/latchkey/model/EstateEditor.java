@@ -16,6 +16,7 @@ import java.util.TreeSet;
 /** Makes one edited copy of an estate. Edits that do not fit throw {@link Refused}. */
 public final class EstateEditor {
   private final Estate before;
+  private final SuccessionSieve sieve;
   private final Table<String, Account>.Editor accounts;
   private final Table<String, Device>.Editor devices;
   private final Table<Prefix, Device>.Editor byPrefix;
@@ -33,6 +34,7 @@ public final class EstateEditor {
 
   public EstateEditor(Estate before) {
     this.before = before;
+    this.sieve = new SuccessionSieve(before);
     this.accounts = before.accounts().edit();
     this.devices = before.devices().edit();
     this.byPrefix = before.byPrefix.edit();
@@ -73,7 +75,10 @@ public final class EstateEditor {
     return demoted;
   }
 
-  /** The names of the devices that were put or removed. */
+  /**
+   * The names of the devices that were removed, or put in a way that may bear on what is inherited.
+   * The rest are sifted out edit by edit, so that switching on a large change has little to do.
+   */
   public List<String> editedDevices() {
     return editedDevices;
   }
@@ -170,7 +175,9 @@ public final class EstateEditor {
   }
 
   private void put(Device device) {
-    editedDevices.add(device.name());
+    if (sieve.mayMatter(device)) {
+      editedDevices.add(device.name());
+    }
     Device old = devices.put(device.name(), device);
     if (old != null) {
       unplace(old);

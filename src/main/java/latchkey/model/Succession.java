@@ -97,7 +97,7 @@ final class Succession {
     return new Lineages(byName.done(), vacated.done(), replaced.done());
   }
 
-  private static boolean hasMoved(@Nullable Device old, @Nullable Device now) {
+  static boolean hasMoved(@Nullable Device old, @Nullable Device now) {
     if (old == null || now == null) {
       return !Objects.equals(old, now);
     }

@@ -20,13 +20,19 @@ class LargeSuccessionTest {
   void unrelatedEditsChangeNothingThatIsInherited() {
     var random = new SplittableRandom(1);
     int inheriting = 0;
-    for (int run = 0; run < 100; run++) {
+    for (int run = 0; run < 400; run++) {
       int level = run % 2 == 0 ? 2 : Level.NEWEST;
       Estate estate = Estate.EMPTY;
       for (int index = 1; index <= 12; index++) {
         var editor = new EstateEditor(estate);
+        var sifting = new EstateEditor(estate);
+        for (int other = 0; other <= Succession.FEW_EDITS; other++) {
+          sifting.apply(put("absent", "192.0.2.1"));
+        }
         for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
-          editor.apply(anEdit(random));
+          Edit edit = anEdit(random);
+          editor.apply(edit);
+          sifting.apply(edit);
         }
         Estate next;
         try {
@@ -40,6 +46,8 @@ class LargeSuccessionTest {
         }
         Lineages small = Lineages.after(estate, next, editor.editedDevices(), index, level);
         assertThat(all(Lineages.after(estate, next, padded, index, level))).isEqualTo(all(small));
+        assertThat(all(Lineages.after(estate, next, sifting.editedDevices(), index, level)))
+            .isEqualTo(all(small));
         inheriting += small.byName().values().anyMatch(it -> it.generation() > 0) ? 1 : 0;
         estate = next.with(small);
       }
@@ -47,14 +55,38 @@ class LargeSuccessionTest {
     assertThat(inheriting).isGreaterThan(100);
   }
 
+  @Test
+  void aLargeImportOfNewOrUnmovedDevicesLeavesLittleForItsSwitch() {
+    Estate estate = Estate.EMPTY;
+    for (int time = 0; time < 2; time++) {
+      var editor = new EstateEditor(estate);
+      for (int i = 0; i < 5000; i++) {
+        editor.apply(put("box-" + i, "fd00::" + i));
+      }
+      assertThat(editor.editedDevices()).hasSize(Succession.FEW_EDITS);
+      estate = editor.done();
+    }
+  }
+
   private static Edit anEdit(SplittableRandom random) {
     String name = "box-" + random.nextInt(8);
-    Prefix address = Prefix.parse(ADDRESSES.get(random.nextInt(ADDRESSES.size())));
+    String address = ADDRESSES.get(random.nextInt(ADDRESSES.size()));
+    return random.nextInt(5) < 2 ? new Edit.RemoveDevice(name) : put(name, address);
+  }
+
+  private static Edit put(String name, String address) {
     var secrets = List.of(new Bytes(new byte[40]));
-    return random.nextInt(5) < 2
-        ? new Edit.RemoveDevice(name)
-        : new Edit.PutDevice(
-            new Device(name, address, Platform.NXOS, "west", List.of(), secrets, true, 0, false));
+    return new Edit.PutDevice(
+        new Device(
+            name,
+            Prefix.parse(address),
+            Platform.NXOS,
+            "west",
+            List.of(),
+            secrets,
+            true,
+            0,
+            false));
   }
 
   private static List<Set<?>> all(Lineages lineages) {
