@@ -113,7 +113,6 @@ An id for each coarsened line undid much of the coarsening: 3,000 lines of one u
 Four other seeds failed among the last 30,000, and are not fixed.
 
 - In moving seed 930795716 a region that had not heard of a device's move acknowledged a stop and a start at the old shard. The new shard had gone on without it, so its line stayed counted, and a mark cost a numbered name.
-- In seed 930781482 a starved store leader was replaced only after about 1.4 s. A command from another region, which had waited for it, was denied at 1.5 s (P12).
 - In seed 940770555 a shell ended in the second of its start, beside a coarse shell of its user, and its stop had no elapsed time. The stop might be the coarse shell's, so the line kept its rights.
 - Seed 940821113 gave a needless numbered name on a device with no times and reused task ids, after several moves and closes. We have not traced it.
 

@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.MINTED;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.MONITOR;
@@ -66,6 +67,26 @@ class BadMemberTest {
       Member leader = world.leaderOf(world.witness(WEST));
       assertBusyServerServes(world, () -> leader.machine().setLinkLag(_ -> true, mostMs));
       assertThat(leader.leads()).isFalse();
+    }
+  }
+
+  /** Such a leader is never late enough to be taken for silent, and a denial needs it twice. */
+  @InWorlds
+  void aLeaderThatAnswersEverythingSlowlyIsReplacedInTimeForOtherRegions(long seed) {
+    for (long mostMs = 200; mostMs <= 450; mostMs += 50) {
+      var world = World.threeRegions(seed);
+      Client west = world.region(WEST);
+      Shell withNoLogin = west.connect(west.signIn(MONITOR), ROUTER);
+      world.runFor(ofSeconds(6));
+
+      world.leaderOf(world.homeOf(ROUTER)).machine().setSlowness(mostMs);
+      var attempts = new ArrayList<Attempt<?>>();
+      for (int i = 0; i < 40; i++) {
+        attempts.add(withNoLogin.runAt(world.region(EAST).server(), "show version"));
+        world.scheduler().runFor(60);
+      }
+
+      assertThat(attempts).allMatch(attempt -> attempt.await() == NO_LOGIN);
     }
   }
 

@@ -110,6 +110,7 @@ public final class Health {
   private long askedAtMs = NEVER;
   private long calmAtMs = NEVER;
   private long ailingAtMs = NEVER;
+  private long leadingAtMs = NEVER;
   private long resignedTerm;
   private long deposedTerm;
   private boolean unwell;
@@ -193,7 +194,10 @@ public final class Health {
   private void look() {
     long nowMs = loop.monotonicMs();
     vitals.pulse(nowMs);
-    leader.look(nowMs);
+    long term = member.leadingTerm();
+    leadingAtMs = term == 0 ? leadingAtMs : nowMs;
+    // If it is the leader's work that makes it slow, the lead must not go round and round.
+    leader.look(nowMs, nowMs - leadingAtMs > RECOVERY_MS ? lastRoundTripMs : Long.MAX_VALUE);
     stuckMs = member.stuckMs();
     List<Ailment> ailments = ailments(nowMs);
     boolean calm =
@@ -203,7 +207,6 @@ public final class Health {
     if (calm) {
       calmAtMs = nowMs;
     }
-    long term = member.leadingTerm();
     if (term > resignedTerm) {
       handOverIfBetter(term, ailments, nowMs);
     }

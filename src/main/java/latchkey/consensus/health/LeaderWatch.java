@@ -11,6 +11,9 @@ import latchkey.runtime.Loop;
  * that, since its questions and its resignation lag too. One follower cannot tell the leader's
  * trouble from that of its own link, so this is only a doubt until the other shares it.
  *
+ * <p>A command may need several round trips to the leader, so answers that all come, but slowly,
+ * are as bad as none. One pause of the leader's counts for no more than its length either way.
+ *
  * <p>{@link #look} runs on the loop. Any thread may call the rest.
  */
 final class LeaderWatch {
@@ -21,6 +24,7 @@ final class LeaderWatch {
   private final Loop loop;
   private final long electionMs;
   private final long gapMs;
+  private final long promptMs;
   private final Function<String, CompletableFuture<?>> ask;
 
   private volatile Followed followed = new Followed("", 0, NEVER);
@@ -32,11 +36,15 @@ final class LeaderWatch {
   /** When the newest question was asked that has had its answer. */
   private long answeredUpToMs = NEVER;
 
+  /** The same for a prompt answer. */
+  private long promptUpToMs = NEVER;
+
   LeaderWatch(Loop loop, long electionMs, Function<String, CompletableFuture<?>> ask) {
     this.loop = loop;
     this.electionMs = electionMs;
     this.ask = ask;
     gapMs = electionMs / 4;
+    promptMs = electionMs * 3 / 10;
   }
 
   void heard(String leader, long term) {
@@ -64,20 +72,31 @@ final class LeaderWatch {
     return loop.monotonicMs() - heardAtMs < electionMs * 3 / 4;
   }
 
-  void look(long nowMs) {
+  /**
+   * @param comparisonMs the round trip to the quicker peer, or {@link Long#MAX_VALUE} if this
+   *     member is in no position to call the leader slow
+   */
+  void look(long nowMs, long comparisonMs) {
     Followed now = followed;
     boolean follows = nowMs - heardAtMs < 5 * electionMs;
     if (follows && nowMs - askedAtMs >= gapMs) {
       askedAtMs = nowMs;
       // A question that fails at once, as one to an earlier release does, shows no lag.
-      ask.apply(now.leader())
-          .whenCompleteAsync((_, _) -> answeredUpToMs = Math.max(answeredUpToMs, nowMs), loop);
+      ask.apply(now.leader()).whenCompleteAsync((_, _) -> answered(nowMs), loop);
     }
-    if (nowMs - Math.max(answeredUpToMs, now.sinceMs()) > gapMs + electionMs) {
+    long upToMs = comparisonMs < promptMs / 3 ? promptUpToMs : answeredUpToMs;
+    if (nowMs - Math.max(upToMs, now.sinceMs()) > gapMs + electionMs) {
       lateAtMs = nowMs;
     }
     // Over a link that lags at random, one quick answer says little.
     boolean wasLate = lateAtMs > Math.max(now.sinceMs(), nowMs - 2 * electionMs);
     doubtedTerm = follows && wasLate ? now.term() : 0;
+  }
+
+  private void answered(long questionAtMs) {
+    answeredUpToMs = Math.max(answeredUpToMs, questionAtMs);
+    if (loop.monotonicMs() - questionAtMs <= promptMs) {
+      promptUpToMs = Math.max(promptUpToMs, questionAtMs);
+    }
   }
 }
