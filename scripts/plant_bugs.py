@@ -82,7 +82,10 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "one-answer-confirms-a-round": [("store/Rounds", "size() >= 2", "size() >= 1")],
     "no-lease-in-a-cut": [("store/Rounds", "(misses >= MISSES_FOR_A_CUT)", "(false)")],
     "no-witness-poll": [("server/Lease", "? Standing.UNSURE", "? Standing.CURRENT")],
-    "no-barrier-in-a-poll": [("store/Witness", ".thenCompose(_ -> replica.barrier())", "")],
+    "no-barrier-in-a-poll": [
+        ("store/Witness", "poll.standing().serves() ?", "true ?"),
+        ("store/Witness", ".thenCompose(_ -> backLease())", ""),
+    ],
     "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],
     "no-flush-on-a-mark": [("server/LineCache", ">= touches.latest(line)", ">= 0")],
     "a-shard-ignores-the-senders-index": [
@@ -202,7 +205,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("store/Tokens", "lines.get().freeNumber(mint.signIn().principal(), mint.device())", "0")
     ],
     "a-denial-waits-for-the-store": [
-        ("server/LineReads", "read.cameAtMs() + Core.HOLD_MS -", "read.cameAtMs() + 5000 -")
+        ("server/LineReads", "+ Core.DEVICE_PATIENCE_MS -", "+ 5000 -"),
+        ("server/Core", "sinceMs + HOLD_MS", "sinceMs + 5000"),
     ],
     "an-unwell-leader-stays": [
         (

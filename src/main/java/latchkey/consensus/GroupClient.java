@@ -64,6 +64,11 @@ public final class GroupClient<Q> {
     return members;
   }
 
+  /** Whether the leader, or else a majority, has lately answered. Ask while a call is waiting. */
+  public boolean showsLife() {
+    return leader.showsLife();
+  }
+
   /** For a request that may safely be decided more than once. */
   public <T> CompletableFuture<T> call(Q request, Class<T> reply, long timeoutMs) {
     return call(() -> request, reply, Lane.LIVE, timeoutMs);
@@ -102,6 +107,19 @@ public final class GroupClient<Q> {
 
   public CompletableFuture<MemberStatus> describe(String member) {
     return describe(new Route(member, false));
+  }
+
+  /** Has the connections to a member ready, so that no later call waits for a handshake. */
+  public void greet(String member) {
+    for (Lane lane : List.of(Lane.LIVE, Lane.BULK)) {
+      send(
+          new Route(member, false),
+          new Call.Describe(),
+          committed.get(),
+          MemberStatus.class,
+          lane,
+          DESCRIBE_TIMEOUT_MS);
+    }
   }
 
   private <T> CompletableFuture<T> ask(

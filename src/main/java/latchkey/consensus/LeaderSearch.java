@@ -50,6 +50,7 @@ final class LeaderSearch {
 
   private static final long RELAY_AFTER_MS = 100;
   private static final long DIRECT_AGAIN_MS = 500;
+  private static final long LATELY_MS = 750;
 
   /** Each takes a turn of the leader's loop, and a busy leader reads a full link in fewer. */
   private static final int OVERTAKINGS_FOR_A_RELAY = 4;
@@ -63,6 +64,8 @@ final class LeaderSearch {
 
   /** When each route may next be asked whether it leads to the leader. */
   private final Map<Route, Long> askAgainAtMs = new HashMap<>();
+
+  private final Map<String, Long> answeredAtMs = new HashMap<>();
 
   private @Nullable Route route;
   private long term;
@@ -93,6 +96,12 @@ final class LeaderSearch {
 
   long heardAtMs() {
     return heardAtMs;
+  }
+
+  boolean showsLife() {
+    long sinceMs = loop.monotonicMs() - LATELY_MS;
+    return heardAtMs > sinceMs
+        || answeredAtMs.values().stream().filter(atMs -> atMs > sinceMs).count() >= 2;
   }
 
   /** The leader has answered, or nothing has been asked of it. */
@@ -145,6 +154,7 @@ final class LeaderSearch {
 
   private void answered(Route asked, MemberStatus status, long askedAtMs) {
     long nowMs = loop.monotonicMs();
+    answeredAtMs.put(asked.member(), nowMs);
     if (!status.leader()) {
       Question direct = directQuestion();
       long waitingSinceMs = Math.min(firstSearchAtMs, direct == null ? NEVER : direct.askedAtMs);

@@ -51,6 +51,11 @@ public final class DirectoryClient {
     return group.describe(member);
   }
 
+  /** See {@link GroupClient#greet}. */
+  public void greet(String member) {
+    group.greet(member);
+  }
+
   /** What one member has applied, once that is at least this index or the time is up. */
   public CompletableFuture<Applied> applied(String member, long index, long patienceMs) {
     var request = new DirectoryRequest.AwaitIndex(index, patienceMs);

@@ -3,7 +3,9 @@ package latchkey.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,7 @@ public final class Download {
   private final Function<Page, CompletableFuture<?>> accept;
   private final @Nullable String near;
   private final int partsAhead;
+  private final Set<String> overtakers = new HashSet<>();
   private long nearIndex;
   private @Nullable Transfer running;
 
@@ -122,6 +125,24 @@ public final class Download {
     } else if (index > mirror.index()) {
       running = new Transfer(source, index);
       running.next();
+    }
+  }
+
+  /**
+   * Fetches one page of deltas beside the transfer, if the near source lacks this index. A near
+   * source that is slow, and yet always has a little more, would otherwise set the pace.
+   */
+  public void overtake(String source, long index) {
+    Want want = mirror.want();
+    if (index > Math.max(want.after(), nearIndex) && want.image() == 0 && overtakers.add(source)) {
+      fetch
+          .page(source, want)
+          .whenComplete((_, _) -> overtakers.remove(source))
+          .thenCompose(
+              page ->
+                  page instanceof Page.Deltas deltas && deltas.reach() > mirror.index()
+                      ? accept.apply(page)
+                      : completedFuture(null));
     }
   }
 

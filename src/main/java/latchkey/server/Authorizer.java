@@ -18,6 +18,7 @@ import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Subject;
 import latchkey.store.LineSummary;
+import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +93,10 @@ public final class Authorizer {
           .thenApply(_ -> lookUp(line));
     }
     if (command == null && isCounted(line)) {
+      long startMs = core.loop.monotonicMs();
+      StoreClient home = core.homeOf(asker.device());
       return core.turns
-          .call(Turns.Rank.EXEC, () -> count(asker))
+          .call(Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, home, startMs)))
           .thenApply(it -> byLine(it, line, null));
     }
     return naming
@@ -119,20 +122,19 @@ public final class Authorizer {
   }
 
   /** One login can carry several shells, so a shared line counts each before it may open. */
-  private CompletableFuture<LineSummary> count(Asker asker) {
-    long startMs = core.loop.monotonicMs();
+  private CompletableFuture<LineSummary> count(Asker asker, StoreClient home, long startMs) {
+    long endMs = startMs + Core.DEVICE_PATIENCE_MS;
     long permit = core.around.random().nextLong() | 1;
     return core.lease
-        .require(Core.HOLD_MS)
+        .require(endMs - core.loop.monotonicMs())
         .thenCompose(
             _ -> {
               StoreCommand.FromServer exec =
                   Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
                       ? new StoreCommand.Exec(asker.line(), asker.address(), permit)
                       : new StoreCommand.Inspect(asker.line());
-              long leftMs = startMs + Core.HOLD_MS - core.loop.monotonicMs();
-              return core.homeOf(asker.device())
-                  .decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs);
+              long leftMs = endMs - core.loop.monotonicMs();
+              return home.decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs);
             })
         .thenApply(
             summary -> {

@@ -33,10 +33,10 @@ import latchkey.wire.Feature;
 
 /** What the parts of a server share. */
 final class Core {
-  /** A device gives up after 3 s at the soonest, and takes a late denial for silence. */
-  static final long DEVICE_PATIENCE_MS = 1900;
+  /** A device is promised its answer in 2 s, which must also cover the way there and back. */
+  static final long DEVICE_PATIENCE_MS = 1750;
 
-  /** How long a request waits for a lease, and a command for that and its line together. */
+  /** How long a request waits for a lease, and a command for a shard that seems to be down. */
   static final long HOLD_MS = 1500;
 
   private static final int UNAUTHORIZED = 401;
@@ -151,6 +151,26 @@ final class Core {
     CompletableFuture<T> result = work.copy();
     Loop.Timer timer =
         loop.schedule(Math.max(0, delayMs), () -> result.completeExceptionally(new Refused(why)));
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /**
+   * A command's wait for a lease and for its shard. A denial may be a wrong answer, so it gets all
+   * of the device's patience, unless the group that it waits for shows no life. Call it on the
+   * loop.
+   */
+  <T> CompletableFuture<T> held(long sinceMs, StoreClient shard, CompletableFuture<T> work) {
+    CompletableFuture<T> result = work.copy();
+    Loop.Timer timer =
+        loop.schedule(
+            Math.max(0, sinceMs + HOLD_MS - loop.monotonicMs()),
+            () -> {
+              boolean leased = lease.standing() != Standing.UNSURE;
+              if (!(leased ? shard : witness).showsLife()) {
+                result.completeExceptionally(
+                    new Refused(leased ? Refusal.NO_STORE : Refusal.NO_LEASE));
+              }
+            });
     return result.whenComplete((_, _) -> timer.cancel());
   }
 

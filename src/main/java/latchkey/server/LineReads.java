@@ -109,9 +109,11 @@ final class LineReads {
   private void send(List<Read> batch) {
     Read oldest = batch.getFirst();
     List<Line> lines = batch.stream().map(Read::line).toList();
-    core.lease
-        .require(leftMs(oldest))
-        .thenCompose(_ -> shard.liveLines(core.mirror.index(), lines, leftMs(oldest)))
+    var asked =
+        core.lease
+            .require(leftMs(oldest))
+            .thenCompose(_ -> shard.liveLines(core.mirror.index(), lines, leftMs(oldest)));
+    core.held(oldest.cameAtMs(), shard, asked)
         .whenComplete(
             (live, failure) -> {
               for (int i = 0; i < batch.size(); i++) {
@@ -138,8 +140,8 @@ final class LineReads {
   /** A deposed leader may not know of a new login, so a denial has to pass through the log. */
   private void confirm(Read read, CompletableFuture<LineSummary> answer) {
     var inspect = new StoreCommand.Inspect(read.line());
-    shard
-        .decide(core.mirror.index(), () -> inspect, LineSummary.class, leftMs(read))
+    var asked = shard.decide(core.mirror.index(), () -> inspect, LineSummary.class, leftMs(read));
+    core.held(read.cameAtMs(), shard, asked)
         .whenComplete(
             (summary, failure) -> {
               if (failure == null) {
@@ -151,6 +153,6 @@ final class LineReads {
   }
 
   private long leftMs(Read read) {
-    return read.cameAtMs() + Core.HOLD_MS - core.loop.monotonicMs();
+    return read.cameAtMs() + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
   }
 }

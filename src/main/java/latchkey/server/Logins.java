@@ -29,7 +29,7 @@ public final class Logins {
    */
   private static final long RECORD_TIMEOUT_MS = 30_000;
 
-  private static final long LAST_MOMENT_MS = Core.DEVICE_PATIENCE_MS + 80;
+  private static final long LAST_MOMENT_MS = Core.DEVICE_PATIENCE_MS + 50;
 
   private final Core core;
   private final LineCache cache;

@@ -2,6 +2,8 @@ package latchkey.store;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Done;
@@ -37,6 +39,8 @@ public final class Follower {
   /** With more lease than this left, a follower can wait for the next round. */
   public static final long COMFORTABLE_LEASE_MS = 1000;
 
+  private record Answered(Renewal renewal, long sentAtMs) {}
+
   private static final long RETRY_MS = 50;
   private static final long RETRY_WHEN_DIVERGED_MS = 1000;
 
@@ -46,12 +50,15 @@ public final class Follower {
   private final Owner owner;
   private final Download download;
 
+  /** Replies that name more than the mirror has. Under a stream of changes, every reply may. */
+  private final Deque<Answered> unmet = new ArrayDeque<>();
+
   public Follower(Surroundings around, StoreClient witness, Mirror mirror, Owner owner) {
     this.around = around;
     this.witness = witness;
     this.mirror = mirror;
     this.owner = owner;
-    download = new Download(mirror, witness::fetch, owner::accept, null);
+    download = new Download(mirror, witness::fetch, this::accept, null);
   }
 
   /** Call it once, on the loop. */
@@ -75,13 +82,14 @@ public final class Follower {
                 return;
               }
               if (mirror.isContradictedBy(renewal.news())) {
+                unmet.clear();
                 owner.diverged();
                 around.loop().schedule(RETRY_WHEN_DIVERGED_MS, this::poll);
                 return;
               }
-              if (mirror.index() >= renewal.markIndex()) {
-                owner.renewed(renewal, sentAtMs);
-              } else if (renewal.news().deltas().isEmpty()) {
+              keep(new Answered(renewal, sentAtMs));
+              renewAsFarAsMet();
+              if (mirror.index() < renewal.markIndex() && renewal.news().deltas().isEmpty()) {
                 // An image is large: spread those of a restart storm over the members.
                 List<String> members = witness.members();
                 download.offer(
@@ -89,6 +97,27 @@ public final class Follower {
               }
               poll();
             });
+  }
+
+  private CompletableFuture<?> accept(Page page) {
+    return owner.accept(page).thenRun(this::renewAsFarAsMet);
+  }
+
+  /** Earlier replies stay only if they ask for less, and their leases still run. */
+  private void keep(Answered latest) {
+    long nowMs = around.loop().monotonicMs();
+    unmet.removeIf(
+        old ->
+            old.renewal().markIndex() >= latest.renewal().markIndex()
+                || old.sentAtMs() + old.renewal().leaseMs() <= nowMs);
+    unmet.add(latest);
+  }
+
+  private void renewAsFarAsMet() {
+    while (!unmet.isEmpty() && unmet.element().renewal().markIndex() <= mirror.index()) {
+      Answered met = unmet.remove();
+      owner.renewed(met.renewal(), met.sentAtMs());
+    }
   }
 
   private CompletableFuture<?> take(Renewal renewal) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.Applied;
@@ -56,6 +57,10 @@ final class Rounds {
   private static final int MISSES_FOR_A_CUT = 3;
 
   private static final int MISSES_FOR_A_LONG_LEASE = 10;
+
+  /** A local member that is well has a change within moments of the others. */
+  private static final long LOCAL_PATIENCE_MS = 100;
+
   private static final long WATCH_MS = 2000;
   private static final long CATCH_UP_PATIENCE_MS = 10_000;
 
@@ -67,6 +72,7 @@ final class Rounds {
   private final Mirror mirror;
   private final Gate progress;
   private final Runnable onRenewal;
+  private final BooleanSupplier nearsCeiling;
   private final DirectoryClient directory;
   private final String localMember;
   private final Download download;
@@ -79,6 +85,7 @@ final class Rounds {
   private long reign = -1;
   private long periods;
   private long leaseEndMs = Long.MIN_VALUE / 2;
+  private long confirmedEndMs = Long.MIN_VALUE / 2;
   private long finished;
   private int misses;
   private boolean watching;
@@ -92,14 +99,19 @@ final class Rounds {
 
   private long owedSinceMs;
 
-  /** {@code progress} must be rechecked whenever the mirror moves. */
+  /**
+   * @param progress must be rechecked whenever the mirror moves
+   * @param nearsCeiling whether the newest confirmation in the log is, or will soon be, too old
+   */
   Rounds(
       Surroundings around,
       Replica<StoreCommand> replica,
       Mirror mirror,
       Publisher publisher,
       Gate progress,
+      BooleanSupplier nearsCeiling,
       Runnable onRenewal) {
+    this.nearsCeiling = nearsCeiling;
     this.onRenewal = onRenewal;
     this.loop = around.loop();
     this.replica = replica;
@@ -142,9 +154,15 @@ final class Rounds {
     return leaseEndMs;
   }
 
+  /** Whether the lease rests on a majority's answer, which is true whoever leads this shard. */
+  boolean isLeaseConfirmed() {
+    return confirmedEndMs == leaseEndMs;
+  }
+
   /** A new leader has missed no round yet, but the log tells it that the last leader did. */
   boolean isCut(long confirmationAgeMs) {
-    return misses >= MISSES_FOR_A_CUT || confirmationAgeMs > LEASE_MS;
+    return misses >= MISSES_FOR_A_CUT
+        || (confirmationAgeMs > LEASE_MS && loop.monotonicMs() >= confirmedEndMs);
   }
 
   /** How many rounds have renewed the lease. */
@@ -159,7 +177,7 @@ final class Rounds {
       last.send(anySilent || misses > 0);
       watch();
     } else if (periods++ % PERIODS_BETWEEN_GREETINGS == 0) {
-      directory.members().forEach(directory::describe);
+      directory.members().forEach(directory::greet);
     }
   }
 
@@ -220,6 +238,8 @@ final class Rounds {
     /** The highest index among the answers that count toward a majority. */
     long needed;
 
+    String furthest = localMember;
+
     boolean contradicted;
 
     void send(boolean toEverySource) {
@@ -269,7 +289,10 @@ final class Rounds {
         return;
       }
       revealed = Math.max(revealed, applied.index());
-      needed = Math.max(needed, applied.index());
+      if (applied.index() > needed) {
+        needed = applied.index();
+        furthest = member;
+      }
       boolean decisive = !hasMajority();
       answered.add(member);
       if (decisive && hasMajority()) {
@@ -278,6 +301,10 @@ final class Rounds {
         progress
             .await(() -> mirror.index() >= index, CATCH_UP_PATIENCE_MS)
             .thenAccept(this::confirm);
+        if (mirror.index() < index) {
+          String source = furthest;
+          loop.schedule(LOCAL_PATIENCE_MS, () -> download.overtake(source, index));
+        }
       }
     }
 
@@ -285,14 +312,23 @@ final class Rounds {
       if (sentInReign != replica.reign()) {
         return;
       }
-      if (caughtUp) {
-        health.well();
-        replica
-            .submit(new StoreCommand.Confirm(sentAtGroupMs))
-            .thenRun(() -> renew(sentAtMs + LEASE_MS));
-      } else {
+      if (!caughtUp) {
         health.unwell(BEHIND);
+        return;
       }
+      health.well();
+      var logged = replica.submit(new StoreCommand.Confirm(sentAtGroupMs));
+      // Only the ceiling needs the entry. Beside an old one, a lease would make servers refuse.
+      if (nearsCeiling.getAsBoolean()) {
+        logged.thenRun(this::grantLease);
+      } else {
+        grantLease();
+      }
+    }
+
+    void grantLease() {
+      confirmedEndMs = Math.max(confirmedEndMs, sentAtMs + LEASE_MS);
+      renew(confirmedEndMs);
     }
 
     void timeUp() {

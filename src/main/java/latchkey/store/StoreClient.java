@@ -38,6 +38,11 @@ public final class StoreClient {
     return group.members();
   }
 
+  /** See {@link GroupClient#showsLife}. */
+  public boolean showsLife() {
+    return group.showsLife();
+  }
+
   public CompletableFuture<MemberStatus> describe(String member) {
     return group.describe(member);
   }

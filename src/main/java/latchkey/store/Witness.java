@@ -1,5 +1,7 @@
 package latchkey.store;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +61,15 @@ final class Witness {
     this.state = state;
     publisher = Publisher.of(state.mirror, loop);
     news = new Gate(loop);
-    rounds = new Rounds(around, replica, state.mirror, publisher, progress, this::progressed);
+    rounds =
+        new Rounds(
+            around,
+            replica,
+            state.mirror,
+            publisher,
+            progress,
+            () -> confirmationAgeMs() > ceilingMs / 2,
+            this::progressed);
     rounds.start();
   }
 
@@ -77,8 +87,9 @@ final class Witness {
   }
 
   /**
-   * The barrier is what P9 rests on: the reply names every mark that the region had committed when
-   * the poll arrived, and so every mark that any of its servers ever enforced.
+   * P9 rests on the barrier for a server that does not serve yet: the reply names every mark that
+   * the region had committed when the poll arrived, and so every mark that any of its servers ever
+   * enforced. A server that serves has had such a reply, so its lease need not wait for the log.
    */
   CompletableFuture<Renewal> poll(Identity caller, StoreRequest.Poll poll) {
     long arrivedAtMs = loop.monotonicMs();
@@ -94,9 +105,12 @@ final class Witness {
     boolean starting = caller.kind() == Identity.Kind.SERVER && poll.standing() == Standing.UNSURE;
     int newsBytes = starting ? Publisher.PAGE_BYTES : NEWS_BYTES;
     long seen = newsCount();
+    CompletableFuture<?> complete =
+        poll.standing().serves() ? completedFuture(Done.DONE) : replica.barrier();
     return news.await(
             () -> !replica.isLeader() || behind || eager || newsCount() != seen, MAX_HOLD_MS)
-        .thenCompose(_ -> replica.barrier())
+        .thenCompose(_ -> complete)
+        .thenCompose(_ -> backLease())
         .thenApply(
             _ ->
                 new Renewal(
@@ -107,6 +121,13 @@ final class Witness {
                     rounds.isCut(confirmationAgeMs()),
                     replica.nowMs(),
                     backlogMs()));
+  }
+
+  /** Only the region's present leader can say that the region is cut, and not just itself. */
+  private CompletableFuture<?> backLease() {
+    return replica.isLeader() && rounds.isLeaseConfirmed()
+        ? completedFuture(Done.DONE)
+        : replica.barrier();
   }
 
   long backlogMs() {

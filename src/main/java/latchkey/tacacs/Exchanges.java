@@ -31,7 +31,7 @@ final class Exchanges {
   static final long LEAST_PATIENCE_MS = 3000;
 
   /** A decision comes sooner, unless the server is stalled. Silence would let the command run. */
-  private static final long DENY_ANYWAY_MS = 1950;
+  private static final long DENY_ANYWAY_MS = 1800;
 
   private static final long WAY_BACK_MS = 200;
   private static final long LEAST_TRY_MS = 1000;

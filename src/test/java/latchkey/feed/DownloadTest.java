@@ -55,6 +55,20 @@ class DownloadTest {
     assertThat(asked).containsExactly(FAR, FAR, NEAR, NEAR);
   }
 
+  @Test
+  void aFarSourceOvertakesANearOneOnlyForWhatThatLacks() {
+    download.offer(NEAR, 1);
+    download.overtake(FAR, 1);
+    assertThat(asked).containsExactly(NEAR);
+
+    download.overtake(FAR, 2);
+    download.overtake(FAR, 3);
+    answerWithOneDelta();
+
+    assertThat(asked).containsExactly(NEAR, FAR);
+    assertThat(mirror.index()).isEqualTo(1);
+  }
+
   private void answerWithOneDelta() {
     pending.complete(Sample.page(mirror.index() + 1, new Delta.Marked(List.of())));
   }
