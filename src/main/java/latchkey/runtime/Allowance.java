@@ -24,6 +24,12 @@ final class Allowance {
   /** From here on only the least rate is allowed. */
   private static final long VERY_LATE_MS = 550;
 
+  /**
+   * While the demand fits the capacity, a backlog is likely to pass, and may be this many times as
+   * long. At one and a half times the capacity it may not.
+   */
+  private static final double LENIENCE = 1.6;
+
   /** A backlog that new work cannot correct is often a stall, and says less of the capacity. */
   private static final double WEIGHT_IF_VERY_LATE = 0.3;
 
@@ -147,7 +153,9 @@ final class Allowance {
   /** More than the whole while the backlog is shorter than wanted, and then less. */
   private double share() {
     double wantedMs = moved(OVERLOADED_MS, FLOODED_MS, flood());
-    return Math.max(0, VERY_LATE_MS - lastBacklogMs) / (VERY_LATE_MS - wantedMs);
+    double surplus = Math.clamp(2 * (demandPerS / (1 + capacity.perS()) - 1), 0, 1);
+    double lateMs = lastBacklogMs / moved(LENIENCE, 1, surplus);
+    return Math.max(0, VERY_LATE_MS - lateMs) / (VERY_LATE_MS - wantedMs);
   }
 
   /** From 0 to 1, by the surplus of demand and by how sure that is. */
