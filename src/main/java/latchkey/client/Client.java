@@ -53,8 +53,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Calls the API of any of several servers. It keeps to one, and moves on when that one gives no
- * answer or a 5xx. A call tries each server once. If it is told to wait, it goes round again after
- * that wait, for as long as its timeout allows.
+ * answer or a 5xx. A call tries each server once. If it is told to wait, or is turned away before
+ * its handshake, it goes round again after a wait, for as long as its timeout allows.
  *
  * <p>A future fails with {@link ProblemException} or {@link NoAnswerException}. That of a change
  * completes with its outcome instead, unless the request itself is wrong or not allowed. Safe for
@@ -244,8 +244,7 @@ public final class Client {
     return attempt(request, reply, preferred, servers.size(), onFailure)
         .exceptionallyCompose(
             thrown -> {
-              long askedMs =
-                  unwrap(thrown) instanceof ProblemException told ? 1000L * told.retryAfterS() : 0;
+              long askedMs = 1000L * waitAskedS(unwrap(thrown));
               long waitMs = askedMs + ThreadLocalRandom.current().nextLong(askedMs / 2 + 1);
               long thenLeftMs = leftMs - NANOSECONDS.toMillis(System.nanoTime() - startNs) - waitMs;
               return askedMs == 0 || thenLeftMs <= 0
@@ -285,9 +284,17 @@ public final class Client {
 
   /** One server's reason for refusing says more than the next one's silence. */
   private static RuntimeException moreTelling(RuntimeException earlier, RuntimeException later) {
-    return earlier instanceof ProblemException && later instanceof NoAnswerException
-        ? earlier
-        : later;
+    boolean gaveReason = earlier instanceof ProblemException || waitAskedS(earlier) > 0;
+    return gaveReason && later instanceof NoAnswerException ? earlier : later;
+  }
+
+  /** A server with no time for a handshake has no way to name a wait. */
+  private static int waitAskedS(RuntimeException failure) {
+    return switch (failure) {
+      case ProblemException told -> told.retryAfterS();
+      case NoAnswerException silence when silence.turnedAway() -> 1;
+      default -> 0;
+    };
   }
 
   /** A proxy in front of the servers may answer in words of its own, whatever the status. */

@@ -10,12 +10,14 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.URI;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import latchkey.api.Urgency;
 import latchkey.client.Transport.Request;
@@ -85,13 +87,13 @@ final class Pool {
     if (exchange.carrier != null) {
       exchange.carrier.fail(why);
     } else {
-      failUnsent(exchange, why);
+      failUnsent(exchange, why, false);
     }
   }
 
-  private void failUnsent(Exchange exchange, String why) {
+  private void failUnsent(Exchange exchange, String why, boolean turnedAway) {
     waiting.remove(exchange);
-    exchange.response.completeExceptionally(new NoAnswerException(server, false, why));
+    exchange.response.completeExceptionally(new NoAnswerException(server, false, why, turnedAway));
   }
 
   private void dispatch() {
@@ -129,7 +131,7 @@ final class Pool {
           if (connected.isSuccess()) {
             secure(connected.channel(), port, connection);
           } else {
-            dialFailed(connected.cause());
+            dialFailed(connected.cause(), false);
           }
         });
   }
@@ -151,7 +153,8 @@ final class Pool {
         .addListener(
             handshake -> {
               if (!handshake.isSuccess()) {
-                dialFailed(handshake.cause());
+                Throwable cause = handshake.cause();
+                dialFailed(cause, cause instanceof IOException && !(cause instanceof SSLException));
                 return;
               }
               dialling--;
@@ -162,11 +165,11 @@ final class Pool {
   }
 
   /** With connections open, the server may just be full, and those will carry the requests. */
-  private void dialFailed(Throwable cause) {
+  private void dialFailed(Throwable cause, boolean turnedAway) {
     dialling--;
     if (open == 0) {
       List.copyOf(waiting)
-          .forEach(exchange -> failUnsent(exchange, ClientConnection.describe(cause)));
+          .forEach(exchange -> failUnsent(exchange, ClientConnection.describe(cause), turnedAway));
     }
   }
 

@@ -104,6 +104,22 @@ class ClientTest {
         .isEqualTo(Outcome.REFUSED);
   }
 
+  @Test
+  void soDoesOneThatIsTurnedAwayBeforeItsHandshake() {
+    var tries = new ArrayList<URI>();
+    Transport busyOnce =
+        (server, request) -> {
+          tries.add(server);
+          return tries.size() == 1
+              ? failedFuture(new NoAnswerException(server, false, "closed", true))
+              : answer(server, request);
+        };
+    var servers = List.of(URI.create("SAVES"), URI.create("IS_DOWN"));
+
+    assertThat(revoke(new Client(busyOnce, servers)).outcome()).isEqualTo(Outcome.SAVED);
+    assertThat(asked).containsExactly("IS_DOWN", "SAVES");
+  }
+
   private static ChangeReply revoke(Client client) {
     var mark = MarkSpec.of("revoke", SubjectKind.PRINCIPAL, "alice", null);
     return client.mark("credential", new MarksRequest(Client.newRequestId(), List.of(mark))).join();

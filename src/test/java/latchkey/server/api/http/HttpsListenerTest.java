@@ -117,7 +117,9 @@ class HttpsListenerTest {
     handshakeLimits = each -> each.patienceMs() > 1000 ? none : each;
     start(PATIENT);
     try (var transport = transportTrusting(AUTHORITY)) {
-      assertThat(noAnswer(() -> status(transport, "/echo", "good", 1)).sent()).isFalse();
+      var closed = noAnswer(() -> status(transport, "/echo", "good", 1));
+      assertThat(closed.sent()).isFalse();
+      assertThat(closed.turnedAway()).isTrue();
 
       var probe = new Request("/readyz", null, null, Duration.ofSeconds(30));
       assertThat(transport.send(url(), probe).join().status()).isEqualTo(200);
@@ -194,7 +196,9 @@ class HttpsListenerTest {
   void theTransportSendsNothingToAServerOfAnotherAuthority() throws Exception {
     start(PATIENT);
     try (var transport = transportTrusting(Authority.create("other"))) {
-      assertThat(noAnswer(() -> status(transport, "/echo", "good", 1)).sent()).isFalse();
+      var distrusted = noAnswer(() -> status(transport, "/echo", "good", 1));
+      assertThat(distrusted.sent()).isFalse();
+      assertThat(distrusted.turnedAway()).isFalse();
     }
   }
 
