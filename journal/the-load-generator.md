@@ -167,8 +167,9 @@ both, so a workload with those lines would fail.
 
 ## Waking only on ticks (0.3.0)
 
-The load still took 9 to 11 cores at the peak, and the goal was 5. **It is now a fifth cheaper, and within a fifth or so of what a C loop pays for the same connections.**
-That is 5 cores at the speed of a quiet host, and up to 10 at that of a full one.
+The load still took 9 to 11 cores at the peak, and the goal was 5. **It is now a fifth cheaper, and the goal is not met on a full machine.**
+An exchange costs 42 µs on a quiet host, which would be 5 cores. A full-scale restart storm filled 32 virtual CPUs, and there the load still took 9.4 cores, with a p99 lateness of 4.1 ms.
+Of its samples 60% were in the kernel, and 11% on the HTTPS threads. One and a half times the peak has not been run again.
 
 The same build cost from 47 to 105 µs for an exchange, by the minute and the machine, so alternate runs showed nothing. Two builds therefore ran at the same time, as the two parts of one load of 600 sessions a second,
 against one warm lab on 8 virtual CPUs. Each row below is one such run, measured for 20 s. It counts every thread of a process but the JIT compilers.
@@ -185,7 +186,7 @@ against one warm lab on 8 virtual CPUs. Each row below is one such run, measured
 | about 23% | The device threads' Java code. No method had over 3%, and the MD5 pads had 2% |
 | 5%, 4%, 1.5% | Mints, the collector, and writing the history |
 
-A short connection takes five system calls. Entering and leaving them is 2%, so io_uring has little to save. The keeper takes 0.2 cores in a full restart storm, and was left alone.
+A short connection takes five system calls, and the whole load makes 7.7 for each. Entering and leaving them is 2%, so io_uring has little to save. The keeper takes 0.2 cores in a full restart storm, and was left alone.
 
 ### The floor
 
@@ -230,3 +231,5 @@ greatest lateness from 126 ms to 19 ms, and the mints' p99 from 49 ms to 24 ms. 
 | G1 with a 16 MB young generation and huge pages | 7% cheaper than ZGC, but 6 to 13 ms late at p99, beside 4 to 7 |
 | The serial collector with 8 MB | 3 to 7% cheaper, but 10 to 29 ms late at p99 |
 | The load's weight makes Linux crowd the lab's threads together, and leave CPUs idle | With nice -15, nice -5, `SCHED_RR`, or two CPUs for the load, 1.5 to 1.7 of 8 CPUs were idle while 3.4 to 4.1 server threads waited. A trace showed threads queued on busy CPUs while others were halted |
+
+What is left is small: mints on the device threads (perhaps 5%), the server's delayed ACK (4%), and one JIT warm-up in place of three (about 20 CPU seconds each).
