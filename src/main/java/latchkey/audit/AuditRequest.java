@@ -13,6 +13,7 @@ sealed interface AuditRequest {
   Codec<Found> FOUND = Codec.of(Found.class);
   Codec<Report> REPORT = Codec.of(Report.class);
   Codec<Holding> HOLDING = Codec.of(Holding.class);
+  Codec<Dispelled> DISPELLED = Codec.of(Dispelled.class);
   Codec<Sighting> SIGHTING = Codec.of(Sighting.class);
 
   /** The reply is empty. */
@@ -35,7 +36,7 @@ sealed interface AuditRequest {
 
   /** The reply is a {@link Report}. The caller has the base with this id, or gives 0. */
   @Since(3)
-  record Compare(long baseId) implements AuditRequest {}
+  record Compare(long baseId, Optional<Unshared> unshared) implements AuditRequest {}
 
   /** The reply is a {@link Holding}. */
   @Since(3)
@@ -48,4 +49,10 @@ sealed interface AuditRequest {
   /** The reply is empty. */
   @Since(3)
   record Append(Piece piece, boolean vital) implements AuditRequest {}
+
+  /** The reply is a {@link Dispelled}. */
+  @Since(3)
+  record Dispel(Doubt doubt) implements AuditRequest {}
+
+  record Dispelled(boolean yes) {}
 }

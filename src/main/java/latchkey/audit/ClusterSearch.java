@@ -1,7 +1,6 @@
 package latchkey.audit;
 
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,11 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import latchkey.model.Layout;
 import latchkey.wire.Feature;
 
-/**
- * Searches every region's store members, and merges what they find. Each record is on two members
- * of its region once it has been copied, so a region has answered if all but one of them have, and
- * one of those knows that the last holds nothing more.
- */
+/** Searches every region's store members, and merges what they find. */
 public record ClusterSearch(Layout layout, Channel channel) {
   /**
    * One page.
@@ -27,29 +22,22 @@ public record ClusterSearch(Layout layout, Channel channel) {
 
   /** Never fails. {@code skipped} members are not asked: they held up an earlier page. */
   public CompletableFuture<Answer> search(Search search, Set<String> skipped) {
-    return channel
-        .loop()
-        .call(
-            () -> {
-              var results = new Results(search.limit());
-              var silent = new TreeSet<String>();
-              var spare = new HashSet<String>();
-              var asked = new ArrayList<CompletableFuture<?>>();
-              for (RemoteHolder member : members()) {
-                silent.add(member.id());
-                if (!skipped.contains(member.id())) {
-                  asked.add(
-                      look(member, search)
-                          .thenAccept(
-                              sighting -> {
-                                merge(sighting.found(), results);
-                                spare.addAll(sighting.spare());
-                                silent.remove(member.id());
-                              }));
-                }
-              }
-              return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-                  .handle((_, _) -> new Answer(results.page(), silent, unanswered(silent, spare)));
+    return channel.loop().call(() -> searchRegions(search, skipped));
+  }
+
+  private CompletableFuture<Answer> searchRegions(Search search, Set<String> skipped) {
+    var results = new Results(search.limit());
+    var silent = new TreeSet<String>();
+    var complete = new LinkedHashMap<String, CompletableFuture<Boolean>>();
+    for (Layout.Region region : layout.regions()) {
+      var part = new RegionSearch(channel, membersIn(region.name()), search, results, skipped);
+      complete.put(region.name(), part.run().whenComplete((_, _) -> silent.addAll(part.silent())));
+    }
+    return CompletableFuture.allOf(complete.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              complete.values().removeIf(CompletableFuture::resultNow);
+              return new Answer(results.page(), silent, List.copyOf(complete.keySet()));
             });
   }
 
@@ -76,35 +64,15 @@ public record ClusterSearch(Layout layout, Channel channel) {
         : member.stock().thenApply(stock -> new Holding(stock.room(), 0, false));
   }
 
-  /** Members that cannot say who is spare are taken to mean that any one is. */
-  private CompletableFuture<Sighting> look(RemoteHolder member, Search search) {
-    return channel.has(Feature.AUDIT_REPORTS)
-        ? member.look(search)
-        : member
-            .search(search)
-            .thenApply(it -> new Sighting(it, members().stream().map(RemoteHolder::id).toList()));
+  private List<RemoteHolder> members() {
+    return layout.regions().stream().flatMap(it -> membersIn(it.name()).stream()).toList();
   }
 
-  private List<RemoteHolder> members() {
+  private List<RemoteHolder> membersIn(String region) {
     return layout.shards().stream()
+        .filter(shard -> shard.region() == layout.indexOf(region))
         .flatMap(shard -> layout.members(shard).stream())
         .map(id -> new RemoteHolder(channel.link(), id))
         .toList();
-  }
-
-  private static void merge(Found found, Results results) {
-    found.through().ifPresent(results::endAt);
-    Stored.parseAll(found.lines()).forEach(results::add);
-  }
-
-  private List<String> unanswered(Set<String> silent, Set<String> spare) {
-    var regions = new ArrayList<String>();
-    for (Layout.Region region : layout.regions()) {
-      var missing = layout.membersIn(region.name()).stream().filter(silent::contains).toList();
-      if (missing.size() > 1 || !spare.containsAll(missing)) {
-        regions.add(region.name());
-      }
-    }
-    return regions;
   }
 }

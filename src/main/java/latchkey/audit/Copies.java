@@ -31,7 +31,12 @@ public final class Copies {
 
   private static final long HOLD_BACK_MS = 5000;
 
+  /** By then every server has seen what a member came back with, and sent on what it lacks. */
+  private static final long YOUTH_MS = 5000;
+
   private final Identity self;
+  private final String machine;
+  private final long startedMs;
   private final Settings settings;
   private final Loop loop;
   private final Holder own;
@@ -39,6 +44,7 @@ public final class Copies {
   private final boolean searched;
   private final Claims claims;
   private final Coverage coverage;
+  private final Stragglers stragglers;
   private final Members members;
   private final Keeper keeper;
   private final Repair repair;
@@ -56,11 +62,13 @@ public final class Copies {
   private volatile long owed;
 
   /**
+   * @param machine the same for all the processes that one kernel runs
    * @param keeping for new records alone, so that they never wait for the work of {@code watching}
    * @param searched whether these are a store member's copies of others' records
    */
   public Copies(
       Identity self,
+      String machine,
       Layout layout,
       Settings settings,
       Channel keeping,
@@ -72,14 +80,19 @@ public final class Copies {
     this.watching = watching;
     this.own = own;
     this.searched = searched;
+    this.machine = machine;
     loop = watching.loop();
+    startedMs = loop.monotonicMs();
     claims = new Claims(layout.membersIn(self.region()));
     exported.add(self.id());
     exported.addAll(layout.membersIn(self.region()));
-    members = new Members(self, layout, loop, watching.link(), searched ? claims::recall : _ -> {});
+    members =
+        new Members(
+            self, machine, layout, loop, watching.link(), searched ? claims::recall : _ -> {});
     keeper = new Keeper(keeping, own, members);
     repair = new Repair(watching, own, members, this::oldestKeptMs, this::unexported, searched);
     coverage = new Coverage(members);
+    stragglers = new Stragglers(loop, members);
   }
 
   /** Starts watching the members, and repairing. */
@@ -127,6 +140,23 @@ public final class Copies {
 
   List<String> spareMembers() {
     return coverage.spare();
+  }
+
+  String machine() {
+    return machine;
+  }
+
+  boolean isYoung() {
+    return loop.monotonicMs() - startedMs < YOUTH_MS;
+  }
+
+  void hear(String server, Unshared unshared) {
+    loop.execute(() -> stragglers.hear(server, unshared));
+  }
+
+  /** See {@link Stragglers#dispels}. */
+  CompletableFuture<Boolean> dispels(Doubt doubt) {
+    return CompletableFuture.supplyAsync(() -> stragglers.dispels(doubt), loop);
   }
 
   Ranges expired() {
@@ -209,7 +239,15 @@ public final class Copies {
             && (stock == null || (!searched && stock.held().isEmpty()));
     return idle || !withMembers()
         ? completedFuture(null)
-        : members.poll(watching.has(Feature.AUDIT_REPORTS));
+        : members.poll(watching.has(Feature.AUDIT_REPORTS), unshared(stock));
+  }
+
+  private Optional<Unshared> unshared(@Nullable Stock stock) {
+    if (stock == null || self.kind() != Identity.Kind.SERVER) {
+      return Optional.empty();
+    }
+    Ranges recent = stock.held().minus(heldByTwo).minus(expired);
+    return Optional.of(new Unshared(recent.minus(members.heldByTwo(recent)), members.neighbours()));
   }
 
   /** The stock is null while this machine is still reading its files. */
@@ -225,8 +263,12 @@ public final class Copies {
       }
     }
     boolean copying = withMembers();
-    long full = stocks.values().stream().filter(Stock::isFull).count();
-    boolean enough = copying ? 1 + members.all.size() - full >= 2 : full == 0;
+    boolean roomHere = stock == null || !stock.isFull();
+    long elsewhere = members.all.stream().filter(it -> !it.isFull() && !it.isNeighbour()).count();
+    boolean enough =
+        copying
+            ? elsewhere + (roomHere ? 1 : 0) >= 2
+            : stocks.values().stream().noneMatch(Stock::isFull);
     boolean low = stocks.values().stream().anyMatch(Stock::isLow);
     var roomBytes = new TreeMap<String, Long>();
     stocks.forEach((id, each) -> roomBytes.put(id, each.roomBytes() & -ROOM_STEP_BYTES));
@@ -254,6 +296,7 @@ public final class Copies {
     Ranges shortfall = members.lacking(new Shortfall.Share(stock.held(), searched));
     if (searched) {
       coverage.look(stock.held(), shortfall, expired);
+      stragglers.holds(stock.held());
     } else {
       heldByTwo = stock.held().minus(shortfall);
     }

@@ -58,14 +58,22 @@ public final class HolderService implements Service {
           completedFuture(
               AuditRequest.RANGES.encode(
                   copies.claims().tell(new Claims.Claim(caller.id(), delivered))));
-      case AuditRequest.Compare(long known) ->
-          stock().thenApply(stock -> AuditRequest.REPORT.encode(report(stock, known)));
+      case AuditRequest.Compare(long known, Optional<Unshared> unshared) -> {
+        unshared.ifPresent(it -> copies.hear(caller.id(), it));
+        yield stock().thenApply(stock -> AuditRequest.REPORT.encode(report(stock, known)));
+      }
+      case AuditRequest.Dispel(Doubt doubt) ->
+          copies
+              .dispels(doubt)
+              .thenApply(AuditRequest.Dispelled::new)
+              .thenApply(AuditRequest.DISPELLED::encode);
       case AuditRequest.Describe() ->
           stock().thenApply(stock -> AuditRequest.HOLDING.encode(copies.holding(stock)));
       case AuditRequest.Look(Search search) -> {
         List<String> spare = copies.spareMembers();
+        boolean young = copies.isYoung();
         yield own.search(search)
-            .thenApply(found -> AuditRequest.SIGHTING.encode(new Sighting(found, spare)));
+            .thenApply(found -> AuditRequest.SIGHTING.encode(new Sighting(found, spare, young)));
       }
     };
   }
@@ -73,6 +81,7 @@ public final class HolderService implements Service {
   private static boolean asksOnly(AuditRequest request) {
     return request instanceof AuditRequest.Find
         || request instanceof AuditRequest.Look
+        || request instanceof AuditRequest.Dispel
         || request instanceof AuditRequest.TakeStock
         || request instanceof AuditRequest.Describe;
   }
@@ -96,6 +105,13 @@ public final class HolderService implements Service {
             ? Optional.<Report.Base>empty()
             : Optional.of(new Report.Base(base, copies.claims().all()));
     return new Report(
-        stock.with(added), gone, baseId, whole, copies.expired(), copies.owed(), own.tails());
+        stock.with(added),
+        gone,
+        baseId,
+        whole,
+        copies.expired(),
+        copies.owed(),
+        own.tails(),
+        copies.machine());
   }
 }

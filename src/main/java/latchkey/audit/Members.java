@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.link.Identity;
 import latchkey.link.Link;
 import latchkey.model.Layout;
@@ -29,6 +30,7 @@ final class Members {
   private static final long SHUNNED_MS = 60_000;
 
   private static final long COPY_PATIENCE_MS = 500;
+  private static final int MACHINES_OF_A_SHARD = 3;
 
   /** One member, and what it said last. */
   final class Member {
@@ -57,8 +59,12 @@ final class Members {
     private Ranges base = Ranges.NONE;
     private boolean asking;
 
+    /** Until it says, it is taken to have a machine of its own. */
+    private volatile String machine;
+
     private Member(RemoteHolder holder) {
       this.holder = holder;
+      machine = holder.id();
     }
 
     void shun() {
@@ -110,6 +116,19 @@ final class Members {
       return !silent;
     }
 
+    boolean wasHeardAfter(long monotonicMs) {
+      return stock != null && heardAtMs > monotonicMs;
+    }
+
+    /** Whether it would be lost together with this process's disk. */
+    boolean isNeighbour() {
+      return spread && machine.equals(ownMachine);
+    }
+
+    private boolean sharesAMachineWith(Member other) {
+      return equals(other) || (spread && machine.equals(other.machine));
+    }
+
     Ranges held() {
       return isLost() ? Ranges.NONE : lastHeld();
     }
@@ -123,9 +142,9 @@ final class Members {
       return silent && loop.monotonicMs() - heardAtMs > LOST_AFTER_MS;
     }
 
-    private CompletableFuture<?> ask(boolean forReport) {
+    private CompletableFuture<?> ask(boolean forReport, Optional<Unshared> unshared) {
       asking = true;
-      return (forReport ? holder.compare(baseId).thenApply(this::take) : holder.stock())
+      return (forReport ? holder.compare(baseId, unshared).thenApply(this::take) : holder.stock())
           .whenComplete(
               (answer, failure) -> {
                 asking = false;
@@ -143,6 +162,8 @@ final class Members {
         baseId = report.baseId();
         report.base().get().claims().forEach(claims);
       }
+      machine = report.machine();
+      spread = machines() >= MACHINES_OF_A_SHARD;
       expired = report.expired();
       owed = report.owed();
       tails.clear();
@@ -154,14 +175,29 @@ final class Members {
   private final Shortfall shortfall = new Shortfall();
   private final Consumer<Claims.Claim> claims;
   private final Loop loop;
+  private final String ownMachine;
+  private final boolean isStore;
   final List<Member> all = new ArrayList<>();
+
+  /**
+   * False if members share machines, as in a trial on one. Each process then counts as a machine.
+   */
+  private volatile boolean spread;
 
   /**
    * Processes start from different shards, to spread the load. Within a shard they all prefer the
    * same member, so that the two others can commit without waiting behind its syncs.
    */
-  Members(Identity self, Layout layout, Loop loop, Link link, Consumer<Claims.Claim> claims) {
+  Members(
+      Identity self,
+      String machine,
+      Layout layout,
+      Loop loop,
+      Link link,
+      Consumer<Claims.Claim> claims) {
     this.claims = claims;
+    ownMachine = machine;
+    isStore = self.kind() == Identity.Kind.STORE;
     this.loop = loop;
     var shards = new ArrayList<>(layout.shards());
     shards.removeIf(shard -> shard.region() != layout.indexOf(self.region()));
@@ -173,24 +209,36 @@ final class Members {
   }
 
   /** Asks each for its stock. Waits only for those that answered last time, and never fails. */
-  CompletableFuture<?> poll(boolean forReports) {
+  CompletableFuture<?> poll(boolean forReports, Optional<Unshared> unshared) {
     var awaited = new ArrayList<CompletableFuture<?>>();
     for (Member member : all) {
       if (!member.silent) {
-        awaited.add(member.ask(forReports));
+        awaited.add(member.ask(forReports, unshared));
       } else if (!member.asking) {
-        member.ask(forReports);
+        member.ask(forReports, unshared);
       }
     }
     return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null);
   }
 
-  /** The best place for a copy, but for these. */
+  List<String> neighbours() {
+    return all.stream().filter(Member::isNeighbour).map(it -> it.holder.id()).toList();
+  }
+
+  private long machines() {
+    return Stream.concat(
+            all.stream().map(it -> it.machine), isStore ? Stream.of(ownMachine) : Stream.empty())
+        .distinct()
+        .count();
+  }
+
+  /** The best place for a copy, on another machine than this one and those of these members. */
   Optional<Member> choose(Collection<Member> tried) {
     long nowMs = loop.monotonicMs();
     return all.stream()
-        .filter(member -> !tried.contains(member))
+        .filter(
+            member -> !member.isNeighbour() && tried.stream().noneMatch(member::sharesAMachineWith))
         .min(
             Comparator.comparing(Member::isFull)
                 .thenComparing(Member::isSilent)

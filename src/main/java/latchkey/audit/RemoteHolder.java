@@ -31,8 +31,8 @@ record RemoteHolder(Link link, String id) {
     return ask(new AuditRequest.Find(search), TIMEOUT_MS).thenApply(AuditRequest.FOUND::decode);
   }
 
-  CompletableFuture<Report> compare(long baseId) {
-    return ask(new AuditRequest.Compare(baseId), STOCK_TIMEOUT_MS)
+  CompletableFuture<Report> compare(long baseId, Optional<Unshared> unshared) {
+    return ask(new AuditRequest.Compare(baseId, unshared), STOCK_TIMEOUT_MS)
         .thenApply(AuditRequest.REPORT::decode);
   }
 
@@ -43,6 +43,11 @@ record RemoteHolder(Link link, String id) {
 
   CompletableFuture<Sighting> look(Search search) {
     return ask(new AuditRequest.Look(search), TIMEOUT_MS).thenApply(AuditRequest.SIGHTING::decode);
+  }
+
+  CompletableFuture<Boolean> dispels(Doubt doubt) {
+    return ask(new AuditRequest.Dispel(doubt), STOCK_TIMEOUT_MS)
+        .thenApply(reply -> AuditRequest.DISPELLED.decode(reply).yes());
   }
 
   /** Gives what the member was told before. */

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param base left out if the caller has it
  * @param expired what it has found to be past the retention and unclaimed, and does not repair
  * @param owed as in {@link Holding}
+ * @param machine the same for all the processes that one kernel runs
  */
 record Report(
     Stock news,
@@ -20,7 +21,8 @@ record Report(
     Optional<Base> base,
     Ranges expired,
     long owed,
-    List<Tail> tails) {
+    List<Tail> tails,
+    String machine) {
   /** The claims come with it, so that they outlive the members that a server told. */
   record Base(Ranges held, List<Claims.Claim> claims) {}
 

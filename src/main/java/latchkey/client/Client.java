@@ -63,6 +63,9 @@ import tools.jackson.core.JacksonException;
 public final class Client {
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(5);
 
+  /** How long a search may wait for the records of a server or a member that has just died. */
+  private static final Duration SEARCH_WAITS = Duration.ofSeconds(15);
+
   private final Transport transport;
   private final List<URI> servers;
   private final Duration timeout;
@@ -143,7 +146,7 @@ public final class Client {
             + parameter("since", query.since())
             + parameter("until", query.until())
             + parameter("after", after);
-    return call(get(path, credential), AuditReply.class);
+    return call(new Request(path, credential, null, timeout.plus(SEARCH_WAITS)), AuditReply.class);
   }
 
   public CompletableFuture<LineSpec> closeLine(String credential, CloseRequest request) {

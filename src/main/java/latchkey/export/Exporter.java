@@ -32,6 +32,7 @@ final class Exporter implements Runnable {
 
   private final String name;
   private final Trail trail;
+  private final Remasking remasking;
   private final Cursor cursor;
   private final Supplier<Ranges> inherited;
   private final Sink.Opener sinks;
@@ -51,12 +52,14 @@ final class Exporter implements Runnable {
   Exporter(
       String name,
       Trail trail,
+      Remasking remasking,
       Cursor cursor,
       Supplier<Ranges> inherited,
       Sink.Opener sinks,
       long roundMs) {
     this.name = name;
     this.trail = trail;
+    this.remasking = remasking;
     this.cursor = cursor;
     this.inherited = inherited;
     this.sinks = sinks;
@@ -119,7 +122,7 @@ final class Exporter implements Runnable {
         oldestMs = Math.min(oldestMs, batch.extent().oldestMs());
         unconfirmed.add(batch.extent());
         sent = sent.plus(batch.ranges());
-        sink.send(isMaskedAlready(batch) ? batch : Remasking.apply(batch));
+        sink.send(isMaskedAlready(batch) ? batch : remasking.apply(batch));
       }
       boolean caughtUp = batch.isEmpty() || batch.extent().newestMs() >= recentMs;
       Thread.sleep(caughtUp ? gapMs : 0);

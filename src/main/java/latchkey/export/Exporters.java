@@ -20,6 +20,7 @@ import latchkey.config.ServerOptions;
 import latchkey.config.SyslogTlsOptions;
 import latchkey.linux.Priority;
 import latchkey.runtime.Series;
+import latchkey.server.audit.Remasking;
 import latchkey.store.ServerNote;
 
 /** The exporters that a server's options ask for, with their threads and metrics. */
@@ -32,6 +33,7 @@ public final class Exporters implements AutoCloseable {
       Priority.lowered(Thread.ofPlatform().daemon().name("export-", 0).factory());
 
   private final Trail trail;
+  private final Remasking remasking;
   private final Path dir;
   private final Supplier<Ranges> inherited;
   private final Map<String, Exporter> exporters = new TreeMap<>();
@@ -51,11 +53,13 @@ public final class Exporters implements AutoCloseable {
       ServerOptions options,
       String server,
       Trail trail,
+      Remasking remasking,
       Path dir,
       boolean blank,
       PrometheusRegistry metrics)
       throws IOException {
     this.trail = trail;
+    this.remasking = remasking;
     this.dir = dir;
     inherited = blank ? trail::remembered : () -> Ranges.NONE;
     if (options.kafka().isPresent()) {
@@ -95,7 +99,7 @@ public final class Exporters implements AutoCloseable {
   private void add(String name, Sink.Opener sinks) throws IOException {
     sinks.open().close();
     var cursor = new Cursor(dir.resolve(name + ".cursor"));
-    var exporter = new Exporter(name, trail, cursor, inherited, sinks, ROUND_MS);
+    var exporter = new Exporter(name, trail, remasking, cursor, inherited, sinks, ROUND_MS);
     trail.holdBack(cursor::delivered);
     cursors.add(cursor);
     threads.add(THREADS.newThread(exporter));

@@ -70,6 +70,21 @@ public enum Platform {
     return this == LINUX;
   }
 
+  /** Whether a semicolon starts another command. Elsewhere it may be part of a password. */
+  public boolean chainsCommands() {
+    return grammar.has(Grammar.Trait.CHAINS);
+  }
+
+  /** Whether signs need no spaces around them, as in a Unix shell. */
+  public boolean hasUnixSigns() {
+    return grammar.has(Grammar.Trait.UNIX_PIPES);
+  }
+
+  /** Whether a command that starts with a path is one program, whose arguments hold no signs. */
+  public boolean sendsArgumentLists() {
+    return grammar.has(Grammar.Trait.ARGUMENT_LISTS);
+  }
+
   Grammar grammar() {
     return grammar;
   }

@@ -5,6 +5,7 @@ import latchkey.audit.Copies;
 import latchkey.audit.Holder;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
+import latchkey.linux.Boot;
 
 /**
  * A loop and a link for audit traffic, so that it and the process's decisions never wait for each
@@ -23,6 +24,13 @@ final class AuditLane {
   static Copies copies(Node node, Channel keeping, Channel watching, Holder own, boolean searched) {
     var config = node.config;
     return new Copies(
-        config.identity(), config.layout(), config.settings(), keeping, watching, own, searched);
+        config.identity(),
+        Boot.id(),
+        config.layout(),
+        config.settings(),
+        keeping,
+        watching,
+        own,
+        searched);
   }
 }

@@ -21,6 +21,7 @@ import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
 import latchkey.runtime.Loop;
 import latchkey.server.audit.AuditWriter;
+import latchkey.server.audit.Platforms;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,8 @@ final class MemberAudit {
   void record(String event, String operator, String what) {
     Own log = own();
     try (var writer =
-        new AuditWriter(node.id(), log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
+        new AuditWriter(
+            node.id(), Platforms.NONE, log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
       writer.recordVital(event, "operator", operator, "detail", what).join();
     } catch (IOException | CompletionException e) {
       String why =

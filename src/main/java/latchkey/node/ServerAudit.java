@@ -26,8 +26,11 @@ import latchkey.audit.disk.Zstandard;
 import latchkey.config.Endpoint;
 import latchkey.config.ServerOptions;
 import latchkey.export.Exporters;
+import latchkey.feed.View;
 import latchkey.linux.DurableFile;
 import latchkey.server.audit.AuditWriter;
+import latchkey.server.audit.Platforms;
+import latchkey.server.audit.Remasking;
 import latchkey.server.audit.Syslog;
 import latchkey.server.metrics.AuditMetrics;
 import latchkey.store.ServerNote;
@@ -45,6 +48,7 @@ final class ServerAudit implements Trail, Retention {
   private final int mostFiles;
   private final Exporters exporters;
   private volatile BooleanSupplier levelIsCurrent = () -> false;
+  private volatile Supplier<View> view = () -> View.EMPTY;
 
   ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
     Path dir = node.config.auditDir();
@@ -63,13 +67,21 @@ final class ServerAudit implements Trail, Retention {
     copies = AuditLane.copies(node, keeping, lane, shelf, false);
     var collector = options.syslog().map(Endpoint::resolve).orElse(null);
     Syslog syslog = collector == null ? null : new Syslog(collector, node.id());
+    var platforms = Platforms.in(() -> view.get());
     writer =
         node.own(
             new AuditWriter(
-                node.id(), keeping.loop(), copies::keep, () -> copies.health().room(), syslog));
+                node.id(),
+                platforms,
+                keeping.loop(),
+                copies::keep,
+                () -> copies.health().room(),
+                syslog));
     search = new ClusterSearch(node.config.layout(), AuditLane.open(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
-    exporters = node.own(new Exporters(options, node.id(), this, dir, blank, metrics));
+    exporters =
+        node.own(
+            new Exporters(options, node.id(), this, new Remasking(platforms), dir, blank, metrics));
   }
 
   /**
@@ -77,7 +89,8 @@ final class ServerAudit implements Trail, Retention {
    *
    * @param serves whether the server holds a lease. Until then its level may be an old one
    */
-  void start(BooleanSupplier serves) {
+  void start(Supplier<View> view, BooleanSupplier serves) {
+    this.view = view;
     levelIsCurrent = serves;
     shelf.start(this);
     copies.start();

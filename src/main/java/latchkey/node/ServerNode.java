@@ -63,7 +63,7 @@ public final class ServerNode {
     Broker broker =
         Broker.start(
             node.around, keyring, audit, restoreMirror(), hashing(), () -> devicePortsOpen);
-    log.start(() -> broker.status().standing().serves());
+    log.start(broker::view, () -> broker.status().standing().serves());
     broker.report(log::note);
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, audit, region);

@@ -34,6 +34,13 @@ public interface Loop extends Executor {
     return CompletableFuture.supplyAsync(work, this).thenCompose(result -> result);
   }
 
+  /** Completes on the loop, after this delay. */
+  default CompletableFuture<Void> after(long delayMs) {
+    var due = new CompletableFuture<Void>();
+    schedule(delayMs, () -> due.complete(null));
+    return due;
+  }
+
   /** A scheduled task. */
   interface Timer {
     void cancel();

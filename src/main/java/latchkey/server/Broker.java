@@ -261,11 +261,11 @@ public final class Broker {
   }
 
   /**
-   * The regions with a shard that holds records of these times which a search cannot see yet, or
-   * that cannot say. Never fails.
+   * Waits for a search to be able to see the records of these times that shards hold now. Gives the
+   * regions for which it waited in vain. Never fails.
    */
   public CompletableFuture<Set<String>> regionsWithStrandedRecords(long fromMs, long untilMs) {
-    return core.loop.call(() -> Depositor.regionsWithStranded(core, fromMs, untilMs));
+    return core.loop.call(() -> StrandedRecords.await(core, fromMs, untilMs));
   }
 
   public CompletableFuture<Survey> survey() {

@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.store.Deposit;
@@ -62,29 +60,6 @@ final class Depositor {
     this.core = core;
     this.shard = shard;
     this.near = near;
-  }
-
-  /** Call it on the loop. */
-  static CompletableFuture<Set<String>> regionsWithStranded(Core core, long fromMs, long untilMs) {
-    var regions = new TreeSet<String>();
-    var asked = new ArrayList<CompletableFuture<?>>();
-    if (Feature.DEPOSITS.isOnAt(core.mirror.level())) {
-      core.shards.forEach(
-          (shard, client) ->
-              asked.add(
-                  client
-                      .holdsStranded(fromMs, untilMs)
-                      .exceptionally(_ -> true)
-                      .thenAccept(
-                          stranded -> {
-                            if (stranded) {
-                              regions.add(
-                                  core.around.layout().regions().get(shard.region()).name());
-                            }
-                          })));
-    }
-    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> regions);
   }
 
   void start() {

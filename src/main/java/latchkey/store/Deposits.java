@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
@@ -19,7 +20,6 @@ final class Deposits {
   /** Past this many, servers wait for the audit log themselves. */
   private static final int MOST = 200_000;
 
-  private static final long STRANDED_MS = 1000;
   private static final int MOST_GIVEN_AT_ONCE = 2000;
   private static final Codec<Deposit> CODEC = Codec.of(Deposit.class);
 
@@ -39,11 +39,13 @@ final class Deposits {
     return settle.kept().length > 0 || isOldestOverdue(settle, nowMs);
   }
 
-  /** Whether a record of these times has waited for longer than its own server would take. */
-  boolean anyStranded(long fromMs, long untilMs, long nowMs) {
-    long beforeMs = Math.min(untilMs, nowMs - STRANDED_MS);
-    return held.values().stream()
-        .anyMatch(it -> it.decidedAtMs() >= fromMs && it.decidedAtMs() < beforeMs);
+  Stranded decidedIn(long fromMs, long untilMs) {
+    OptionalLong newestMs =
+        held.values().stream()
+            .mapToLong(Deposit::decidedAtMs)
+            .filter(atMs -> atMs >= fromMs && atMs < untilMs)
+            .max();
+    return new Stranded(newestMs.isPresent(), newestMs.orElse(0));
   }
 
   /** What it gives out is given to nobody else until it is overdue again. */

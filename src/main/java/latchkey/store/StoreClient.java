@@ -59,11 +59,9 @@ public final class StoreClient {
   }
 
   /** Whether it holds records of these times that may not be in the audit log. */
-  public CompletableFuture<Boolean> holdsStranded(long fromMs, long untilMs) {
+  public CompletableFuture<Stranded> deposits(long fromMs, long untilMs) {
     var request = new StoreRequest.FindStranded(fromMs, untilMs);
-    return group
-        .call(request, StoreRequest.Stranded.class, READ_TIMEOUT_MS)
-        .thenApply(StoreRequest.Stranded::any);
+    return group.call(request, Stranded.class, READ_TIMEOUT_MS);
   }
 
   public CompletableFuture<LiveLines> liveLines(long markIndex, List<Line> lines, long timeoutMs) {

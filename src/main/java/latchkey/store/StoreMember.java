@@ -147,10 +147,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
               ? replica.submit(settle)
               : completedFuture(new Unsettled(List.of()));
       case StoreRequest.FindStranded(long fromMs, long untilMs) ->
-          replica
-              .barrier()
-              .thenApply(_ -> state.deposits.anyStranded(fromMs, untilMs, replica.nowMs()))
-              .thenApply(StoreRequest.Stranded::new);
+          replica.barrier().thenApply(_ -> state.deposits.decidedIn(fromMs, untilMs));
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());

@@ -66,6 +66,4 @@ sealed interface StoreRequest {
   /** Gives {@link Stranded}, for the deposits that were decided in these times. */
   @Since(3)
   record FindStranded(long fromMs, long untilMs) implements StoreRequest {}
-
-  record Stranded(boolean any) {}
 }

@@ -226,6 +226,66 @@ class CopiesTest {
         .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSearchJustAfterAMemberIsLostFindsAllThatWasAcknowledged(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    region.load(region.scheduler.between(6000, 7000));
+    region.scheduler.runFor(20);
+    region.members.getFirst().destroy();
+
+    if (region.scheduler.oneIn(2)) {
+      region.members.getFirst().start();
+    }
+    region.refusesAtOnce = true;
+
+    ClusterSearch.Answer answer = searchAll();
+
+    assertThat(answer.unanswered()).doesNotContain("west");
+    assertThat(Stored.parseAll(answer.found().lines())).containsAll(region.acknowledged);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSearchNamesARegionWhoseServerAndMemberDiedTogether(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    region.load(region.scheduler.between(6000, 7000));
+    Host searcher = region.addServer();
+    region.server.machine.process().kill();
+    region.members.getFirst().machine.process().kill();
+    region.refusesAtOnce = true;
+    region.scheduler.runFor(10_000);
+
+    assertThat(searchAll(searcher).unanswered()).contains("west");
+    region.server.start();
+    assertThat(searchAll(searcher).unanswered()).doesNotContain("west");
+    assertThat(Stored.parseAll(searchAll(searcher).found().lines()))
+        .containsAll(region.acknowledged);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void recordsOutliveAMachineThatRunsTheirServerAndAMember(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host neighbour = region.scheduler.oneOf(region.members);
+    region.server.machine.process().kill();
+    region.server.kernel = neighbour.kernel;
+    region.server.start();
+    Host searcher = region.addServer();
+    region.scheduler.oneOf(region.members).leads = true;
+    region.scheduler.runFor(100);
+    region.load(region.scheduler.between(6000, 7000));
+    region.server.destroy();
+    neighbour.destroy();
+    region.refusesAtOnce = true;
+
+    ClusterSearch.Answer answer = searchAll(searcher);
+
+    assertThat(answer.unanswered()).doesNotContain("west");
+    assertThat(Stored.parseAll(answer.found().lines())).containsAll(region.acknowledged);
+    assertThat(region.acknowledged).hasSizeGreaterThan(290);
+  }
+
   @Test
   void aServerThatMayNotKnowTheLevelDeletesNothing() {
     region.level = 1;
@@ -320,8 +380,17 @@ class CopiesTest {
   }
 
   private List<String> unanswered() {
+    return searchAll().unanswered();
+  }
+
+  private ClusterSearch.Answer searchAll() {
+    return searchAll(region.server);
+  }
+
+  private ClusterSearch.Answer searchAll(Host from) {
     var search = new Search(List.of(), Place.before(0), Long.MAX_VALUE, 1000);
-    return settle(cluster().search(search, Set.of())).join().unanswered();
+    return settle(new ClusterSearch(SimulatedRegion.LAYOUT, from.channel).search(search, Set.of()))
+        .join();
   }
 
   private Health.Room roomAfter(long... roomBytes) {

@@ -41,6 +41,9 @@ final class SimulatedRegion {
   int readLimit = 100;
   int level = Level.NEWEST;
 
+  /** Whether a call to a process that is not running fails at once, as on a live machine. */
+  boolean refusesAtOnce;
+
   private final Settings settings;
   private final Network network;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
@@ -55,6 +58,13 @@ final class SimulatedRegion {
         .members(LAYOUT.witnessOf("west"))
         .forEach(id -> members.add(new Host(id, Identity.Kind.STORE)));
     hosts().forEach(Host::start);
+  }
+
+  /** A second server, which writes nothing. */
+  Host addServer() {
+    var second = new Host("west-server-1", Identity.Kind.SERVER);
+    second.start();
+    return second;
   }
 
   List<Host> hosts() {
@@ -110,12 +120,14 @@ final class SimulatedRegion {
     long syncMs = 2;
     long roomBytes = 500;
     boolean leads;
+    String kernel;
     private long destroyedAtMs = Long.MIN_VALUE;
     private Ranges held = Ranges.NONE;
     private Service service;
 
     Host(String id, Identity.Kind kind) {
       this.id = id;
+      kernel = id;
       machine = network.add(new Identity(id, kind, "west"), 0);
       hosts.put(id, this);
     }
@@ -124,7 +136,8 @@ final class SimulatedRegion {
       SimulatedProcess loop = machine.startProcess();
       channel = new Channel(loop, this, () -> level);
       boolean member = machine.identity().kind() == Identity.Kind.STORE;
-      copies = new Copies(machine.identity(), LAYOUT, settings, channel, channel, this, member);
+      copies =
+          new Copies(machine.identity(), kernel, LAYOUT, settings, channel, channel, this, member);
       service = new HolderService("west", this, copies, () -> leads, scheduler.nowMs() * 1000 + 1);
       copies.start();
     }
@@ -217,7 +230,9 @@ final class SimulatedRegion {
       SimulatedProcess caller = machine.process();
       caller.schedule(timeoutMs, () -> reply.completeExceptionally(new LinkException("timed out")));
       Host callee = hosts.get(to);
-      if (callee != null) {
+      if (refusesAtOnce && (callee == null || callee.machine.process().isDead())) {
+        caller.schedule(1, () -> reply.completeExceptionally(new LinkException("refused")));
+      } else if (callee != null) {
         Runnable answer =
             () ->
                 callee

@@ -62,7 +62,7 @@ class AuditIT {
       assertThat(fleet.logIn("job-0", device, "tty" + port)).isEqualTo("yes");
     }
     destroy("east-server-0");
-    List<JsonNode> found = awaitSuccesses("--user JOB-0 --device east-ios-0", 20);
+    List<JsonNode> found = withoutSecondCopies(search("--user JOB-0 --device east-ios-0"));
     assertThat(found).hasSize(20);
     assertThat(found.stream().map(it -> it.get("time").asString()).toList()).isSorted();
 
@@ -127,7 +127,7 @@ class AuditIT {
       assertThat(fleet.logIn("job-2", device, id)).isEqualTo("yes");
       lab.slowDisk(id, 0);
     }
-    assertThat(awaitSuccesses("--user job-2 --event redeem", disks.size()))
+    assertThat(withoutSecondCopies(search("--user job-2 --event redeem")))
         .map(it -> it.get("port").asString())
         .isEqualTo(disks);
   }
@@ -245,16 +245,6 @@ class AuditIT {
     } catch (IOException e) {
       return "";
     }
-  }
-
-  /** A mint or a login is answered before its record is in the audit log. */
-  private static List<JsonNode> awaitSuccesses(String filters, int count) throws Exception {
-    Instant deadline = Instant.now().plus(TestFleet.PATIENCE);
-    List<JsonNode> found;
-    do {
-      found = withoutSecondCopies(search(filters));
-    } while (found.size() < count && Instant.now().isBefore(deadline));
-    return found;
   }
 
   /** Only a record that was recovered from the shard may repeat another. */

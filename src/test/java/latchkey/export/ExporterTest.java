@@ -17,6 +17,8 @@ import latchkey.audit.Records;
 import latchkey.audit.Stored;
 import latchkey.audit.Trail;
 import latchkey.lab.Patience;
+import latchkey.server.audit.Platforms;
+import latchkey.server.audit.Remasking;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,7 +120,8 @@ class ExporterTest {
   }
 
   private Exporter exporter(Cursor cursor, Ranges inherited, Sink.Opener sinks) {
-    return new Exporter("test", new Listed(), cursor, () -> inherited, sinks, 0);
+    return new Exporter(
+        "test", new Listed(), new Remasking(Platforms.NONE), cursor, () -> inherited, sinks, 0);
   }
 
   private static void run(Exporter exporter, BooleanSupplier until) throws InterruptedException {

@@ -27,6 +27,8 @@ import latchkey.lab.Folders;
 import latchkey.link.NettyLoop;
 import latchkey.runtime.Series;
 import latchkey.server.audit.AuditWriter;
+import latchkey.server.audit.Platforms;
+import latchkey.server.audit.Remasking;
 
 /**
  * Writes records to a server's audit log at a fixed rate, and prints each second how far behind a
@@ -48,9 +50,17 @@ final class ExportBenchmark {
             args[0].equals("kafka") ? new KafkaBroker(dir, files) : new Rsyslog(dir, files);
         var shelf = new Shelf(dir.resolve("audit"), 128 << 20, Space::of);
         var loop = new NettyLoop("audit");
-        var writer = new AuditWriter("s", loop, shelf::keep, () -> Health.Room.OK, null);
+        var writer =
+            new AuditWriter("s", Platforms.NONE, loop, shelf::keep, () -> Health.Room.OK, null);
         var exporters =
-            new Exporters(options(sink, files), "s", new Own(shelf), dir, false, metrics)) {
+            new Exporters(
+                options(sink, files),
+                "s",
+                new Own(shelf),
+                new Remasking(Platforms.NONE),
+                dir,
+                false,
+                metrics)) {
       sink.start();
       sink.awaitListening();
       shelf.start(new Retention() {});

@@ -78,6 +78,36 @@ class DepositsTest {
   }
 
   @InWorlds
+  void aSearchThatBeginsAsAServerDiesWaitsForItsRecords(long seed) {
+    var world = remembering(seed);
+    Server dead = logInAndDieBeforeWriting(world);
+
+    assertThat(stranded(world, 0, Long.MAX_VALUE)).isEmpty();
+    assertRecoveredOnce(world, dead);
+  }
+
+  @InWorlds
+  void aSearchThatBeginsAsARegionsLastServerDiesNamesTheRegion(long seed) {
+    var world = remembering(seed);
+    Server dead = logInAndDieBeforeWriting(world);
+    world.servers(WEST).stream().filter(it -> it != dead).forEach(Server::kill);
+
+    assertThat(stranded(world, 0, Long.MAX_VALUE)).containsExactly(WEST.label());
+    assertThat(kept(world)).isEmpty();
+  }
+
+  @InWorlds
+  void aSearchDoesNotNameARegionWhoseServersKeepUp(long seed) {
+    var world = remembering(seed);
+    var west = world.region(WEST);
+
+    assertThat(west.connect(west.signIn(BACKUP), ROUTER).redeem()).isEqualTo(ACCEPTED);
+
+    assertThat(stranded(world, 0, Long.MAX_VALUE)).isEmpty();
+    assertThat(kept(world)).hasSize(2);
+  }
+
+  @InWorlds
   void aServerWhoseAuditLogHangsSoonWaitsForItAgain(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

@@ -13,10 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
+import latchkey.linux.Boot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryRecord implements PromiseRecord {
   private static final FileFormat FORMAT = new FileFormat("LKPR", 1);
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final Path runDirectory;
   private final Path file;
@@ -36,7 +35,7 @@ public final class MemoryRecord implements PromiseRecord {
 
   /** The run directory must be in memory, where no restore of a disk reaches it. */
   public MemoryRecord(Path runDirectory, String cluster, String member) {
-    this(runDirectory, cluster, member, bootId());
+    this(runDirectory, cluster, member, Boot.id());
   }
 
   MemoryRecord(Path runDirectory, String cluster, String member, String bootId) {
@@ -99,15 +98,6 @@ public final class MemoryRecord implements PromiseRecord {
           : Optional.empty();
     } catch (IOException missingOrDamaged) {
       return Optional.empty();
-    }
-  }
-
-  /** Where the system names no boot, no record is ever taken to be from this one. */
-  private static String bootId() {
-    try {
-      return Files.readString(BOOT_ID).strip();
-    } catch (IOException e) {
-      return UUID.randomUUID().toString();
     }
   }
 }

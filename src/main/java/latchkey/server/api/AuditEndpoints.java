@@ -23,6 +23,7 @@ import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
+import latchkey.server.audit.Platforms;
 import latchkey.server.audit.Remasking;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
@@ -96,9 +97,10 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
         cursor.isPresent()
             ? CompletableFuture.completedFuture(Set.of())
             : broker.regionsWithStrandedRecords(since.timeMs(), search.untilMs());
-    return cluster
-        .search(search, Set.copyOf(cursor.map(Cursor::silent).orElse(List.of())))
-        .thenCombineAsync(stranded, AuditEndpoints::reply);
+    Set<String> skipped = Set.copyOf(cursor.map(Cursor::silent).orElse(List.of()));
+    return stranded
+        .thenCompose(_ -> cluster.search(search, skipped))
+        .thenCombineAsync(stranded, this::reply);
   }
 
   private static List<Key> keys(Parameters given) {
@@ -130,14 +132,15 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   }
 
   /** The records are JSON already, and go out as they are stored, but for secrets. */
-  private static Reply reply(ClusterSearch.Answer answer, Set<String> stranded) {
+  private Reply reply(ClusterSearch.Answer answer, Set<String> stranded) {
     var unanswered = new LinkedHashSet<>(answer.unanswered());
     unanswered.addAll(stranded);
+    var remasking = new Remasking(Platforms.in(broker::view));
     return Reply.json(
         StreamedJson.object(
             json -> {
               json.writeArrayPropertyStart("records");
-              answer.found().lines().lines().map(Remasking::apply).forEach(json::writeRawValue);
+              answer.found().lines().lines().map(remasking::apply).forEach(json::writeRawValue);
               json.writeEndArray().writeArrayPropertyStart("unanswered");
               unanswered.forEach(json::writeString);
               json.writeEndArray();

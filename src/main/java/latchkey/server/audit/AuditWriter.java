@@ -42,11 +42,12 @@ public final class AuditWriter implements Audit, Closeable {
    */
   public AuditWriter(
       String server,
+      Platforms platforms,
       Loop loop,
       Destination destination,
       Supplier<Health.Room> room,
       @Nullable Syslog syslog) {
-    lines = new JsonLines(server);
+    lines = new JsonLines(server, platforms);
     this.destination = destination;
     this.room = room;
     this.syslog = syslog;
@@ -56,7 +57,7 @@ public final class AuditWriter implements Audit, Closeable {
   /** A log that does all the work of writing, but keeps nothing. */
   public static AuditWriter discarding(String server, Loop loop) {
     return new AuditWriter(
-        server, loop, (_, _) -> completedFuture(null), () -> Health.Room.OK, null);
+        server, Platforms.NONE, loop, (_, _) -> completedFuture(null), () -> Health.Room.OK, null);
   }
 
   /** From now on, says every few seconds how many strangers' records were only counted. */

@@ -2,17 +2,19 @@ package latchkey.server.audit;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import latchkey.model.Names;
+import latchkey.model.Platform;
+import latchkey.server.audit.CommandWords.Command;
 
 /**
  * Masks the passwords and keys in commands, and as little else as it can, since the rest is
  * evidence. It takes time in proportion to the text's length.
  */
 final class CommandSecrets {
-  private static final String MASK = "[secret]";
 
   /** Every rule needs one of these, and few commands have any. */
   private static final List<String> CLUES =
@@ -58,7 +60,7 @@ final class CommandSecrets {
   private CommandSecrets() {}
 
   /** The value of this field of a record, masked if the field can hold a command. */
-  static String mask(String field, String value) {
+  static String mask(String field, String value, Supplier<Platform> ofDevice) {
     if (!field.equals("command") && !field.equals("details") && !field.equals("attributes")) {
       return value;
     }
@@ -66,24 +68,56 @@ final class CommandSecrets {
       return value;
     }
     var hidden = new BitSet();
-    List<List<CommandWords.Word>> commands =
+    Platform platform = ofDevice.get();
+    List<Command> commands =
         switch (field) {
-          case "command" -> CommandWords.ofLine(value);
-          case "details" -> CommandWords.ofArguments(value);
-          default -> CommandWords.ofAttributes(value);
+          case "command" -> CommandWords.ofLine(value, platform);
+          case "details" -> CommandWords.ofArguments(value, platform);
+          default -> CommandWords.ofAttributes(value, platform);
         };
-    boolean feedsPasswords = ProgramSecrets.feedsPasswords(Names.fold(value));
-    for (List<CommandWords.Word> words : commands) {
-      var command = new MaskedCommand(words, hidden);
-      if (!ProgramSecrets.hideIn(command, feedsPasswords)) {
-        ConfigurationSecrets.hideIn(command);
-      }
-    }
+    hideIn(commands, ProgramSecrets.feedsPasswords(Names.fold(value)), hidden);
     for (Matcher found = INSIDE_A_WORD.matcher(value); found.find(); ) {
       int group = found.start(1) >= 0 ? 1 : found.start(2) >= 0 ? 2 : 3;
       hidden.set(found.start(group), found.end(group));
     }
     return without(hidden, value);
+  }
+
+  /**
+   * Where a sign is only text, a secret before it goes on after it. What follows any sign is read
+   * as a command too, since people paste one platform's lines into another.
+   */
+  private static void hideIn(List<Command> commands, boolean feedsPasswords, BitSet hidden) {
+    int secretEnd = -1;
+    boolean oneWord = false;
+    boolean filtered = false;
+    for (Command each : commands) {
+      boolean signsAreText = each.signsAreText && !filtered;
+      var command = new MaskedCommand(each.words, signsAreText, hidden);
+      boolean program = ProgramSecrets.hideIn(command, feedsPasswords);
+      if (!program) {
+        ConfigurationSecrets.hideIn(command);
+      }
+      if (secretEnd < 0) {
+        oneWord = program;
+      } else if (command.size() > 0) {
+        if (oneWord) {
+          command.hide(0);
+        } else {
+          ConfigurationSecrets.hideRest(command);
+        }
+        int next = each.words.getFirst().start();
+        hidden.set(secretEnd, hidden.get(next) ? next : secretEnd);
+      }
+      boolean inSecret = command.size() == 0 ? secretEnd >= 0 : command.endsInASecret();
+      if (inSecret && signsAreText && !each.sign.isEmpty()) {
+        hidden.set(command.size() == 0 ? secretEnd : each.words.getLast().end(), each.signEnd);
+        secretEnd = each.signEnd;
+      } else {
+        secretEnd = -1;
+        filtered |= each.sign.equals("|");
+      }
+    }
   }
 
   /** Every record passes through here, so it copies nothing. */
@@ -113,7 +147,7 @@ final class CommandSecrets {
     var masked = new StringBuilder();
     int copied = 0;
     for (int start = hidden.nextSetBit(0); start >= 0; start = hidden.nextSetBit(copied)) {
-      masked.append(value, copied, start).append(MASK);
+      masked.append(value, copied, start).append(MaskedCommand.MASK);
       copied = hidden.nextClearBit(start);
     }
     return masked.append(value, copied, value.length()).toString();

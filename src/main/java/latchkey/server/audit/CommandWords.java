@@ -6,11 +6,25 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.model.Names;
+import latchkey.model.Platform;
 
 /** Finds the commands in a field's value, and the words of each. */
 final class CommandWords {
   /** {@code text} is in lower case. */
   record Word(int start, int end, String text, String typed) {}
+
+  /** The words between two signs. */
+  static final class Command {
+    final List<Word> words = new ArrayList<>();
+
+    /** Whether the device takes a sign here for text, so that a secret may go on past it. */
+    boolean signsAreText;
+
+    /** The sign that ends it. It is empty at the end of a line or a pair. */
+    String sign = "";
+
+    int signEnd;
+  }
 
   private static final Set<String> SEPARATORS =
       Set.of(";", "|", "&", "&&", "||", "`", "$(", "<cr>");
@@ -20,6 +34,10 @@ final class CommandWords {
   private static final Pattern WORD =
       Pattern.compile("(?:[^\\s\"']++|\"[^\"]*+\"?|(?<=[\\s=])'[^']*+'?|')++");
 
+  /** The same where a semicolon needs no space beside it. */
+  private static final Pattern UNIX_WORD =
+      Pattern.compile(";|(?:[^\\s\"';]++|\"[^\"]*+\"?|(?<=[\\s=])'[^']*+'?|')++");
+
   /** Where no word is a password as it stands, a sign ends a word as it does in a shell. */
   private static final Pattern SHELL_WORD =
       Pattern.compile(
@@ -27,28 +45,37 @@ final class CommandWords {
 
   private static final Set<String> WITH_SHELL_WORDS = Set.of("echo", "printf", "show");
 
+  /** These programs hand their arguments to a shell. */
+  private static final Set<String> SHELLS =
+      MaskedCommand.setOf("sh bash dash rbash zsh su ssh watch show");
+
   private static final Pattern NAMED = Pattern.compile("[\\w-]{1,32}[=*]");
 
   private final String value;
-  private final List<List<Word>> commands = new ArrayList<>();
+  private final Platform platform;
+  private final List<Command> commands = new ArrayList<>();
 
   private boolean shellWords;
 
-  private CommandWords(String value) {
+  private boolean inProgram;
+  private boolean inScript;
+
+  private CommandWords(String value, Platform platform) {
     this.value = value;
-    commands.add(new ArrayList<>());
+    this.platform = platform;
+    commands.add(new Command());
   }
 
   /** A line as it was typed. */
-  static List<List<Word>> ofLine(String line) {
-    var found = new CommandWords(line);
+  static List<Command> ofLine(String line, Platform platform) {
+    var found = new CommandWords(line, platform);
     found.addWords(0, line.length());
     return found.commands;
   }
 
   /** TACACS+ arguments, joined by spaces. */
-  static List<List<Word>> ofArguments(String arguments) {
-    var found = new CommandWords(arguments);
+  static List<Command> ofArguments(String arguments, Platform platform) {
+    var found = new CommandWords(arguments, platform);
     for (Matcher word = WORD.matcher(arguments); word.find(); ) {
       found.addPair(word.start(), word.end());
     }
@@ -56,14 +83,14 @@ final class CommandWords {
   }
 
   /** RADIUS attributes, as {@link latchkey.radius.Transcript} writes them. */
-  static List<List<Word>> ofAttributes(String attributes) {
-    var found = new CommandWords(attributes);
+  static List<Command> ofAttributes(String attributes, Platform platform) {
+    var found = new CommandWords(attributes, platform);
     int open = attributes.indexOf('"');
     while (open >= 0) {
       int close = attributes.indexOf('"', open + 1);
       close = close < 0 ? attributes.length() : close;
       if (!attributes.startsWith(ARGUMENT, open + 1)) {
-        found.commands.add(new ArrayList<>());
+        found.commands.add(new Command());
       }
       found.addPair(open + 1, close);
       open = attributes.indexOf('"', close + 1);
@@ -79,7 +106,7 @@ final class CommandWords {
       return;
     }
     if (!value.startsWith(ARGUMENT, start)) {
-      commands.add(new ArrayList<>());
+      commands.add(new Command());
     }
     addWords(value.startsWith("cmd", start) ? name.end() : start, end);
   }
@@ -87,25 +114,57 @@ final class CommandWords {
   private void addWords(int start, int end) {
     Matcher word = WORD.matcher(value);
     int at = start;
-    while (word.usePattern(shellWords ? SHELL_WORD : WORD).region(at, end).find()) {
+    while (word.usePattern(nextWord(at)).region(at, end).find()) {
       at = word.end();
       String text = Names.fold(word.group());
       if (SEPARATORS.contains(text)) {
-        commands.add(new ArrayList<>());
+        end(text, at);
         shellWords &= text.equals("|");
       } else if (text.endsWith(";")) {
         add(word.start(), at - 1);
-        commands.add(new ArrayList<>());
+        end(";", at);
       } else {
         add(word.start(), at);
       }
     }
   }
 
+  /** A secret that was masked before ends where it did then, whatever the platform is by now. */
+  private Pattern nextWord(int at) {
+    boolean unix = platform.hasUnixSigns() && !inProgram;
+    return shellWords
+        ? SHELL_WORD
+        : unix || value.startsWith(" " + MaskedCommand.MASK + ";", at) || isAfterMask(at)
+            ? UNIX_WORD
+            : WORD;
+  }
+
+  private boolean isAfterMask(int at) {
+    return value.startsWith(MaskedCommand.MASK, at - MaskedCommand.MASK.length());
+  }
+
+  private void end(String sign, int at) {
+    Command last = commands.getLast();
+    last.sign = sign.equals("<cr>") ? "" : sign;
+    last.signEnd = at;
+    commands.add(new Command());
+    commands.getLast().signsAreText = last.signsAreText;
+  }
+
   private void add(int start, int end) {
     String typed = value.substring(start, end);
     String text = Names.fold(typed);
-    shellWords |= commands.getLast().isEmpty() && WITH_SHELL_WORDS.contains(text);
-    commands.getLast().add(new Word(start, end, text, typed));
+    Command command = commands.getLast();
+    if (command.words.isEmpty()) {
+      shellWords |= WITH_SHELL_WORDS.contains(text);
+      inProgram |= platform.sendsArgumentLists() && text.startsWith("/") && !inScript;
+      inScript |= !inProgram && !NAMED.matcher(text).lookingAt();
+    }
+    if (inProgram && SHELLS.contains(text.substring(text.lastIndexOf('/') + 1))) {
+      inProgram = false;
+      inScript = true;
+    }
+    command.signsAreText = !shellWords && (inProgram || !platform.chainsCommands());
+    command.words.add(new Word(start, end, text, typed));
   }
 }

@@ -35,7 +35,7 @@ final class ConfigurationSecrets {
       setOf(
           "role privilege group class address hostname host port auth-port acct-port timeout"
               + " retransmit single-connection vrf use-vrf source source-address authentication"
-              + " accounting prefer expire level cryptographic-algorithm start-time > >>");
+              + " accounting prefer expire level cryptographic-algorithm start-time");
 
   private static final Set<String> FREE_TEXT = setOf("description remark");
   private static final Set<String> BEFORE_COMMUNITY =
@@ -67,6 +67,13 @@ final class ConfigurationSecrets {
     int at = 0;
     while (at + 1 < command.size() && !secrets.startsFreeText(at)) {
       at = secrets.hideAfter(at);
+    }
+  }
+
+  /** For words that go on with the secret before them. */
+  static void hideRest(MaskedCommand command) {
+    if (!AFTER_SECRET.contains(command.word(0))) {
+      command.hidePhrase(0, AFTER_SECRET);
     }
   }
 
@@ -138,7 +145,8 @@ final class ConfigurationSecrets {
     int at = from;
     while (at + 1 < command.size()
         && QUALIFIER.matcher(command.word(at)).matches()
-        && !AFTER_SECRET.contains(command.word(at + 1))) {
+        && !AFTER_SECRET.contains(command.word(at + 1))
+        && !command.word(at + 1).matches(">>?")) {
       at++;
     }
     return at;

@@ -4,6 +4,16 @@ package latchkey.server.audit;
 record Entry(long wallMs, String event, String[] fields, boolean vital) {
   private static final int OVERHEAD_BYTES = 256;
 
+  /** The name of the device that it is about, or nothing. */
+  String device() {
+    for (int i = 1; i < fields.length; i += 2) {
+      if (fields[i - 1].equals("device")) {
+        return fields[i];
+      }
+    }
+    return "";
+  }
+
   /** Roughly the memory that it holds. */
   long bytes() {
     long bytes = OVERHEAD_BYTES;

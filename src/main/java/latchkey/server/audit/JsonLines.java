@@ -11,9 +11,11 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Extent;
 import latchkey.audit.Ranges;
+import latchkey.model.Platform;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -58,6 +60,7 @@ final class JsonLines {
   }
 
   private final String server;
+  private final Platforms platforms;
 
   /** The time of the start, so that runs sort, and some chance, since clocks can go back. */
   private final String run =
@@ -70,7 +73,8 @@ final class JsonLines {
   private long formattedMs = Long.MIN_VALUE;
   private String formatted = "";
 
-  JsonLines(String server) {
+  JsonLines(String server, Platforms platforms) {
+    this.platforms = platforms;
     this.server = server;
   }
 
@@ -109,9 +113,11 @@ final class JsonLines {
         .writeStringProperty("server", server)
         .writeStringProperty("event", entry.event());
     String[] fields = entry.fields();
+    Supplier<Platform> platform = () -> platforms.of(entry.device());
     for (int i = 1; i < fields.length; i += 2) {
       if (!fields[i].isEmpty()) {
-        json.writeStringProperty(fields[i - 1], Redaction.field(fields[i - 1], fields[i]));
+        json.writeStringProperty(
+            fields[i - 1], Redaction.field(fields[i - 1], fields[i], platform));
       }
     }
     json.writeStringProperty("run", run).writeStringProperty("seq", Long.toString(nextSeq++));

@@ -6,8 +6,14 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import latchkey.server.audit.CommandWords.Word;
 
-/** One command's words, and the characters of its field that are to be masked. */
-record MaskedCommand(List<Word> words, BitSet hidden) {
+/**
+ * One command's words, and the characters of its field that are to be masked.
+ *
+ * @param signsAreText whether nothing in it is a redirect, whatever it looks like
+ */
+record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
+  static final String MASK = "[secret]";
+
   /** Comes before a secret. */
   private static final Pattern KEYWORD =
       Pattern.compile(
@@ -44,7 +50,12 @@ record MaskedCommand(List<Word> words, BitSet hidden) {
   }
 
   boolean isRedirect(int at) {
-    return REDIRECT.matcher(word(at)).lookingAt();
+    return !signsAreText && REDIRECT.matcher(word(at)).lookingAt();
+  }
+
+  /** Whether its last word is a secret that has not been masked before. */
+  boolean endsInASecret() {
+    return size() > 0 && hidden.get(words.getLast().end() - 1) && !word(size() - 1).equals(MASK);
   }
 
   /** Gives the place of the next word. A sign that stands alone is no secret. */
@@ -58,7 +69,7 @@ record MaskedCommand(List<Word> words, BitSet hidden) {
   /** A secret with spaces in it runs to a redirect or one of these words, unless it is quoted. */
   int hidePhrase(int first, Set<String> ends) {
     int at = hide(first);
-    boolean whole = word(first).matches("[\"'].*|>>?");
+    boolean whole = word(first).matches("[\"'].*|>>?") || word(first).equals(MASK);
     while (!whole && at < size() && !ends.contains(word(at)) && !isRedirect(at)) {
       hidden.set(words.get(at - 1).end(), words.get(at).end());
       at++;

@@ -1,6 +1,8 @@
 package latchkey.server.audit;
 
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import latchkey.model.Platform;
 import latchkey.model.Token;
 
 /**
@@ -18,8 +20,8 @@ public final class Redaction {
   /**
    * What may be logged of this field of a record. A value that was masked before stays as it is.
    */
-  public static String field(String name, String value) {
-    return apply(CommandSecrets.mask(name, value));
+  public static String field(String name, String value, Supplier<Platform> ofDevice) {
+    return apply(CommandSecrets.mask(name, value, ofDevice));
   }
 
   /** The text with every token, job key and sign-in masked. Linear in its length. */

@@ -2,11 +2,13 @@ package latchkey.server.audit;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.audit.Batch;
 import latchkey.audit.Stored;
+import latchkey.model.Platform;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,20 +29,34 @@ public final class Remasking {
   /** These say which record it is, and hold no user's text. */
   private static final Set<String> OWN = Set.of("time", "server", "event", "run", "seq");
 
-  private Remasking() {}
+  private static final Pattern DEVICE = Pattern.compile(",\"device\":\"([^\"]*+)");
+
+  private final Platforms platforms;
+
+  public Remasking(Platforms platforms) {
+    this.platforms = platforms;
+  }
 
   /** The same records, under the same numbers. */
-  public static Batch apply(Batch batch) {
-    List<String> lines = batch.records().stream().map(Stored::json).map(Remasking::apply).toList();
+  public Batch apply(Batch batch) {
+    List<String> lines = batch.records().stream().map(Stored::json).map(this::apply).toList();
     return new Batch(batch.extent(), String.join("\n", lines) + '\n');
   }
 
   /** A record with nothing to mask keeps its bytes. */
-  public static String apply(String record) {
-    return FIELD.matcher(record).replaceAll(field -> Matcher.quoteReplacement(masked(field)));
+  public String apply(String record) {
+    Supplier<Platform> platform = () -> platformOf(record);
+    return FIELD
+        .matcher(record)
+        .replaceAll(field -> Matcher.quoteReplacement(masked(field, platform)));
   }
 
-  private static String masked(MatchResult field) {
+  private Platform platformOf(String record) {
+    Matcher device = DEVICE.matcher(record);
+    return device.find() ? platforms.of(device.group(1)) : Platforms.UNKNOWN;
+  }
+
+  private static String masked(MatchResult field, Supplier<Platform> platform) {
     String name = field.group(1);
     if (OWN.contains(name)) {
       return field.group();
@@ -48,7 +64,7 @@ public final class Remasking {
     String lead = ",\"" + name + "\":";
     try {
       String value = valueOf(field.group(2));
-      String masked = Redaction.field(name, value);
+      String masked = Redaction.field(name, value, platform);
       return masked.equals(value) ? field.group() : lead + JSON.writeValueAsString(masked);
     } catch (JacksonException damaged) {
       return lead + "\"[damaged]\"";

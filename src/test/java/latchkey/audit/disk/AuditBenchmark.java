@@ -30,6 +30,7 @@ import latchkey.link.TlsLink;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.server.audit.AuditWriter;
+import latchkey.server.audit.Platforms;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -104,14 +105,16 @@ public final class AuditBenchmark {
     var server = new Identity("west-server-0", Identity.Kind.SERVER, "west");
     Channel keeping = channel(server, "audit-copies");
     Copies copies = copies(server, keeping, shelf(server));
-    return new AuditWriter(server.id(), keeping.loop(), copies::keep, () -> Health.Room.OK, null);
+    return new AuditWriter(
+        server.id(), Platforms.NONE, keeping.loop(), copies::keep, () -> Health.Room.OK, null);
   }
 
   private Copies copies(Identity self, Channel keeping, Shelf shelf) throws IOException {
     boolean member = self.kind() == Identity.Kind.STORE;
     Channel watching = member ? keeping : channel(self, "audit-watch");
     var copies =
-        new Copies(self, LAYOUT, Settings.parse(Map.of()), keeping, watching, shelf, member);
+        new Copies(
+            self, self.id(), LAYOUT, Settings.parse(Map.of()), keeping, watching, shelf, member);
     copies.start();
     return copies;
   }

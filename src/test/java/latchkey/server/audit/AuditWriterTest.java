@@ -108,7 +108,8 @@ class AuditWriterTest {
       collector.setSoTimeout(30_000);
       var address = (InetSocketAddress) collector.getLocalSocketAddress();
       try (var audit =
-          new AuditWriter("s1", loop, this::keep, () -> room, new Syslog(address, "s1"))) {
+          new AuditWriter(
+              "s1", Platforms.NONE, loop, this::keep, () -> room, new Syslog(address, "s1"))) {
         audit.record("account", "command", "x ".repeat(10_000));
         audit.record("mint", "device", "r1");
       }
@@ -120,7 +121,7 @@ class AuditWriterTest {
   }
 
   private AuditWriter open() throws IOException {
-    return new AuditWriter("west-server-0", loop, this::keep, () -> room, null);
+    return new AuditWriter("west-server-0", Platforms.NONE, loop, this::keep, () -> room, null);
   }
 
   private CompletableFuture<Void> keep(Batch batch, boolean vital) {

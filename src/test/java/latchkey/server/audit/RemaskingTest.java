@@ -3,27 +3,39 @@ package latchkey.server.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import latchkey.audit.Records;
+import latchkey.model.Platform;
 import org.junit.jupiter.api.Test;
 
 class RemaskingTest {
+  private final Remasking remasking = new Remasking(Platforms.NONE);
+
+  @Test
+  void anOldCommandIsReadByItsDevicesGrammar() {
+    String old = record("enable secret abc; reload");
+    var nexus = new Remasking(device -> device.equals("d") ? Platform.NXOS : Platform.IOS);
+
+    assertThat(nexus.apply(old)).isEqualTo(record("enable secret [secret]; reload"));
+    assertThat(remasking.apply(old)).isEqualTo(record("enable secret [secret]"));
+  }
+
   @Test
   void aSecretIsMaskedOnceAndTheRestOfTheRecordStays() {
-    String masked = Remasking.apply(record("username b\\u00f6b$1 password \\\"hunter2\\\""));
+    String masked = remasking.apply(record("username b\\u00f6b$1 password \\\"hunter2\\\""));
 
     assertThat(masked).isEqualTo(record("username b\\u00F6b$1 password [secret]"));
-    assertThat(Remasking.apply(masked)).isEqualTo(masked);
+    assertThat(remasking.apply(masked)).isEqualTo(masked);
   }
 
   @Test
   void aRecordWithNoSecretKeepsItsBytesHoweverLong() {
     String record = record("echo \\\",\\\"run\\\":\\\" $1 " + "\\\\x\\u00e9".repeat(100_000));
 
-    assertThat(Remasking.apply(record)).isEqualTo(record);
+    assertThat(remasking.apply(record)).isEqualTo(record);
   }
 
   @Test
   void aValueThatCannotBeReadIsWithheldAndStopsNothing() {
-    assertThat(Remasking.apply(record("password \\q hunter2"))).isEqualTo(record("[damaged]"));
+    assertThat(remasking.apply(record("password \\q hunter2"))).isEqualTo(record("[damaged]"));
   }
 
   private static String record(String command) {

@@ -1,0 +1,65 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import latchkey.store.StoreClient;
+import latchkey.wire.Feature;
+
+/** Holds a search back until the deposits that shards had when it began are in the audit log. */
+final class StrandedRecords {
+  /** Long enough for another server of the region to write what a dead one left. */
+  private static final long PATIENCE_MS = 6000;
+
+  private static final long ASK_GAP_MS = 50;
+
+  /** A record's time is its server's, and so differs from when the shard decided. */
+  private static final long SLACK_MS = 4000;
+
+  private final Core core;
+  private final long fromMs;
+  private final long giveUpAtMs;
+
+  private StrandedRecords(Core core, long fromMs) {
+    this.core = core;
+    this.fromMs = fromMs;
+    giveUpAtMs = core.loop.monotonicMs() + PATIENCE_MS;
+  }
+
+  /** Gives the regions where some still are not, or that cannot say. Call it on the loop. */
+  static CompletableFuture<Set<String>> await(Core core, long fromMs, long untilMs) {
+    var stranded = new StrandedRecords(core, fromMs - SLACK_MS);
+    long latestMs = Math.max(untilMs, untilMs + SLACK_MS); // the sum may overflow
+    var regions = new TreeSet<String>();
+    var asked = new ArrayList<CompletableFuture<?>>();
+    if (Feature.DEPOSITS.isOnAt(core.mirror.level())) {
+      core.shards.forEach(
+          (shard, client) -> {
+            String region = core.around.layout().regions().get(shard.region()).name();
+            asked.add(
+                stranded
+                    .remainAt(client, latestMs)
+                    .exceptionally(_ -> true)
+                    .thenApply(remain -> remain && regions.add(region)));
+          });
+    }
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> regions);
+  }
+
+  /** Deposits that come after the first answer are not waited for. */
+  private CompletableFuture<Boolean> remainAt(StoreClient shard, long untilMs) {
+    return shard
+        .deposits(fromMs, untilMs)
+        .thenCompose(
+            held ->
+                !held.any() || core.loop.monotonicMs() >= giveUpAtMs
+                    ? completedFuture(held.any())
+                    : core.loop
+                        .after(ASK_GAP_MS)
+                        .thenCompose(_ -> remainAt(shard, held.newestMs() + 1)));
+  }
+}
