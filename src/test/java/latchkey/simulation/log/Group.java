@@ -34,7 +34,7 @@ public final class Group {
   /** The term of the committed entries, by the index at which each term begins. */
   private final NavigableMap<Long, Long> committedTerms = new TreeMap<>(Map.of(0L, 0L));
 
-  private final Map<Position, Long> states = new HashMap<>();
+  private final Map<Position, byte[]> states = new HashMap<>();
   private final List<Committed> committed = new ArrayList<>();
   private long committedIndex;
 
@@ -96,16 +96,11 @@ public final class Group {
     }
   }
 
-  /** Compares which bytes the states hold, not their order: a hash table's is its own affair. */
   void froze(String member, Position position, byte[] state) {
-    long sum = 0;
-    for (byte value : state) {
-      long mixed = (value + 129) * 0x9e3779b97f4a7c15L;
-      sum += mixed * (mixed >>> 29);
-    }
-    Long other = states.putIfAbsent(position, sum);
+    byte[] other = states.putIfAbsent(position, state);
     if (other != null) {
-      tally.check(REPLICAS_AGREE, other == sum, () -> member + " differs at " + position);
+      boolean same = SameState.is(other, state, member.endsWith("directory"));
+      tally.check(REPLICAS_AGREE, same, () -> member + " differs at " + position);
     }
   }
 }
