@@ -21,6 +21,12 @@ JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Pat
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
 BUGS: dict[str, list[tuple[str, str, str]]] = {
     "no-receipt": [("store/Tokens", "keep(receipt, token.minted().signIn().principal());", "")],
+    "a-deposit-is-dropped": [
+        ("store/Deposits", "held.putLast(id, new Deposit(id, record, tokenId, nowMs, nowMs));", "")
+    ],
+    "snapshot-drops-deposits": [
+        ("store/Deposits", "FrozenPart.of(CODEC, held.values())", "FrozenPart.of(CODEC, List.of())")
+    ],
     "no-receipt-for-a-refusal": [
         (
             "store/Tokens",
@@ -244,6 +250,8 @@ SCENARIOS = {
     "marks-missed-in-a-cut-hit-nothing": "RevokedShellsTest",
     "any-login-replaces-a-ports-last": "LinesTest",
     "an-unwell-leader-stays": "BadMemberTest",
+    "a-deposit-is-dropped": "DepositsTest",
+    "snapshot-drops-deposits": "DepositsTest",
 }
 
 SAMPLE = [

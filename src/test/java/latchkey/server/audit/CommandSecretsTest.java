@@ -200,6 +200,7 @@ class CommandSecretsTest {
   @Test
   void noTextMakesItFail() {
     List<String> words = commands().flatMap(it -> Stream.of(it.split("[ {}]"))).toList();
+    var platforms = List.of(Platform.values());
     var random = new Random(1);
     for (int i = 0; i < 3000; i++) {
       String text =
@@ -208,7 +209,7 @@ class CommandSecretsTest {
               .mapToObj(words::get)
               .collect(Collectors.joining(i % 3 == 0 ? "" : " "));
       for (String field : List.of("command", "details", "attributes")) {
-        Platform platform = Platform.values()[random.nextInt(Platform.values().length)];
+        Platform platform = platforms.get(random.nextInt(platforms.size()));
         assertThat(CommandSecrets.mask(field, "before " + text, () -> platform))
             .startsWith("before ");
       }
