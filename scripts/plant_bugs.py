@@ -89,7 +89,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "no-lease-in-a-cut": [("store/Rounds", "(misses >= MISSES_FOR_A_CUT)", "(false)")],
     "no-witness-poll": [("server/Lease", "? Standing.UNSURE", "? Standing.CURRENT")],
     "no-barrier-in-a-poll": [
-        ("store/Witness", "poll.standing().serves() ?", "true ?"),
+        ("store/Witness", "poll.caughtUp() ||", "true ||"),
         ("store/Witness", ".thenCompose(_ -> backLease())", ""),
     ],
     "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],

@@ -248,8 +248,10 @@ public final class GroupClient<Q> {
               > Math.min(SILENCE_MS, (deadlineMs - sentAtMs) / 4);
     }
 
+    /** It may also be out on a relay that this client has since left. */
     boolean seemsLost(Route route, long sentByMs) {
-      return lane == Lane.LIVE && !wasResent && route.equals(sentTo) && sentAtMs <= sentByMs;
+      boolean overtaken = route.equals(sentTo) || (sentTo != null && route.equals(leader.route()));
+      return lane == Lane.LIVE && !wasResent && overtaken && sentAtMs <= sentByMs;
     }
 
     void sendTo(Route route) {

@@ -53,6 +53,9 @@ public final class Follower {
   /** Replies that name more than the mirror has. Under a stream of changes, every reply may. */
   private final Deque<Answered> unmet = new ArrayDeque<>();
 
+  private long sentAtMs;
+  private boolean caughtUp;
+
   public Follower(Surroundings around, StoreClient witness, Mirror mirror, Owner owner) {
     this.around = around;
     this.witness = witness;
@@ -71,9 +74,8 @@ public final class Follower {
       around.loop().schedule(RETRY_MS, this::poll);
       return;
     }
-    long sentAtMs = around.loop().monotonicMs();
     witness
-        .poll(mirror.index(), owner.isPatient(), owner.standing(), owner.strain())
+        .poll(this::attempt)
         .thenCompose(renewal -> take(renewal).thenApply(_ -> renewal))
         .whenComplete(
             (renewal, failure) -> {
@@ -99,6 +101,15 @@ public final class Follower {
             });
   }
 
+  /**
+   * A poll that goes on to a new leader counts from then, or its lease would be over on arrival.
+   */
+  private StoreRequest attempt() {
+    sentAtMs = around.loop().monotonicMs();
+    return new StoreRequest.Poll(
+        mirror.index(), owner.isPatient(), owner.standing(), owner.strain(), caughtUp);
+  }
+
   private CompletableFuture<?> accept(Page page) {
     return owner.accept(page).thenRun(this::renewAsFarAsMet);
   }
@@ -116,6 +127,7 @@ public final class Follower {
   private void renewAsFarAsMet() {
     while (!unmet.isEmpty() && unmet.element().renewal().markIndex() <= mirror.index()) {
       Answered met = unmet.remove();
+      caughtUp = true;
       owner.renewed(met.renewal(), met.sentAtMs());
     }
   }

@@ -16,7 +16,6 @@ import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.Refusal;
-import latchkey.model.Standing;
 import latchkey.store.shells.Bequest;
 
 /**
@@ -99,12 +98,9 @@ public final class StoreClient {
     return group.call(() -> request, Bequest.class, Lane.BULK, POLL_TIMEOUT_MS);
   }
 
-  CompletableFuture<Renewal> poll(
-      long markIndex, boolean patient, Standing standing, Strain strain) {
-    return group.call(
-        new StoreRequest.Poll(markIndex, patient, standing, strain),
-        Renewal.class,
-        POLL_TIMEOUT_MS);
+  /** {@code poll} is called for each attempt, and the reply is to the last one. */
+  CompletableFuture<Renewal> poll(Supplier<StoreRequest> poll) {
+    return group.call(poll, Renewal.class, Lane.LIVE, POLL_TIMEOUT_MS);
   }
 
   CompletableFuture<Page> fetch(String member, Want want) {

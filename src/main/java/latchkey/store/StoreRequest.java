@@ -22,8 +22,14 @@ sealed interface StoreRequest {
    * Gives a {@link Renewal}.
    *
    * @param patient whether the witness may hold the poll until it has something new
+   * @param caughtUp whether the follower has, in this run, reached the index that a reply named
    */
-  record Poll(long markIndex, boolean patient, Standing standing, @Since(3) Strain strain)
+  record Poll(
+      long markIndex,
+      boolean patient,
+      Standing standing,
+      @Since(3) Strain strain,
+      @Since(3) boolean caughtUp)
       implements StoreRequest {}
 
   /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */

@@ -87,9 +87,9 @@ final class Witness {
   }
 
   /**
-   * P9 rests on the barrier for a server that does not serve yet: the reply names every mark that
-   * the region had committed when the poll arrived, and so every mark that any of its servers ever
-   * enforced. A server that serves has had such a reply, so its lease need not wait for the log.
+   * P9 rests on the barrier for a server that has just started: the reply names every mark that the
+   * region had committed when the poll arrived, and so every mark that any of its servers ever
+   * enforced. Once it has met such a reply, its leases need not wait for the log.
    */
   CompletableFuture<Renewal> poll(Identity caller, StoreRequest.Poll poll) {
     long arrivedAtMs = loop.monotonicMs();
@@ -106,7 +106,9 @@ final class Witness {
     int newsBytes = starting ? Publisher.PAGE_BYTES : NEWS_BYTES;
     long seen = newsCount();
     CompletableFuture<?> complete =
-        poll.standing().serves() ? completedFuture(Done.DONE) : replica.barrier();
+        poll.caughtUp() || poll.standing().serves()
+            ? completedFuture(Done.DONE)
+            : replica.barrier();
     return news.await(
             () -> !replica.isLeader() || behind || eager || newsCount() != seen, MAX_HOLD_MS)
         .thenCompose(_ -> complete)

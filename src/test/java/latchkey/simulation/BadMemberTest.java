@@ -168,6 +168,30 @@ class BadMemberTest {
   }
 
   @InWorlds
+  void aRequestThatAFollowerFailedToPassOnIsSentAgainOnceTheServerGoesDirect(long seed) {
+    for (long phaseMs = 0; phaseMs < 500; phaseMs += 100) {
+      var world = World.threeRegions(seed);
+      Client west = world.region(WEST);
+      Shell shell = west.logIn(MONITOR, ROUTER);
+      Member leader = world.leaderOf(world.homeOf(ROUTER));
+      isolateFromServers(world, leader, List.of(true, true));
+      for (int second = 0; second < 6; second++) {
+        west.tryMint(west.signIn(MONITOR), ROUTER);
+        world.runFor(ofSeconds(1));
+      }
+      world.scheduler().runFor(phaseMs);
+
+      leader.machine().setUnplugged(true);
+      Attempt<?> command = shell.runAt(west.server(), "show version");
+      world.scheduler().runFor(50);
+      leader.machine().setUnplugged(false);
+      leader.machine().rejoin();
+
+      assertAllInTime(List.of(command));
+    }
+  }
+
+  @InWorlds
   void aShardWhosePollIsLostInABlinkOfTheNetworkStillDecidesAfterTheNextMark(long seed) {
     World world =
         LongStream.range(100 * seed, 100 * seed + 100)
@@ -311,7 +335,28 @@ class BadMemberTest {
 
       dead.start();
       world.runFor(ofSeconds(4));
+
+      Member silent = world.leaderOf(world.directory());
+      silent.machine().setUnplugged(true);
+      silent.kill();
+      assertThat(world.leaderOf(world.directory()).status().term()).isEqualTo(term + 2);
+
+      silent.machine().setUnplugged(false);
+      silent.start();
+      world.runFor(ofSeconds(4));
     }
+  }
+
+  @InWorlds
+  void aLeaderWhoseProcessEndsIsReplacedBeforeItsSilenceWouldTell(long seed) {
+    var world = World.threeRegions(seed);
+    world.runFor(ofSeconds(2));
+    List<Member> witness = world.witness(WEST);
+
+    world.leaderOf(witness).kill();
+    world.scheduler().runFor(250);
+
+    assertThat(witness).anyMatch(Member::leads);
   }
 
   private static void isolateFromServers(World world, Member member, List<Boolean> muteAndDeaf) {

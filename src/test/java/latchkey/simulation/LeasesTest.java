@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import latchkey.model.Mark;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
+import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Server;
@@ -65,6 +66,22 @@ class LeasesTest {
 
     assertCurrentFor10Seconds(
         world, () -> world.history().marks(keys(world).subList(0, 1)).sendTo(writer));
+  }
+
+  @InWorlds
+  void aNewLeadersFirstReplyGivesALeaseThoughItsLogIsSlow(long seed) {
+    var world = World.threeRegions(seed);
+    world.runFor(ofSeconds(2));
+    List<Member> witness = world.witness(WEST);
+    Server server = world.region(WEST).server();
+    witness.forEach(member -> member.machine().setEstranged(true));
+    world.runUntil(() -> server.status().standing() == Standing.UNSURE);
+    witness.forEach(member -> member.machine().setEstranged(false));
+
+    world.leaderOf(witness).machine().setSlowSyncs(Machine.HUNG);
+    world.scheduler().runFor(280);
+
+    assertThat(server.status().standing()).isEqualTo(Standing.CURRENT);
   }
 
   @InWorlds

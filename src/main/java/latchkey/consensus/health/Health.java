@@ -48,7 +48,10 @@ public final class Health {
     /** How long a task has been waiting for its main loop. */
     long stuckMs();
 
-    /** May fail, and may complete on any thread. */
+    /**
+     * May fail, and may complete on any thread. For a peer whose release does not know the
+     * question, it fails with {@link UnsupportedOperationException}.
+     */
     CompletableFuture<Condition> ask(String peer, long timeoutMs);
 
     /** Stops leading that term for good, and asks the successor to stand at once. */

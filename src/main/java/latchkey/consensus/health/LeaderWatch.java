@@ -3,6 +3,7 @@ package latchkey.consensus.health;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a follower when its leader no longer answers in time.
@@ -81,8 +82,8 @@ final class LeaderWatch {
     boolean follows = nowMs - heardAtMs < 5 * electionMs;
     if (follows && nowMs - askedAtMs >= gapMs) {
       askedAtMs = nowMs;
-      // A question that fails at once, as one to an earlier release does, shows no lag.
-      ask.apply(now.leader()).whenCompleteAsync((_, _) -> answered(nowMs), loop);
+      ask.apply(now.leader())
+          .whenCompleteAsync((_, failure) -> answered(now, nowMs, failure), loop);
     }
     long upToMs = comparisonMs < promptMs / 3 ? promptUpToMs : answeredUpToMs;
     if (nowMs - Math.max(upToMs, now.sinceMs()) > gapMs + electionMs) {
@@ -93,7 +94,13 @@ final class LeaderWatch {
     doubtedTerm = follows && wasLate ? now.term() : 0;
   }
 
-  private void answered(long questionAtMs) {
+  /** A process that has ended closes its connections, which says so long before its silence. */
+  private void answered(Followed asked, long questionAtMs, @Nullable Throwable failure) {
+    if (failure != null
+        && !(failure instanceof UnsupportedOperationException)
+        && asked.equals(followed)) {
+      lateAtMs = loop.monotonicMs();
+    }
     answeredUpToMs = Math.max(answeredUpToMs, questionAtMs);
     if (loop.monotonicMs() - questionAtMs <= promptMs) {
       promptUpToMs = Math.max(promptUpToMs, questionAtMs);

@@ -31,7 +31,6 @@ import latchkey.consensus.health.Precedence;
 import latchkey.link.Credentials;
 import latchkey.link.Halt;
 import latchkey.link.Lane;
-import latchkey.link.LinkException;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
@@ -307,7 +306,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     public CompletableFuture<Condition> ask(String peer, long timeoutMs) {
       int level = link.levelOf(peer);
       if (level < Level.of(Rpc.HealthQuestion.class)) {
-        return CompletableFuture.failedFuture(new LinkException("it does not know the question"));
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
       }
       byte[] question = Rpc.CODEC.encode(new Rpc.HealthQuestion(), level);
       return link.call(peer, Lane.CONSENSUS, question, timeoutMs)
