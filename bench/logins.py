@@ -52,20 +52,35 @@ def obfuscate(header, key, body):
     return bytes(a ^ b for a, b in zip(body, pad))
 
 
-def redeem(server, device, session, token):
-    """A PAP login from the device's own address."""
-    source, *caller = session
-    fields = [text.encode() for text in (*caller, token)]
-    body = bytes([1, 1, 2, 1, *map(len, fields)]) + b"".join(fields)
-    header = struct.pack("!4B2I", 0xC1, 1, 1, 0, secrets.randbits(32), len(body))
+def exchange(server, device, source, version, kind, body):
+    """One request on a connection of its own, from the device's address. Returns the reply."""
+    header = struct.pack("!4B2I", version, kind, 1, 0, secrets.randbits(32), len(body))
     key = device["secret"].encode()
     host, port = server["tacacs"].split(":")
     with socket.create_connection((host, int(port)), 5, (source, 0)) as connection:
         connection.sendall(header + obfuscate(header, key, body))
         reply = connection.makefile("rb").read()
-    answer = obfuscate(reply[:12], key, reply[12:])
+    return obfuscate(reply[:12], key, reply[12:])
+
+
+def redeem(server, device, session, token):
+    """A PAP login."""
+    source, *caller = session
+    fields = [text.encode() for text in (*caller, token)]
+    body = bytes([1, 1, 2, 1, *map(len, fields)]) + b"".join(fields)
+    answer = exchange(server, device, source, 0xC1, 1, body)
     if answer[:1] != b"\x01":
         raise RuntimeError(f"the login of {session} failed: {answer[6:].decode()}")
+
+
+def permits(server: dict, device: dict, session: tuple[str, ...]) -> bool:
+    """Whether the session may run "show clock"."""
+    source, *caller = session
+    fields = [text.encode() for text in caller]
+    words = [b"service=shell", b"cmd=show", b"cmd-arg=clock"]
+    lengths = [*map(len, fields), len(words), *map(len, words)]
+    body = bytes([6, 15, 1, 1, *lengths]) + b"".join(fields + words)
+    return exchange(server, device, source, 0xC0, 2, body)[:1] == b"\x01"
 
 
 def fill(lab, server, random):
