@@ -5,6 +5,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +42,7 @@ public final class HttpsTransport implements Transport, AutoCloseable {
     try (InputStream authority = Files.newInputStream(authorityPem)) {
       tls =
           SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
               .trustManager(authority)
               .endpointIdentificationAlgorithm("HTTPS")
               .build();

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.KeyManager;
 
 /** A certificate with its private key. */
 public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
@@ -12,11 +11,6 @@ public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
     var certificate = Pem.readCertificate(certificateFile);
     return new CertifiedKey(
         certificate, Pem.readKey(keyFile, certificate.getPublicKey().getAlgorithm()));
-  }
-
-  /** Presents this certificate in every handshake. */
-  public KeyManager keyManager() {
-    return new SoleKeyManager(this);
   }
 
   @Override

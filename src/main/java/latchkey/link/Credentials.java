@@ -1,6 +1,15 @@
 package latchkey.link;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -8,12 +17,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -28,7 +38,8 @@ public final class Credentials {
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("link-handshake", true));
 
   private final Identity identity;
-  private final SSLContext context;
+  private final SslContext listening;
+  private final Map<Lane, SslContext> diallers = new EnumMap<>(Lane.class);
 
   public Credentials(List<X509Certificate> authorities, CertifiedKey own) throws IOException {
     try {
@@ -40,8 +51,12 @@ public final class Credentials {
       }
       var trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(trusted);
-      context = SSLContext.getInstance("TLSv1.3");
-      context.init(new KeyManager[] {own.keyManager()}, trust.getTrustManagers(), null);
+      listening = finish(Tls.accepting(own).clientAuth(ClientAuth.REQUIRE), trust, Lane.values());
+      for (Lane lane : Lane.values()) {
+        // A dialler checks the process that the certificate names, and not a host.
+        var builder = Tls.dialling(own).endpointIdentificationAlgorithm(null);
+        diallers.put(lane, finish(builder, trust, lane));
+      }
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use the link's certificate: " + e.getMessage(), e);
     }
@@ -58,11 +73,11 @@ public final class Credentials {
   }
 
   SslHandler dialling(Channel channel, Lane lane) {
-    return handler(channel, true, lane);
+    return handler(channel, requireNonNull(diallers.get(lane)));
   }
 
   SslHandler accepting(Channel channel) {
-    return handler(channel, false, Lane.values());
+    return handler(channel, listening);
   }
 
   /** Who is at the other end of a finished handshake. */
@@ -73,17 +88,22 @@ public final class Credentials {
         named.id(), named.kind(), named.region(), Protocol.agreedBy(engine).level());
   }
 
-  private SslHandler handler(Channel channel, boolean dialling, Lane... lanes) {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(dialling);
-    var parameters = engine.getSSLParameters();
-    parameters.setProtocols(new String[] {"TLSv1.3"});
-    parameters.setCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
-    parameters.setNamedGroups(new String[] {"x25519"});
-    parameters.setNeedClientAuth(true);
-    parameters.setApplicationProtocols(
-        Protocol.offers(lanes).map(Protocol::name).toArray(String[]::new));
-    engine.setSSLParameters(parameters);
+  private static SslContext finish(
+      SslContextBuilder builder, TrustManagerFactory trust, Lane... lanes) throws SSLException {
+    return builder
+        .trustManager(trust)
+        .protocols("TLSv1.3")
+        .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                SelectorFailureBehavior.NO_ADVERTISE,
+                SelectedListenerFailureBehavior.ACCEPT,
+                Protocol.offers(lanes).map(Protocol::name).toList()))
+        .build();
+  }
+
+  private static SslHandler handler(Channel channel, SslContext context) {
     // Work for a connection that its dialler has given up is skipped, so a queue always drains.
     Executor work =
         task ->
@@ -93,7 +113,7 @@ public final class Credentials {
                     task.run();
                   }
                 });
-    var handler = new SslHandler(engine, work);
+    var handler = context.newHandler(channel.alloc(), work);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_MS);
     handler.setCloseNotifyFlushTimeoutMillis(100);
     return handler;

@@ -1,5 +1,7 @@
 package latchkey.link;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -152,7 +154,9 @@ public final class LinkListener implements AutoCloseable {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (cause.getCause() instanceof SSLHandshakeException refused) {
-        LOG.warn("Refused {}: {}", context.channel().remoteAddress(), refused.getMessage());
+        // BoringSSL's own words say nothing when the fault is the certificate's.
+        Throwable why = requireNonNullElse(refused.getCause(), refused);
+        LOG.warn("Refused {}: {}", context.channel().remoteAddress(), why.getMessage());
       }
       context.close();
     }

@@ -61,7 +61,9 @@ final class SoleKeyManager extends X509ExtendedKeyManager {
     return own.key();
   }
 
+  /** BoringSSL asks for the key types of TLS 1.2 whatever the version, and they lack EdDSA. */
   private @Nullable String aliasFor(String... keyTypes) {
-    return Arrays.asList(keyTypes).contains(own.key().getAlgorithm()) ? ALIAS : null;
+    String own = this.own.key().getAlgorithm();
+    return own.equals("EdDSA") || Arrays.asList(keyTypes).contains(own) ? ALIAS : null;
   }
 }

@@ -13,7 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -39,7 +39,7 @@ public final class HttpsListener implements AutoCloseable {
 
   private final Occupancy<ServerConnection> connections;
   private final Map<EventExecutor, Stalls> stalls = new ConcurrentHashMap<>();
-  private final ServerTls tls;
+  private final SslContext tls;
   private final Router router;
   private final Limits limits;
   private final EventLoopGroup threads;
@@ -60,7 +60,7 @@ public final class HttpsListener implements AutoCloseable {
       Function<Throttle.Limits, Throttle> throttles,
       PrometheusRegistry metrics)
       throws IOException {
-    this.tls = new ServerTls(certificate);
+    this.tls = ServerTls.of(certificate);
     this.router = new Router(endpoints, metrics);
     this.limits = limits;
     connections = new Occupancy<>(limits.connections());
@@ -140,7 +140,7 @@ public final class HttpsListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new SslHandler(tls.newEngine(), steps),
+            tls.newHandler(channel.alloc(), steps),
             connection.firstByteWatch(),
             new HttpServerCodec(decoding),
             connection);

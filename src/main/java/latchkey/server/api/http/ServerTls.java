@@ -1,45 +1,39 @@
 package latchkey.server.api.http;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
-import java.util.Arrays;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManager;
+import java.util.List;
+import javax.net.ssl.SSLException;
 import latchkey.link.CertifiedKey;
+import latchkey.link.Tls;
 
 /** TLS 1.3 and 1.2, with forward secrecy and authenticated ciphers only. */
 final class ServerTls {
-  private final SSLContext context;
-  private final SSLParameters parameters;
+  private static final List<String> CIPHERS =
+      List.of(
+          "TLS_AES_128_GCM_SHA256",
+          "TLS_AES_256_GCM_SHA384",
+          "TLS_CHACHA20_POLY1305_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
 
-  ServerTls(CertifiedKey certificate) throws IOException {
+  private ServerTls() {}
+
+  static SslContext of(CertifiedKey certificate) throws IOException {
     try {
-      context = SSLContext.getInstance("TLS");
-      // Clients show no certificate, so the JDK's store of authorities need not be loaded.
-      context.init(new KeyManager[] {certificate.keyManager()}, new TrustManager[0], null);
-    } catch (GeneralSecurityException e) {
+      return Tls.accepting(certificate)
+          // Clients show no certificate. This only saves loading the JDK's store of authorities.
+          .trustManager(certificate.certificate())
+          .protocols("TLSv1.3", "TLSv1.2")
+          .ciphers(CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+          .build();
+    } catch (SSLException e) {
       throw new IOException("cannot set up TLS for " + certificate, e);
     }
-    parameters =
-        new SSLParameters(
-            Arrays.stream(context.getDefaultSSLParameters().getCipherSuites())
-                .filter(ServerTls::isStrong)
-                .toArray(String[]::new),
-            new String[] {"TLSv1.3", "TLSv1.2"});
-  }
-
-  private static boolean isStrong(String suite) {
-    return !suite.contains("_CBC_")
-        && (suite.startsWith("TLS_ECDHE_") || !suite.contains("_WITH_"));
-  }
-
-  SSLEngine newEngine() {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(false);
-    engine.setSSLParameters(parameters);
-    return engine;
   }
 }
