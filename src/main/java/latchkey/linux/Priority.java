@@ -1,5 +1,8 @@
 package latchkey.linux;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.function.Predicate;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +23,8 @@ public final class Priority {
 
   private static final int RAISED = -10;
 
+  private static final int LOWEST = 19;
+
   private Priority() {}
 
   /** The same factory, whose threads yield the CPU to the process's others. */
@@ -32,6 +37,14 @@ public final class Priority {
             });
   }
 
+  /**
+   * Leaves the JVM's optimizing compiler the CPU that nothing else wants. It would take several
+   * cores of a new process for many seconds, when the quick compiler's code is what requests need.
+   */
+  public static void lowerOptimizingCompiler() {
+    setNice(name -> name.startsWith("C2 Compiler"), LOWEST);
+  }
+
   /** Puts this thread before others of its session, if the process has the right to. */
   public static void raiseThread() {
     new Linux().call(Call.SETPRIORITY, PRIO_PROCESS, 0, HIGH);
@@ -41,20 +54,8 @@ public final class Priority {
    * Puts this process's threads a little behind those that {@link #raiseThread} raises. The JVM's
    * compilers stay as they are: nothing waits for them, and they would take whole CPUs.
    */
-  public static void raiseProcess() throws IOException {
-    var linux = new Linux();
-    try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      for (Path thread : threads) {
-        try {
-          if (!Files.readString(thread.resolve("comm")).contains("Compiler")) {
-            long id = Long.parseLong(thread.getFileName().toString());
-            linux.call(Call.SETPRIORITY, PRIO_PROCESS, id, RAISED);
-          }
-        } catch (IOException _) {
-          // It has just ended.
-        }
-      }
-    }
+  public static void raiseProcess() {
+    setNice(name -> !name.contains("Compiler"), RAISED);
   }
 
   /**
@@ -72,6 +73,20 @@ public final class Priority {
       Files.writeString(Path.of("/proc/self/autogroup"), Integer.toString(HIGH));
     } catch (IOException _) {
       // Sessions are not groups here, or this one keeps its ordinary share.
+    }
+  }
+
+  /** For the threads that exist now. One that cannot be changed keeps its share. */
+  private static void setNice(Predicate<String> threadName, int nice) {
+    var linux = new Linux();
+    for (File thread : requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+      try {
+        if (threadName.test(Files.readString(thread.toPath().resolve("comm")))) {
+          linux.call(Call.SETPRIORITY, PRIO_PROCESS, Long.parseLong(thread.getName()), nice);
+        }
+      } catch (IOException _) {
+        // It has just ended.
+      }
     }
   }
 

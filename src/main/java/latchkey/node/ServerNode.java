@@ -1,16 +1,22 @@
 package latchkey.node;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import latchkey.config.Endpoint;
+import latchkey.config.ProcessConfig;
 import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
 import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.link.Tls;
 import latchkey.linux.Priority;
 import latchkey.linux.Sodium;
 import latchkey.model.Keyring;
@@ -45,19 +51,29 @@ public final class ServerNode {
   private final Node node;
   private final Keyring keyring;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final Snapshots snapshots;
   private volatile boolean devicePortsOpen;
+
+  /** What the snapshots prove. They are read while the rest of the server is put together. */
+  private final CompletableFuture<View> restored;
 
   private ServerNode(ServerConfig config) throws IOException {
     this.config = config;
-    keyring = config.process().keys().keyring();
-    node = new Node(config.process());
+    ProcessConfig process = config.process();
+    keyring = process.keys().keyring();
+    var seal = new Seal(keyring, process.cluster(), process.identity().region());
+    snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
+    restored = supplyAsync(snapshots::restore, Thread.ofPlatform().daemon().name("restore")::start);
+    node = new Node(process);
   }
 
   public static void run(Path configFile) throws IOException, InterruptedException {
+    Tls.preload();
     new ServerNode(ServerConfig.read(configFile)).run();
   }
 
   private void run() throws IOException, InterruptedException {
+    Priority.lowerOptimizingCompiler();
     var log = new ServerAudit(node, config.options(), metrics);
     var audit = new CountingAudit(log.writer, metrics);
     Broker broker =
@@ -69,6 +85,11 @@ public final class ServerNode {
     BrokerMetrics.register(metrics, broker, audit, region);
     MemberMetrics.register(metrics, broker, node.loop, region);
     var requests = new RequestMetrics(metrics);
+    if (WARMS_UP) {
+      warmUp(log, broker, region);
+    }
+    broker.whenOpen().join();
+    // A closed port sends a client on to its next server at once, where a slow one would hold it.
     node.own(
         ApiServer.start(
             config.api().resolve(),
@@ -78,10 +99,6 @@ public final class ServerNode {
             node.id(),
             metrics,
             requests));
-    if (WARMS_UP) {
-      warmUp(log, broker, region);
-    }
-    broker.whenOpen().join();
     node.own(DevicePorts.open(devicePorts(), broker, requests));
     broker.pressure().startSlowly();
     devicePortsOpen = true;
@@ -99,12 +116,10 @@ public final class ServerNode {
     }
   }
 
-  /** What the snapshots prove. They may be old, so the broker serves it only under a lease (P9). */
+  /** The snapshots may be old, so the broker serves this only under a lease (P9). */
   private Mirror restoreMirror() {
-    var seal = new Seal(keyring, node.config.cluster(), node.config.identity().region());
-    var snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
     var mirror = new Mirror();
-    mirror.jumpTo(snapshots.restore());
+    mirror.jumpTo(restored.join());
     Executor writer =
         Executors.newSingleThreadExecutor(
             Priority.lowered(Thread.ofPlatform().daemon().name("snapshots").factory()));
