@@ -1,12 +1,13 @@
 package latchkey.linux;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.function.Predicate;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Predicate;
 
 /** Says which work gets a CPU first when CPUs are short. */
 public final class Priority {
