@@ -168,3 +168,27 @@ the way to that member.
 Once the model let one transfer in four fail, seed 700510578 denied a command from another region. The leader's disk hung, it resigned after 345 ms, and its
 followers were left to an ordinary election, which had not ended a second later. The leader now also asks its successor to stand 100 ms after it resigns.
 If the transfer has worked, that request is of an old term and is ignored.
+
+## A leader that is slow, but never late
+
+Seed 930781482 denied a command from another region. We had taken its leader for starved, but it lagged by up to about 300 ms. No answer took the 500 ms that made a follower
+doubt, and the leader needed 1.3 s to time its own links. A denial takes two requests, so it was the first to run out of time.
+
+A follower that reaches the other one quickly now counts only answers that came within 120 ms (a182442). One pause of the leader's must still last 400 ms or more. We sent
+commands, denials and logins from another region for 2.4 s after the fault, with 200 seeds for each lag. The cells count the seeds with a request that got no decision.
+
+| Lag of up to, ms | 150 | 250 | 350 | 500 |
+|---|---|---|---|---|
+| Before | 0 | 24 | 59 | 7 |
+| After, with the [longer wait](leases.md#later-how-long-a-command-waits) | 0 | 0 | 0 | 0 |
+| The longest wait after, ms | 1,392 | 1,542 | 1,592 | 1,198 |
+
+So the longer wait was needed too, in about one seed of 100.
+
+## A leader whose process has ended
+
+On a full machine it took a second to replace a killed store leader, and its cold successor took another to get going. Most of the first was spent waiting out a silence whose cause the
+followers knew, since their connections had closed. A failed question now counts as a late one (0ebd75e). In 200 simulated kills, the longest wait of a request fell from 966 to 606 ms.
+A machine that loses power closes nothing, and is replaced as before.
+
+Moving seed 528417341 lost a request between a follower and the leader. The server then went back to the direct way, and resent only what it had sent that way. It now resends both.

@@ -83,3 +83,9 @@ One machine had hidden it: there the writers are slower than the feed.
 Dropping the far transfer whenever the local member has something would let a slow local member set the
 pace. So the source is chosen for each page: the local member if it has that page, and otherwise the one
 that offered. An image starts again at the local member once that is as new.
+
+## Later: sifting a bulk change's devices
+
+The switch's 0.24 to 0.36 s were still too long on a full machine, where all 18 processes switch at once. Every loop was stuck for over 0.8 s, and all six servers lost their leases, in two runs of two.
+Whether a device can inherit anything depends only on the estate before the change, so each is now sifted as its chunk arrives (5860d94). The switch sees only those that
+moved, or whose address somebody has had. An import of 450,000 devices under load then cost no lease and no command. A change that moves that many devices still does all its work at the switch.

@@ -52,7 +52,7 @@ class LargeSuccessionTest {
         estate = next.with(small);
       }
     }
-    assertThat(inheriting).isGreaterThan(100);
+    assertThat(inheriting).isGreaterThan(400);
   }
 
   @Test
