@@ -71,8 +71,8 @@ that lies between a round's send and the server. We traced each step, and found 
 
 | Drill on 8 CPUs | Before (b37bf76) | After |
 |---|---|---|
-| `half-failures`, scale 0.1, seed 551002 | Passed, with lapses after its faults | With the first two changes and the fourth, 13 wrong denials at a cold start. With the third too, it passed, and no lease lapsed under load |
-| `member-faults`, scale 0.1, seed 551003 | Not run | 33 wrong denials after a store leader was killed. It passed with 0ebd75e's changes |
+| `half-failures`, scale 0.1, seed 551002 | Passed, though servers logged 14 lapses | With the first two changes and the fourth, 13 wrong denials at a cold start. With the third too, it passed, and no lease lapsed under load |
+| `member-faults`, scale 0.1, seed 551003 | Not run | 33 wrong denials after a store leader was killed. It passed with 0ebd75e's changes, beside a new throttle and a cheaper load |
 | Two labs at once on `lost-disks`, which is twice what the CPUs can do | 1,363 and 1,599 wrong denials | 125 to 1,871 in eight drills. The machine matters more than the code, since a loop may be stuck for 3 s |
 
 We guessed that the kernel could put the loops first. Turns of 0.1 ms for a process's own threads gave 694 and 990 wrong denials, where the same machine had 206 and 125 without.
