@@ -169,7 +169,8 @@ both, so a workload with those lines would fail.
 
 The load still took 9 to 11 cores at the peak, and the goal was 5. **It is now a fifth cheaper, and the goal is not met on a full machine.**
 An exchange costs 42 µs on a quiet host, which would be 5 cores. A full-scale restart storm filled 32 virtual CPUs, and there the load still took 9.4 cores, with a p99 lateness of 4.1 ms.
-Of its samples 60% were in the kernel, and 11% on the HTTPS threads. One and a half times the peak has not been run again.
+A storm before these changes gave 10.1 cores and 10.4 ms. A later one, against servers that start more cheaply, gave 8.3 cores and 2.6 ms.
+Of the samples in the 9.4-core run, 60% were in the kernel, and 11% on the HTTPS threads. One and a half times the peak has not been run again.
 
 The same build cost from 47 to 105 µs for an exchange, by the minute and the machine, so alternate runs showed nothing. Two builds therefore ran at the same time, as the two parts of one load of 600 sessions a second,
 against one warm lab on 8 virtual CPUs. Each row below is one such run, measured for 20 s. It counts every thread of a process but the JIT compilers.
