@@ -35,12 +35,15 @@ record Frame(Type type, long id, byte[] body) {
   }
 
   ByteBuf encode(ByteBufAllocator allocator) {
-    return allocator
-        .ioBuffer(HEADER_BYTES + body.length)
-        .writeInt(body.length)
-        .writeByte(TYPES.indexOf(type))
-        .writeLong(id)
-        .writeBytes(body);
+    return appendTo(allocator.ioBuffer(size()));
+  }
+
+  int size() {
+    return HEADER_BYTES + body.length;
+  }
+
+  ByteBuf appendTo(ByteBuf out) {
+    return out.writeInt(body.length).writeByte(TYPES.indexOf(type)).writeLong(id).writeBytes(body);
   }
 
   /** Cuts a stream into frames. */

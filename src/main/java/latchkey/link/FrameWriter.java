@@ -1,11 +1,20 @@
 package latchkey.link;
 
-import io.netty.channel.Channel;
+import static java.util.Objects.requireNonNull;
 
-/** Writes frames on a channel's own thread. Those of one turn share TLS records and one flush. */
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
+
+/** Writes frames on a channel's own thread. Those of one turn share buffers and one flush. */
 final class FrameWriter {
+  /** As much as one TLS record holds. */
+  private static final int BUFFER_BYTES = 16 << 10;
+
   private final Channel channel;
-  private boolean flushDue;
+
+  /** Not null while a flush is due. */
+  private @Nullable ByteBuf gathered;
 
   FrameWriter(Channel channel) {
     this.channel = channel;
@@ -16,15 +25,22 @@ final class FrameWriter {
   }
 
   void write(Frame frame) {
-    channel.write(frame.encode(channel.alloc()));
-    if (!flushDue) {
-      flushDue = true;
+    ByteBuf earlier = gathered;
+    if (earlier != null && earlier.writableBytes() >= frame.size()) {
+      frame.appendTo(earlier);
+      return;
+    }
+    gathered = frame.appendTo(channel.alloc().ioBuffer(Math.max(BUFFER_BYTES, frame.size())));
+    if (earlier == null) {
       channel.eventLoop().execute(this::flush);
+    } else {
+      channel.write(earlier);
     }
   }
 
   private void flush() {
-    flushDue = false;
-    channel.flush();
+    ByteBuf last = requireNonNull(gathered);
+    gathered = null;
+    channel.writeAndFlush(last);
   }
 }

@@ -34,7 +34,12 @@ public final class Keyring {
     SNAPSHOT
   }
 
-  private record Keys(SecretKeySpec cipher, SecretKeySpec mac) {}
+  /** Setting up a keyed hash costs more than signing a credential, so each thread keeps one. */
+  private record Keys(SecretKeySpec cipher, ThreadLocal<Mac> mac) {
+    Keys(SecretKeySpec cipher, SecretKeySpec mac) {
+      this(cipher, ThreadLocal.withInitial(() -> keyed(mac)));
+    }
+  }
 
   private static final byte FORMAT_VERSION = 1;
   private static final String SIGNED_PREFIX = "lk" + FORMAT_VERSION + ".";
@@ -93,7 +98,7 @@ public final class Keyring {
     Keys keys = keys(purpose).getFirst();
     var sealed = new byte[HEADER_BYTES + plain.length + TAG_BYTES];
     sealed[0] = FORMAT_VERSION;
-    byte[] nonce = mac(keys.mac(), Digest.sha256(context.getBytes(UTF_8)), plain);
+    byte[] nonce = hash(keys.mac().get(), Digest.sha256(context.getBytes(UTF_8)), plain);
     System.arraycopy(nonce, 0, sealed, 1, NONCE_BYTES);
     try {
       cipher(Cipher.ENCRYPT_MODE, keys, context, sealed)
@@ -158,7 +163,7 @@ public final class Keyring {
     return SIGNED_PREFIX
         + base64.encodeToString(payload)
         + '.'
-        + base64.encodeToString(mac(keys.mac(), payload));
+        + base64.encodeToString(hash(keys.mac().get(), payload));
   }
 
   private List<Keys> keys(Purpose purpose) {
@@ -180,13 +185,21 @@ public final class Keyring {
 
   /** The keyed hash of the parts, by the algorithm that the key names. */
   static byte[] mac(SecretKeySpec key, byte[]... parts) {
+    return hash(keyed(key), parts);
+  }
+
+  private static byte[] hash(Mac mac, byte[]... parts) {
+    for (byte[] part : parts) {
+      mac.update(part);
+    }
+    return mac.doFinal();
+  }
+
+  private static Mac keyed(SecretKeySpec key) {
     try {
       var mac = Mac.getInstance(key.getAlgorithm());
       mac.init(key);
-      for (byte[] part : parts) {
-        mac.update(part);
-      }
-      return mac.doFinal();
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new AssertionError("every JDK has " + key.getAlgorithm(), e);
     }
