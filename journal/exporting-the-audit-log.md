@@ -65,7 +65,12 @@ a web server's greeting for 1.2 GB, and a server exits when its heap runs out. T
 | Probe each bootstrap server first | Rejected on paper. It misses the brokers that they name, and a port that is switched to TLS later |
 | Give the producer a selector with a limit | Rejected on paper. The constructor for that is not public, and we expected the SASL exchange to read around the selector |
 | Catch the error | Not possible, since the JVM is told to exit on it |
+| Check lengths in an `SSLEngine` of our own, the only supported hook on the client's bytes | Rejected on paper. A plain connection would need an engine that pretends to be TLS |
+| Run the producer in a second JVM, which may die | Rejected on paper. It is the only sound way without a patch, but adds a process to each server, and a JVM's start to each retry |
 | **Replace `MemoryPool`**, the interface whose constant hands out the buffer of every reply | Chosen |
+
+The bytecode of client 4.4.0 confirms that neither its selector nor its SASL exchange has a limit. The upstream fixes, such as
+[KIP-498's](https://github.com/apache/kafka/pull/7160), were closed. Once the client has a setting, use it and delete our copy.
 
 Our copy of that interface is in our jar, which comes first on the class path. That is a liberty with a library, so `KafkaSinkTest` fails if a new
 client stops using it. With a heap of 256 MB and a port that sends an alert, the JVM exits when Kafka's jar is put first, and with ours first it reports the mistake.

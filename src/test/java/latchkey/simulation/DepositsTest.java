@@ -45,6 +45,20 @@ class DepositsTest {
   }
 
   @InWorlds
+  void aDepositOutlastsTheEntriesThatASnapshotReplaces(long seed) {
+    var world = remembering(seed);
+    Server dead = logInAndDieBeforeWriting(world);
+
+    world.servers().forEach(server -> server.audit().become(State.FAILING));
+    world.runFor(ofSeconds(300));
+    world.homeOf(ROUTER).forEach(Member::restart);
+    world.servers().forEach(server -> server.audit().become(State.WORKING));
+    world.runFor(ofSeconds(40));
+
+    assertRecoveredOnce(world, dead);
+  }
+
+  @InWorlds
   void aRegionWithNoServerLeftHasThemWrittenFromAfar(long seed) {
     var world = remembering(seed);
     Server dead = logInAndDieBeforeWriting(world);

@@ -29,7 +29,7 @@ import latchkey.audit.Piece;
  */
 final class StreamPacker implements Packer {
   /** journal/audit-segments.md has what other levels give. */
-  private static final int LEVEL = 1;
+  private static final int LEVEL = 9;
 
   private static final int WINDOW_LOG = 18;
   private static final int TABLE_LOG = 14;
