@@ -23,3 +23,12 @@ Only the last of each pair was built.
 | A shared machine | Compare host names. We tell operators to give each member a name of its own | Members report their kernel's boot id, and a server passes over those with its own |
 
 A lab has every process on one kernel. So machines count only where a region's members report at least three.
+
+## What was checked
+
+| Run | Result |
+|---|---|
+| A drill on three machines laid out as in the example, seed 7102. It destroyed a server, a member, and twice a machine with both. It filled one disk, froze another, and cut the region's power | Passed. All 198,294 acknowledged records were found |
+| `lost-machines`, and the same with "acknowledge after one copy" planted | Passed; and failed with 104 of 15,968 records missing |
+| Five servers destroyed in turn at 300 sessions a second, seed 7101, and the same with deposits dropped | No record missing, but a cold server on the full machine gave two denials for want of its store; and 7 of 91,421 missing |
+| 18 kills and destructions under a script's own load, with a search at once after each, and an export to syslog | No search was short without saying so. The final search and the export each had all 114,958 records. 225 had been recovered from deposits |

@@ -41,12 +41,30 @@ for a record, without the index, which adds about 2 bytes. 7 GB an hour is 35 by
 | Level 6 | 42.0, 5.3 | 30.7, 3.4 | 24.8, 2.7 | 23.9, 2.7 | 22.8, 2.4 |
 | Level 9 | 41.7, 5.8 | 29.6, 3.8 | 23.2, 3.0 | 22.4, 2.8 | 21.4, 3.1 |
 
-A flush costs about 40 bytes, so it matters only when there are few records, and then the log is small. The stream began at level 9 and now has level 1.
+A flush costs about 40 bytes, so it matters only when there are few records, and then the log is small. The stream began at level 9, went to level 1, and is [back at 9](#back-to-level-9).
 [Syncing in groups](audit-group-commit.md#without-the-pause) has that choice, and the old design against the new: 1.96 cores against 0.85.
 Both designs were measured on one machine with one disk only.
 
 The server's live file and its segment part ways after a restart or a turn to another member. The server then compresses a file or two a second time,
 until the next full segment closes the file with it.
+
+## Back to level 9
+
+Level 1 was chosen on one machine, with one server and records simpler than a drill's. On separate machines at d319c02, five servers shared the peak, which made 66,000
+records a second in smaller batches. Each copy grew by 6.9 GB an hour in both runs, against a limit of 7. These are 150,000 of those records, in bytes and microseconds for each.
+
+| Records in a batch | 3 | 8 | 16 | 40 |
+|---|---|---|---|---|
+| Level 1 | 41.6, 1.1 | 35.9, 0.8 | 32.5, 0.7 | 30.1, 0.5 |
+| Level 6 | 32.8, 2.6 | 28.6, 2.0 | 26.3, 1.9 | 25.0, 1.7 |
+| Level 9 | 32.1, 2.9 | 27.5, 2.6 | 25.1, 2.4 | 23.8, 2.2 |
+| Level 9, with pages of 256 KiB | 30.2, 4.1 | 26.3, 2.9 | 23.6, 3.2 | 22.4, 3.2 |
+
+Level 9 gave 5.8 GB an hour in one run, and the servers' CPU did not change measurably. Larger pages would double what a search reads. With batches of three, which
+many servers on fast disks could have, the limit would still be passed.
+
+Four of those five drills reported permits after a job's logout. They shared one cluster, and in each run's first example a login from an earlier run was still live on the line.
+A drill needs a fresh cluster for its verdict to count.
 
 ## A history of many runs
 

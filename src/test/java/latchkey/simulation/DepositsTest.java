@@ -1,5 +1,6 @@
 package latchkey.simulation;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.MINTED;
@@ -50,7 +51,7 @@ class DepositsTest {
     Server dead = logInAndDieBeforeWriting(world);
 
     world.servers().forEach(server -> server.audit().become(State.FAILING));
-    world.runFor(ofSeconds(300));
+    world.runFor(ofMinutes(5));
     world.homeOf(ROUTER).forEach(Member::restart);
     world.servers().forEach(server -> server.audit().become(State.WORKING));
     world.runFor(ofSeconds(40));

@@ -2,6 +2,7 @@ package latchkey.store;
 
 import static latchkey.consensus.StoredMember.NOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
+import latchkey.wire.Bytes;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +61,14 @@ class StoredShardTest {
     var state = new StoreState(_ -> true);
     new StoredMember<>(state, StoreCommand.CODEC).open(sample, scratch, fromSnapshot);
     long lockIndex = state.mirror.index();
+    if (Feature.DEPOSITS.isOnAt(state.level())) {
+      assertThat(
+              state.deposits.settle(new StoreCommand.Settle(new long[0], 0), NOW_MS + 1).deposits())
+          .extracting(Deposit::id, it -> it.record().array()[0])
+          .containsExactly(
+              tuple((long) UNSPENT, (byte) UNSPENT),
+              tuple((long) SPENT_AFTER_THE_SNAPSHOT, (byte) SPENT_AFTER_THE_SNAPSHOT));
+    }
     state.apply(accept(lockIndex + 1, new Delta.Raised(raisedTo)));
 
     int level = state.level();
@@ -104,6 +115,7 @@ class StoredShardTest {
                         line(LOGGED_OUT, Level.NEWEST), "task", Digest.of("stop"), 0),
                     false,
                     stamp()),
+                new StoreCommand.Settle(new long[] {SPENT, REVOKED, LOGGED_OUT}, Long.MAX_VALUE),
                 new StoreCommand.BeginRun(),
                 new StoreCommand.KeepPromise(NOW_MS, 1, PROMISE)),
             List.of(
@@ -122,7 +134,9 @@ class StoredShardTest {
 
   private static StoreCommand mint(int token, long signInSerial) {
     var signIn = new SignIn("alice", signInSerial, 0, 1, NOW_MS + LIFETIME_MS);
-    return new StoreCommand.Mint(Digest.of("token " + token), token, signIn, "core-1", LIFETIME_MS);
+    var record = new Bytes(new byte[] {(byte) token});
+    return new StoreCommand.Mint(
+        Digest.of("token " + token), token, signIn, "core-1", LIFETIME_MS, record);
   }
 
   private static StoreCommand redeem(int token, String request, int level) {
