@@ -115,6 +115,13 @@ The peak at scale 0.3 for 75 s, with one region cut off for 20 s and 80 ms betwe
 
 The first row is better and the second is worse, and we traced neither. The load was also less late in the newer runs, which may account for the first.
 
+At about 0ebd75e we measured again, on two machines with 8 CPUs, at scale 0.02 with 2 marks a second. Each ran both commits once. The maxima are alike, and a heal's varies more between runs than between commits.
+
+| | 2775af4 | About 0ebd75e |
+|---|---|---|
+| From "saved", connected | 307, 289 ms | 294, 300 ms |
+| From the heal | 355, 722 ms | 750, 599 ms |
+
 ## A request that is lost on its way to a healthy leader
 
 Four of the first 752 seeds denied a good command after a leader had been unplugged or isolated for 0.2 to 4 s. The request went out in the last moments of the

@@ -88,4 +88,4 @@ that offered. An image starts again at the local member once that is as new.
 
 The switch's 0.24 to 0.36 s were still too long on a full machine, where all 18 processes switch at once. Every loop was stuck for over 0.8 s, and all six servers lost their leases, in two runs of two.
 Whether a device can inherit anything depends only on the estate before the change, so each is now sifted as its chunk arrives (5860d94). The switch sees only those that
-moved, or whose address somebody has had. An import of 450,000 devices under load then cost no lease and no command. A change that moves that many devices still does all its work at the switch.
+moved, or whose address somebody has had. In two imports of 450,000 devices under load, the switch then cost no lease, and no command was denied or late. In the second, one server lost its lease for a moment when a starved leader handed over. A change that moves that many devices still does all its work at the switch.
