@@ -66,3 +66,12 @@ quarter of the machine, here 31 GB, so a smaller machine or `-Xmx` should stop i
 `-XX:MaxTenuringThreshold=1` on every process, in one pair of runs on 26 CPUs, took the stores' pauses from 18 to 22 ms to 13 to 19,
 and left the servers' at 9. That is within what runs vary by, so we left it. In one server's pause the four workers took from 1 to 8 ms for
 the same phase, so on a full machine a pause is probably mostly a wait for CPUs.
+
+## Heaps that follow their data
+
+At 0.2.0 a server and its three members held 8.3 GB at the peak. A member had 2.5 GB committed around 160 MB of live data, for the reason above. A fixed maximum would
+cure that, but a shard's live data has no fixed size. So 1127d61 turns off G1's growth for time in members, and lets the free ratios size the heap at two and a half to four times what is alive.
+A server grows by about 80 MB at a time. Both promote after one collection, since what outlives one is a line or a receipt.
+
+The flags were timed only together. In alternating runs the four processes held 2.7 and 2.7 GB against 8.7 and 8.4, and later builds hold 1.9 to 2.2. A member now stops for 6 to 7 ms about every
+1.5 s, where it stopped for 13 to 29. A server stops for 4.7 ms about every 0.7 s. That is 0.7% of the time, and with the queue that each pause leaves, it keeps a cached command's p99 above 4 ms.

@@ -1,0 +1,56 @@
+# A restart storm on a full machine
+
+## The problem
+
+At 7a5f10a the full-scale restart storm left commands unanswered, and its last server answered after 16 s. We sampled every thread's CPU time and its wait for a CPU twice a second,
+through a shorter workload with the same load, the same million marks and two storms in 85 s.
+
+A new server's main thread got a fifth of a CPU, and waited for the rest. The optimizing compiler took two to four times as much as it did, and so did handshakes with clients that the
+server could not yet serve. The machine showed four or five idle CPUs meanwhile. We blamed the load's high priority, but the same happened without it: this kernel queues
+a woken thread on a busy virtual CPU rather than wake a halted one. So idle CPUs were no headroom, and only less work could help.
+
+## What a start costs
+
+One start on two CPUs took 7.3 to 9.7 CPU-seconds, of which the optimizing compiler had 2.1 to 2.8 and the quick one 1.5 to 2.1. Two runs each, on a machine whose speed varied by half.
+
+| Each row adds to the one above | Seconds to the first answer | Optimizing compiler, CPU-s | Kept |
+|---|---|---|---|
+| 85620f7 | 5.1, 3.9 | 2.8, 2.1 | |
+| Optimize a rehearsed method after 32,768 calls, not 2,048 | 3.8, 3.4 | 1.5, 1.3 | At 16,384 |
+| Map the cache at its own address | 4.1, 3.3 | 1.4, 1.2 | No |
+| A first heap of 256 MB | 3.6, 3.8 | 1.3, 1.3 | No |
+| Huge pages | 3.7, 4.7 | 1.3, 1.7 | No |
+
+[A quick start](a-quick-start.md) goes on from here.
+
+## What steady traffic costs
+
+Cores over 12 s, beginning about 25 s into the peak in three regions, and the optimizing compiler's CPU-seconds until then. One run each.
+
+| Each row adds to the one above | Servers | Their device threads | Stores | Compiler: servers, stores, load |
+|---|---|---|---|---|
+| Servers optimize later, as above | 11.1 | 5.5 | 4.3 | 147, 89, 37 |
+| So does every process. Two device threads and one API thread, not eight and four | 10.9 | 4.8 | 4.9 | 137, 70, 36 |
+| Less inlining, huge pages, and three device threads | 10.1 | 5.4 | 4.9 | 55, 38, 17 |
+
+Fewer threads gained nothing that we could trust, so they stayed as they were. Less inlining took 130 CPU-seconds out of the first half minute (2523a77). We feared for the warm server,
+but at the peak it took 8.48 cores with the flags and 8.72 without, and its device threads 4.49 and 4.48.
+
+## The storm
+
+| Build | Verdict | Last answer after | Sessions completed | Slowest command |
+|---|---|---|---|---|
+| b37bf76 | Failed: 23,168 mints were refused in the cut region | 18.2 s | 60% | 6.3 s |
+| [Native TLS](native-tls.md), the optimizing compiler at the lowest priority, snapshots read beside the rest, the API opened last (ab3bd6e), and [a new throttle](holding-back-new-work.md) | Failed: 13,772 | 8.4 s | 65% | 4.5 s |
+| Also less inlining (2523a77), a throttle that bears a longer backlog, and a cheaper load | Passed | 4.6 s | 80% | 2.2 s |
+
+The slowest command counts from when it was due, and so includes its tries at closed ports. These are single runs in which several things changed at once, and the third had less other work beside it.
+
+An earlier trial had lowered every thread but the loop, and failed. The difference is that the quick compiler keeps its share here. With the rehearsal's profiles its code
+carries no counters, and it is good enough for a path that is mostly kernel.
+
+## Why 95% of the sessions cannot complete
+
+The drill calls a session complete only if every one of its commands was judged, and a closed port judges nothing. In the full workload, the cut loses the sessions that cross
+it, which is about 2.5%. Each storm also hits the sessions that are open in its region, about 9,000, and those that begin while the ports are closed, 1,350 a second. So even with ports closed for only 2 s, at most 93%
+could complete. We kept the definition, and report the miss.
