@@ -52,5 +52,5 @@ carries no counters, and it is good enough for a path that is mostly kernel.
 ## Why 95% of the sessions cannot complete
 
 The drill calls a session complete only if every one of its commands was judged, and a closed port judges nothing. In the full workload, the cut loses the sessions that cross
-it, which is about 2.5%. Each storm also hits the sessions that are open in its region, about 9,000, and those that begin while the ports are closed, 1,350 a second. So even with ports closed for only 2 s, at most 93%
+it, which is about 2.5%. Each storm also hits the sessions that are open in its region, about 7,500, and those that begin while the ports are closed, 1,350 a second. So even with ports closed for only 2 s, at most 93%
 could complete. We kept the definition, and report the miss.
