@@ -41,6 +41,7 @@ final class Allowance {
   private static final double TREND_OVER_MS = 300;
   private static final double DEMAND_OVER_MS = 500;
   private static final long STEP_MS = 100;
+  private static final long LONGEST_SEEN_MS = 3 * STEP_MS;
   private static final double BURST_S = 0.05;
 
   private final LongSupplier backlogMs;
@@ -129,7 +130,7 @@ final class Allowance {
     earlierBacklogMs = moved(earlierBacklogMs, (double) lastBacklogMs, elapsedMs / TREND_OVER_MS);
     lastBacklogMs = backlogMs.getAsLong();
     estimate(elapsedMs);
-    perS = Math.max(leastPerS, share() * capacity.roomPerS());
+    perS = Math.max(leastPerS, Math.min(share() * capacity.roomPerS(), capacity.ceilingPerS()));
 
     steppedAtMs = nowMs;
     offered = 0;
@@ -139,12 +140,12 @@ final class Allowance {
 
   private void estimate(long elapsedMs) {
     capacity.noteStarted(taken, elapsedMs);
+    // Nobody saw the backlog between the steps. A gap while work waited was this process's pause.
+    long seenMs = Math.min(elapsedMs, LONGEST_SEEN_MS);
     if (lastBacklogMs < (capacity.confidence() > 0 ? FULL_MS : OVERLOADED_MS)) {
-      capacity.notePrompt(elapsedMs, heldBack);
+      capacity.notePrompt(heldBack ? seenMs : elapsedMs, heldBack);
       return;
     }
-    // Nobody looked at the backlog between the steps, so a long gap is no long measurement.
-    long seenMs = Math.min(elapsedMs, VERY_LATE_MS);
     capacity.noteFull(
         seenMs * (lastBacklogMs < VERY_LATE_MS ? 1 : WEIGHT_IF_VERY_LATE),
         Math.max(0, lastBacklogMs - earlierBacklogMs) / TREND_OVER_MS);

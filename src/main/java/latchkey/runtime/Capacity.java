@@ -27,6 +27,9 @@ final class Capacity {
   /** With no evidence against it, the estimate grows e-fold in this time. */
   private static final double FASTEST_GROWTH_MS = 500;
 
+  private static final double GUESSED_CEILING = 6;
+  private static final double MEASURED_CEILING = 1.5;
+
   private final double leastPerS;
   private double perS = UNLIMITED_PER_S;
   private double evidenceMs;
@@ -88,6 +91,14 @@ final class Capacity {
    */
   double roomPerS() {
     return Math.max(0, perS - (1 - AT_ONCE) * openPerS) / AT_ONCE + leastPerS / 2;
+  }
+
+  /**
+   * Late sessions stay open for longer than the room allows for. So once the capacity is well
+   * known, the rate stays near it however much room there seems to be.
+   */
+  double ceilingPerS() {
+    return perS * moved(GUESSED_CEILING, MEASURED_CEILING, confidence()) + leastPerS;
   }
 
   /** The value that lies this part of the way, and never beyond the end. */

@@ -72,6 +72,18 @@ class ThrottleTest {
   }
 
   @Test
+  void aPauseIsNotTakenForTimeWithRoomToSpare() {
+    var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
+    backlogMs = 450;
+    offer(throttle, 15_000);
+
+    loop.skip(10_000);
+    backlogMs = 0;
+
+    assertThat(admitted(offer(throttle, 1000))).isLessThan(100);
+  }
+
+  @Test
   void inAFloodMostAreRefusedWithoutAWait() {
     var throttle = new Throttle(loop, BY_RATE, () -> 600);
     offer(throttle, 3000);
