@@ -247,13 +247,15 @@ class AuditIT {
     }
   }
 
-  /** Only a record that was recovered from the shard may repeat another. */
+  /**
+   * Only a record that was recovered from the shard may repeat another, and it may be the older.
+   */
   private static List<JsonNode> withoutSecondCopies(List<JsonNode> records) {
+    Function<JsonNode, List<JsonNode>> deed = it -> List.of(it.path("event"), it.path("token"));
     var seen = new HashSet<List<JsonNode>>();
+    records.stream().filter(it -> !it.has("recovered_from")).map(deed).forEach(seen::add);
     return records.stream()
-        .filter(
-            it ->
-                seen.add(List.of(it.path("event"), it.path("token"))) || !it.has("recovered_from"))
+        .filter(it -> !it.has("recovered_from") || seen.add(deed.apply(it)))
         .toList();
   }
 
