@@ -65,7 +65,7 @@ Not built: moving devices on from a server that has more than its share. An ERRO
 [Overload](../docs/overload.md#what-was-measured) lists six runs of 7a5f10a, which all failed. In the overload, completed sessions swung between 41 and 779 a second, where about 250 fit.
 Once a backlog clears, the rate grows sixfold each second, but a session's commands come seconds later. So each recovery lets in the next flood.
 
-We tried a ceiling of one and a half times the recent rate, which doubles every 2 s after the backlog was last over 550 ms. **It is not in the product**: its runs ended after the last changes had closed.
+We tried a ceiling of one and a half times the recent rate, which doubles every 2 s after the backlog was last over 550 ms. It has since been [replaced](#an-estimate-of-the-capacity).
 
 | Ceiling | `bench/overload.json` on 8 CPUs | With four pauses (seed 910107) |
 |---|---|---|
@@ -84,3 +84,49 @@ a548f32 could not be judged on 8 CPUs, because its load ran seconds late. At sca
 
 A 60 s cut of the peak on 32 CPUs (88d2992 with a probe added, seed 910202) completed 99.95% of its measured sessions. But it held up as many as 2,000 mints a second in its first 25 s, and denied one good command, for a reason that we did not keep.
 With the throttle off it passed, and completed 99.92%, but commands ran up to 9 s behind their schedule in the warm-up. We did not find which queue holds back mints all through the full-scale storm.
+
+## An estimate of the capacity
+
+We blamed the swings on the dead time, and built a model of the loop to try laws in: `LoadModel` puts two real throttles before one modelled CPU. **The guess was mostly wrong.** On a steady CPU the old law is stable
+for the drill's sessions, and rings only for sessions of half a minute. Traces of real drills showed three other causes.
+
+- **The capacity moves.** While full, the same two servers took between 2,300 and 9,200 connections a second, as the host's speed changed. The C2 compiler took 17 to 25% of the CPU for four minutes.
+- **Refusing costs.** The API thread takes 7% of the CPU at half the capacity and 22% in the larger flood, since each client tries twice. Its profile is flat: TLS, HTTP and the kernel.
+- **The law forgot.** Ten seconds after one overload, the next let in 950 sessions in its first second, where about 200 fit. Mints then stayed at the least rate for 22 s, and commands took up to 1.9 s.
+
+Commands answered are far steadier than mints, because the mint is the only lever and must take up every disturbance. So the swing of the mint rate is a poor measure of a law.
+
+The new law (8585012) is a Smith predictor. The load is a third of the present rate, plus two thirds of its mean over 14 s. The capacity is the mean load while a backlog stands. The rate is what would make the two equal, times a share that falls with the backlog.
+One number, the time for which the capacity has been measured, sets how fast the estimate may rise and how long it is kept. That replaces the rule about relapses.
+
+| In the model, where 250 sessions a second fit | Sixfold growth (7b56746) | Capacity (611a514) |
+|---|---|---|
+| Fivefold flood: sessions in a second | 204 to 344 | 201 to 377 |
+| The same with long sessions | 113 to 527 | 203 to 376 |
+| Threefold flood on a CPU of uneven speed | 64 to 433 | 139 to 362 |
+| A tenfold flood 15 s after another: slowest command, for usual and short sessions | 617 and 2,052 ms | 329 and 502 ms |
+| A first fivefold flood: the same | 299 and 955 ms | 499 and 1,267 ms |
+| A cold start at 70% load: mints refused | 71 | 0 |
+| Seconds of refusals after a fivefold flood | 3 | 2 |
+
+A first flood is worse, because nothing is limited below 250 ms. That is the price of refusing nothing on a busy machine. A first twentyfold flood of short sessions makes commands 5 to 6 s late under both laws.
+
+| Step | What it gained by itself |
+|---|---|
+| A tail of 14 s in place of 8 | Long sessions at five times the capacity swung from 198 to 351, against 185 to 461 (model) |
+| Taking a new server to have open sessions already | 56 refusals in the cold start, against 333 (model) |
+| A backlog 1.6 times as long while the demand fits (95cd857) | None, against 87 (model). Fading this out at twice the capacity, and not at one and a half times, made long sessions ring |
+| Counting a backlog over 550 ms at 0.3 of its time | A stall of 4 s is forgotten in 2 s. Without it `OverloadTest` failed |
+| Refusing at once on the reading thread, handshakes after mints, and a reply that is built once | Not measured alone |
+| Taking no pause for room, and a ceiling near a known capacity (611a514) | With four pauses (seed 5401), 16 commands were late before, and none after. The host withheld more CPU in the first run. A server had raised its estimate from 155 to 943 during its own pause |
+
+These did not work.
+
+- **Two or three device threads on one CPU**, to give commands a larger share of it. The slowest command fell from about 1.9 s to 1.3 and 1.1 s, but the API thread starved: 35,207 and 73,509 mints got no answer (seed 5001).
+- **Taking any backlog as a measure of the capacity.** A machine that lives at 50 ms then keeps its handshakes near the least rate. A restart storm with that law, on a machine that was full throughout, left 717 mints without a connection, and 13 commands broke P14 (seed 5001).
+
+Not built: a signal of headroom from the threads' busy time. Under these laws the CPU is already 96% busy in a flood, and batches make a server cheaper as it fills, so a target of 90% would refuse work that fits.
+
+In the last run with pauses, all 1,019 mints that timed out had been sent to the paused server during its pause. No law can answer those.
+
+Seed 52011 at scale 0.6, with an early form of this law, denied three good commands with `no_store`. The example waited 1.86 s, just after a mint had taken 14 ms. We did not find the cause.
