@@ -130,3 +130,12 @@ Not built: a signal of headroom from the threads' busy time. Under these laws th
 In the last run with pauses, all 1,019 mints that timed out had been sent to the paused server during its pause. No law can answer those.
 
 Seed 52011 at scale 0.6, with an early form of this law, denied three good commands with `no_store`. The example waited 1.86 s, just after a mint had taken 14 ms. We did not find the cause.
+
+| Law | `bench/overload.json` on 8 CPUs | Slowest command, ms | Seconds until mints were normal |
+|---|---|---|---|
+| An early form, with a tail of 8 s, at scale 0.6 | Seeds 5209 and 52010 passed, and 52011 failed | 1,158, 1,764, 1,862 | 0 to 4 |
+| 95cd857, at scales 0.6, 0.6 and 0.8 | Seeds 5409, 54011 and 54087 passed | 1,224, 1,298, 1,476 | 1 to 2 |
+| 611a514, at scale 0.7 | Seeds 92309, 923010 and 923011 passed | 1,616, 1,463, 1,711 | 0 to 2 |
+
+The law with relapses passed two runs of half the length at scale 1, with 1,928 and 1,722 ms, and needed 2 to 4 s. We did not run the laws side by side on one machine, so these runs show no gain in throughput.
+A restart storm at scale 0.05 completed 89.9% of its sessions with that law (seed 5001), and 91.0% with the new one (5302, on a faster machine). Nearly all of the rest met closed ports or the cut, or were open when the servers were killed.
