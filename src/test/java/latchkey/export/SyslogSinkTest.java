@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -148,6 +149,7 @@ class SyslogSinkTest {
     var tls =
         (JdkSslContext)
             SslContextBuilder.forServer(files.sink().toFile(), files.sinkKey().toFile())
+                .sslProvider(SslProvider.JDK)
                 .trustManager(files.ca().toFile())
                 .build();
     collector = new ServerSocket(0, 9, InetAddress.ofLiteral(HOST));
