@@ -148,7 +148,7 @@ paths:
   /v1/closed-lines:
     post:
       operationId: closeLine
-      summary: End the logins on a line, and lift its bar. For admins. A 409 means that it has gained a shell or a bar since it was listed. After a 503 it may or may not be closed.
+      summary: End the logins on a line, and lift its bar. For admins. A 409 means that it has gained a shell or a bar since it was listed, or that its record has moved. After a 503 it may or may not be closed.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CloseRequest"}}}
@@ -496,6 +496,8 @@ components:
         region: {type: string}
         state: {type: string, enum: [open, barred, unstoppable]}
         shells: {type: integer, description: "How many may be open on the line, if it is a single one."}
+        address: {type: string, description: Of the box to check before the line is closed. It is absent below feature level 3.}
+        former_address: {type: string, description: Present if the line is from before its record left this other address.}
     Login:
       type: object
       required: [line, region, state, opened_at, expires_at, token, sign_in, disconnect]
@@ -510,6 +512,8 @@ components:
         key: {type: string, description: "An id, for a job."}
         disconnect: {type: boolean, description: Whether a revocation sends its device a Disconnect-Request.}
         shells: {type: integer, description: How many may be open on the whole line.}
+        address: {type: string, description: Of the box to check before the line is closed. It is absent below feature level 3.}
+        former_address: {type: string, description: Present if the line is from before its record left this other address.}
     LineSpec:
       type: object
       description: A field that the device does not keep stable is absent.

@@ -25,6 +25,19 @@ public record LoginsReply(
     unnamed = requireNonNullElse(unnamed, List.of());
   }
 
+  /** What a login and unnamed shells have in common. */
+  public sealed interface Row {
+    LineSpec line();
+
+    String state();
+
+    /** Of the box to check before the line is closed. It is absent below feature level 3. */
+    @Nullable String address();
+
+    /** Present if the line is from before its record left this other address. */
+    @Nullable String formerAddress();
+  }
+
   /**
    * One login.
    *
@@ -42,7 +55,10 @@ public record LoginsReply(
       String signIn,
       @Nullable String key,
       boolean disconnect,
-      @Nullable Integer shells) {}
+      @Nullable Integer shells,
+      @Nullable String address,
+      @Nullable String formerAddress)
+      implements Row {}
 
   /**
    * Shells of any of their user's credentials.
@@ -50,5 +66,12 @@ public record LoginsReply(
    * @param state "open", "barred" or "unstoppable"
    * @param shells how many may be open on the line, if it is a single one
    */
-  public record Unnamed(LineSpec line, String region, String state, @Nullable Integer shells) {}
+  public record Unnamed(
+      LineSpec line,
+      String region,
+      String state,
+      @Nullable Integer shells,
+      @Nullable String address,
+      @Nullable String formerAddress)
+      implements Row {}
 }

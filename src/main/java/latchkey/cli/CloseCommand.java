@@ -1,16 +1,13 @@
 package latchkey.cli;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +20,7 @@ import latchkey.api.LoginsReply;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
 import latchkey.model.LoginName;
+import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,9 +34,10 @@ import picocli.CommandLine.Parameters;
     description = {
       "End the logins on a line, or on the lines of a user or of a device, and lift their bars.",
       "With only a user or only a device, lines that are in good use are left alone.",
-      "First check on the device that no revoked shell is left: the next login would revive it."
+      "First check the box at the listed address: the next login would revive a revoked shell."
     },
-    footer = "%nExits 0, or 4 if a line changed meanwhile or a region did not answer.")
+    footer =
+        "%nExits 0, or 4 if a line changed meanwhile or needs --address, or a region did not answer.")
 final class CloseCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 4;
   private static final int AT_ONCE = 16;
@@ -47,11 +46,13 @@ final class CloseCommand implements Callable<Integer> {
    * @param closed in a dry run, those that would be
    * @param changed left open, because they were no longer as listed
    * @param inUse left open, because they have a live login and nothing revoked
+   * @param moved left open, because the admin may have checked the box at a former address
    */
   private record Report(
       List<LineSpec> closed,
       List<LineSpec> changed,
       List<LineSpec> inUse,
+      List<LoginsReply.Row> moved,
       List<String> unanswered,
       boolean dryRun) {}
 
@@ -76,6 +77,12 @@ final class CloseCommand implements Callable<Integer> {
 
   @Option(names = "--port", paramLabel = "PORT", description = "The line's port.")
   private @Nullable String port;
+
+  @Option(
+      names = "--address",
+      paramLabel = "ADDRESS",
+      description = "That of the box which you checked. Needed if the record has had another.")
+  private @Nullable String address;
 
   @Option(names = "--all", description = "Close every line that matches, even one in good use.")
   private boolean all;
@@ -106,32 +113,42 @@ final class CloseCommand implements Callable<Integer> {
       LoginsReply found = new LoginPages(client, credential, query).readAll();
       boolean whole = userOption != null ? where == null : who == null;
       Set<LineSpec> spared = whole && !all ? inGoodUse(found) : Set.of();
-      Map<Boolean, List<LineSpec>> bySparing =
-          chosen(found, name, whole).stream()
-              .collect(partitioningBy(it -> spared.contains(it.unseen())));
       var report =
           new Report(
               new ArrayList<>(),
               new ArrayList<>(),
-              requireNonNull(bySparing.get(true)),
+              new ArrayList<>(),
+              new ArrayList<>(),
               found.unanswered(),
               dryRun);
-      close(client, credential, requireNonNull(bySparing.get(false)), report);
+      var closing = new ArrayList<LineSpec>();
+      for (LoginsReply.Row row : chosen(found, name, whole)) {
+        if (spared.contains(row.line().unseen())) {
+          report.inUse().add(row.line());
+        } else if (address == null && row.formerAddress() != null) {
+          report.moved().add(row);
+        } else {
+          closing.add(row.line());
+        }
+      }
+      close(client, credential, closing, report);
       output.report(report, describe(report));
-      return report.changed().isEmpty() && report.unanswered().isEmpty() ? 0 : INCOMPLETE;
+      boolean complete =
+          report.changed().isEmpty() && report.moved().isEmpty() && report.unanswered().isEmpty();
+      return complete ? 0 : INCOMPLETE;
     }
   }
 
-  private List<LineSpec> chosen(LoginsReply found, @Nullable LoginName name, boolean whole) {
+  private List<LoginsReply.Row> chosen(LoginsReply found, @Nullable LoginName name, boolean whole) {
     var distinct = new HashSet<LineSpec>();
-    List<LineSpec> lines =
-        Stream.concat(
-                found.logins().stream().map(LoginsReply.Login::line),
-                found.unnamed().stream().map(LoginsReply.Unnamed::line))
-            .filter(line -> name == null || isUnder(name, line))
-            .filter(line -> from == null || from.equals(line.remoteAddress()))
-            .filter(line -> port == null || port.equals(line.port()))
-            .filter(line -> distinct.add(line.unseen()))
+    String box = address == null ? null : Prefix.parse(address).toString();
+    List<LoginsReply.Row> lines =
+        rowsOf(found)
+            .filter(row -> name == null || isUnder(name, row.line()))
+            .filter(row -> from == null || from.equals(row.line().remoteAddress()))
+            .filter(row -> port == null || port.equals(row.line().port()))
+            .filter(row -> box == null || box.equals(row.address()))
+            .filter(row -> distinct.add(row.line().unseen()))
             .toList();
     if (lines.isEmpty() && !found.unanswered().isEmpty()) {
       throw new IllegalStateException(
@@ -142,8 +159,10 @@ final class CloseCommand implements Callable<Integer> {
     }
     if (lines.size() > 1 && !all && !whole) {
       throw new IllegalArgumentException(
-          "several lines match. Add --from, --port or --all.\n"
-              + lines.stream().map(it -> "  " + LoginTable.describe(it)).collect(joining("\n")));
+          "several lines match. Add --from, --port, --address or --all.\n"
+              + lines.stream()
+                  .map(it -> "  " + LoginTable.describe(it.line()))
+                  .collect(joining("\n")));
     }
     return lines;
   }
@@ -156,14 +175,11 @@ final class CloseCommand implements Callable<Integer> {
   }
 
   private static Stream<LineSpec> linesThatAre(String state, LoginsReply found) {
-    return Stream.concat(
-            found.logins().stream()
-                .filter(it -> it.state().equals(state))
-                .map(LoginsReply.Login::line),
-            found.unnamed().stream()
-                .filter(it -> it.state().equals(state))
-                .map(LoginsReply.Unnamed::line))
-        .map(LineSpec::unseen);
+    return rowsOf(found).filter(row -> row.state().equals(state)).map(row -> row.line().unseen());
+  }
+
+  private static Stream<LoginsReply.Row> rowsOf(LoginsReply found) {
+    return Stream.concat(found.logins().stream(), found.unnamed().stream());
   }
 
   /** A record of anybody's shells is closed only with its whole device. */
@@ -213,11 +229,17 @@ final class CloseCommand implements Callable<Integer> {
             report.changed().stream()
                 .map(
                     it ->
-                        "Left open, since it has just gained a shell or a bar: "
+                        "Left open, since it has just gained a shell or a bar, or has moved: "
                             + LoginTable.describe(it)),
+            report.moved().stream().map(CloseCommand::describeMoved),
             report.unanswered().stream().map(it -> it + " did not answer. Ask a server there."))
         .flatMap(lines -> lines)
         .collect(joining("\n"));
+  }
+
+  private static String describeMoved(LoginsReply.Row row) {
+    return "Left open, since its record was at %s. Check the box at %2$s, and add --address %2$s: %3$s"
+        .formatted(row.formerAddress(), row.address(), LoginTable.describe(row.line()));
   }
 
   private static @Nullable String either(

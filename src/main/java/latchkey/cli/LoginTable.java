@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Logins and bars as lines of text. */
 final class LoginTable {
   private static final List<String> HEADINGS =
-      List.of("USER", "DEVICE", "PROTOCOL", "FROM", "PORT", "STATE", "OPENED", "TOKEN");
+      List.of("USER", "DEVICE", "ADDRESS", "PROTOCOL", "FROM", "PORT", "STATE", "OPENED", "TOKEN");
 
   private LoginTable() {}
 
@@ -23,9 +23,9 @@ final class LoginTable {
       boolean disconnecting = login.disconnect() && login.state().equals("unstoppable");
       Instant opened = Instant.parse(login.openedAt()).truncatedTo(ChronoUnit.SECONDS);
       String state = disconnecting ? "unstoppable*" : login.state();
-      rows.add(row(login.line(), state, opened.toString(), login.token()));
+      rows.add(row(login, state, opened.toString(), login.token()));
     }
-    unnamed.forEach(it -> rows.add(row(it.line(), it.state(), "-", "-")));
+    unnamed.forEach(it -> rows.add(row(it, it.state(), "-", "-")));
     var lines = new ArrayList<>(aligned(rows));
     if (rows.stream().anyMatch(row -> row.get(HEADINGS.indexOf("STATE")).endsWith("*"))) {
       lines.add(
@@ -48,10 +48,12 @@ final class LoginTable {
             line.port() == null ? "" : " at port " + printable(line.port()));
   }
 
-  private static List<String> row(LineSpec line, String state, String opened, String token) {
+  private static List<String> row(LoginsReply.Row row, String state, String opened, String token) {
+    LineSpec line = row.line();
     return List.of(
         nameOf(line),
         deviceOf(line),
+        printable(row.address()),
         line.protocol(),
         printable(line.remoteAddress()),
         printable(line.port()),

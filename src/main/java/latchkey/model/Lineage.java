@@ -1,6 +1,7 @@
 package latchkey.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the shells of a device's record may be remembered. A shell stays open on its box whatever
@@ -49,6 +50,12 @@ public record Lineage(
         && place.region().equals(old.region())
         && place.platform() == old.platform()
         && (old.prefix().isHost() || !place.prefix().isHost());
+  }
+
+  /** The generation before this one under the same name, if there is one. */
+  public @Nullable Origin originByName() {
+    Origin last = origins.isEmpty() ? null : origins.getLast();
+    return last != null && last.from.place.name().equals(place.name()) ? last : null;
   }
 
   /** Whether a reader at this index of the directory may have taken it for other boxes. */

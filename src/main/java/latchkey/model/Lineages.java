@@ -44,6 +44,19 @@ public record Lineages(
     return known != null && named.origins().isEmpty() ? known : named;
   }
 
+  /** Where the record was before it came to its address, or null if it has had no other. */
+  public Lineage.@Nullable Origin lastRenumbering(String device) {
+    Lineage heir = of(device);
+    while (heir != null) {
+      Lineage.Origin own = heir.originByName();
+      if (own == null || !own.from().place().prefix().equals(heir.place().prefix())) {
+        return own;
+      }
+      heir = whole(own.from());
+    }
+    return null;
+  }
+
   /** Without its origins, if {@link #whole} can find them. */
   public Lineage brief(Lineage lineage) {
     Lineage named = lineage.cutTo(0);

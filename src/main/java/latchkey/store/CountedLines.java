@@ -245,7 +245,8 @@ final class CountedLines implements Lines {
         named.revoked(),
         state.isDenied(row.line().kind()) ? Optional.of(Refusal.BARRED) : Optional.empty(),
         state.count().open(),
-        row.seen());
+        row.seen(),
+        row.where());
   }
 
   static Refused outdated() {

@@ -7,6 +7,7 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.store.shells.Seen;
+import latchkey.store.shells.Whereabouts;
 
 /** Reads one page of {@link FirstLevelLines}, in a time that live requests can spare. */
 record FirstLevelListing(FirstLevelLines lines, Mirror mirror) {
@@ -29,7 +30,8 @@ record FirstLevelListing(FirstLevelLines lines, Mirror mirror) {
                 isRevoked(login),
                 lines.summary(login.line(), nowMs).refusal(),
                 0,
-                Seen.everythingBefore(0)));
+                Seen.everythingBefore(0),
+                Whereabouts.UNKNOWN));
         if (listed.size() >= request.limit()) {
           return new LoginPage(listed, bars, login.number(), List.of());
         }

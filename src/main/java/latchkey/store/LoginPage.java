@@ -6,6 +6,7 @@ import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing;
+import latchkey.store.shells.Whereabouts;
 import latchkey.wire.Since;
 
 /**
@@ -29,5 +30,6 @@ public record LoginPage(
       boolean revoked,
       Optional<Refusal> lineRefusal,
       @Since(2) int shells,
-      @Since(2) Seen seen) {}
+      @Since(2) Seen seen,
+      @Since(3) Whereabouts where) {}
 }

@@ -63,7 +63,7 @@ class OperatorCommandsIT {
     assertThat(tokens).hasSize(6).doesNotHaveDuplicates();
     assertThat(rest.has("next")).isFalse();
     assertThat(run(0, "logins --user job-0 --device east-ios-0"))
-        .containsPattern("job-0 +east-ios-0 +tacacs +192.0.2.10 +tty1 +live")
+        .containsPattern("job-0 +east-ios-0 +[0-9.]+ +tacacs +192.0.2.10 +tty1 +live")
         .contains("tty?[2J")
         .doesNotContain("west");
 
@@ -112,6 +112,20 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void aLineFromBeforeAChangeOfAddressIsClosedOnlyForTheBoxThatWasChecked() throws Exception {
+    LabFile.Device device = fleet.device("central-nxos-0");
+    assertThat(fleet.logIn("job-12", device, "0")).isEqualTo("yes");
+    fleet.setAddress(device, "192.0.2.77");
+    String close = "logins close job-12 central-nxos-0";
+
+    assertThat(run(4, close)).contains("was at " + device.address(), "--address 192.0.2.77");
+    assertThat(run(1, close + " --address " + device.address())).contains("no open line matches");
+    assertThat(run(0, "logins --user job-12")).containsPattern("central-nxos-0 +192.0.2.77 ");
+
+    assertThat(run(0, close + " --address 192.0.2.77")).contains("Closed the line of job-12");
+  }
+
+  @Test
   void aRevocationListsWhatItCannotStop() throws Exception {
     fleet.logIn("job-3", fleet.device("east-junos-0"), "");
     fleet.logIn("job-3", fleet.device("east-ios-0"), "tty9");
@@ -121,8 +135,8 @@ class OperatorCommandsIT {
     assertThat(run(0, "revoke job-3"))
         .startsWith("Saved at index")
         .contains("west: enforced.", "central: enforced.", "east: enforced.")
-        .containsPattern("job-3 +east-junos-0 +tacacs .* unstoppable ")
-        .containsPattern("job-3 +central-eos-0 +radius +- +3 +unstoppable ")
+        .containsPattern("job-3 +east-junos-0 +[0-9.]+ +tacacs .* unstoppable ")
+        .containsPattern("job-3 +central-eos-0 +[0-9.]+ +radius +- +3 +unstoppable ")
         .doesNotContain("east-ios-0", "job-4");
 
     String token = json("logins --user job-4").at("/logins/0/token").asString();

@@ -25,6 +25,8 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.store.LoginPage;
+import latchkey.store.shells.Whereabouts;
 
 /** Edits of the inventory that meet a late server, a late hand-over or a long cut. */
 class MovesTest {
@@ -119,6 +121,28 @@ class MovesTest {
     world.runFor(ofSeconds(2));
 
     assertThat(listing.closeAt(west.server()).await()).isEqualTo(CONFLICT);
+  }
+
+  @InWorlds
+  void aListingAfterASwapNamesTheBoxThatACloseWouldBeFor(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Device a = record("a", FIRST, WEST);
+    put(west, a, record("b", SECOND, WEST));
+    Shell shell = west.logIn(BACKUP, a);
+    var before = Listing.of(shell.login(), west.server());
+    before.attempt().await();
+
+    put(west, record("a", SECOND, WEST), record("b", FIRST, WEST));
+    world.runFor(ofSeconds(2));
+    var after = Listing.of(shell.login(), west.server());
+    after.attempt().await();
+
+    assertThat(before.hasTheLoginOnItsBox()).isTrue();
+    assertThat(before.closeAt(west.server()).await()).isEqualTo(CONFLICT);
+    assertThat(after.attempt().value().parts().getFirst().page().logins())
+        .extracting(LoginPage.Listed::where)
+        .containsExactly(new Whereabouts(SECOND.toString(), FIRST.toString()));
   }
 
   private static Device record(String name, Prefix address, Region region) {

@@ -2,6 +2,7 @@ package latchkey.store;
 
 import static latchkey.store.Shard.JUMP_HOST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,8 @@ import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Refusal;
 import latchkey.store.Shard.Session;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +138,21 @@ class InheritanceTest {
 
     shard.edit(new Edit.RemoveDevice(other.name()));
     assertThat(shard.mint("bob", network).given).isEqualTo(200_000);
+  }
+
+  @Test
+  void aCloseByNameAloneEndsNoShellFromBeforeItsRecordChangedItsAddress() {
+    Session older = shard.logIn("alice", leaf);
+    Device renumbered = shard.put("leaf-1", "192.0.2.9", Platform.NXOS);
+    Session newer = shard.logIn("bob", renumbered);
+    Seen now = Seen.everythingBefore(shard.nowMs + 1);
+
+    shard.state.apply(new StoreCommand.Close(newer.line, Scope.LINE, now));
+
+    assertThat(newer.command()).contains(Refusal.NO_LOGIN);
+    assertThatThrownBy(() -> shard.state.apply(new StoreCommand.Close(older.line, Scope.LINE, now)))
+        .hasMessageContaining("changed its address");
+    assertThat(older.command()).isEmpty();
   }
 
   private Device rename() {

@@ -18,6 +18,7 @@ import latchkey.store.LoginPage;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
+import latchkey.store.shells.Whereabouts;
 
 /** Puts the shards' logins into the API's words. */
 record LoginPicture(View view) {
@@ -28,7 +29,9 @@ record LoginPicture(View view) {
       part.page().logins().forEach(listed -> logins.add(of(listed, part.region())));
       part.page().unnamed().forEach(row -> unnamed.add(of(row, part.region())));
       for (Line bar : part.page().bars()) {
-        var row = new UnnamedRow(bar, Scope.LINE, 0, true, false, Seen.everythingBefore(0));
+        var row =
+            new UnnamedRow(
+                bar, Scope.LINE, 0, true, false, Seen.everythingBefore(0), Whereabouts.UNKNOWN);
         unnamed.add(of(row, part.region()));
       }
     }
@@ -45,7 +48,9 @@ record LoginPicture(View view) {
         LineSpecs.of(row.line(), row.scope(), row.seen(), view),
         region,
         !row.revoked() ? "open" : row.unasked() ? "unstoppable" : "barred",
-        row.shells() == 0 ? null : row.shells());
+        row.shells() == 0 ? null : row.shells(),
+        LineSpecs.orAbsent(row.where().address()),
+        LineSpecs.orAbsent(row.where().formerAddress()));
   }
 
   private LoginsReply.Login of(LoginPage.Listed listed, String region) {
@@ -62,7 +67,9 @@ record LoginPicture(View view) {
         signIn.subject().id(),
         signIn.keySerial() == 0 ? null : Subject.key(signIn.principal(), signIn.keySerial()).id(),
         login.line().isOverRadius() && device != null && device.takesDisconnects(),
-        listed.shells() == 0 ? null : listed.shells());
+        listed.shells() == 0 ? null : listed.shells(),
+        LineSpecs.orAbsent(listed.where().address()),
+        LineSpecs.orAbsent(listed.where().formerAddress()));
   }
 
   private static String state(LoginPage.Listed listed) {

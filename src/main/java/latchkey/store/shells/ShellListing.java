@@ -6,6 +6,7 @@ import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of the shells that may be open, in a time that live requests can spare. */
@@ -22,7 +23,8 @@ public final class ShellListing {
   }
 
   /** A login that may have a shell, with all that is known of its line. */
-  public record NamedRow(Line line, LineLogins.Named login, LineState state, Seen seen) {}
+  public record NamedRow(
+      Line line, LineLogins.Named login, LineState state, Seen seen, Whereabouts where) {}
 
   /**
    * Shells whose logins are no longer known.
@@ -32,7 +34,13 @@ public final class ShellListing {
    * @param unasked whether the device may never ask about their commands
    */
   public record UnnamedRow(
-      Line line, Scope scope, int shells, boolean revoked, boolean unasked, Seen seen) {}
+      Line line,
+      Scope scope,
+      int shells,
+      boolean revoked,
+      boolean unasked,
+      Seen seen,
+      @Since(3) Whereabouts where) {}
 
   /** Ask again after {@code next} unless it is 0. */
   public record Page(List<NamedRow> named, List<UnnamedRow> unnamed, long next) {}
@@ -80,15 +88,17 @@ public final class ShellListing {
       LineState state = table.stateOf(tracked);
       List<LineLogins.Named> logins = state.logins().named();
       Seen seen = new Seen(nowMs, table.generationOf(line.device()), state.isBarred());
+      var where = Whereabouts.of(table, tracked);
       int at = tracked.number() == first ? (int) (cursor % (1 << LINE_PLACE_BITS)) : 0;
       for (; at <= logins.size() && state.hasShells(); at++) {
         boolean fits =
             at == logins.size()
-                ? add(lineRow(line, state, filter, seen), limit)
+                ? add(lineRow(line, state, filter, seen, where), limit)
                 : (filter.onlyUnstoppable() && !logins.get(at).revoked())
                     || (rows() < limit
                         && named.add(
-                            new NamedRow(line, logins.get(at), asJudged(tracked, state), seen)));
+                            new NamedRow(
+                                line, logins.get(at), asJudged(tracked, state), seen, where)));
         if (!fits) {
           return tracked.number() << LINE_PLACE_BITS | at;
         }
@@ -100,13 +110,13 @@ public final class ShellListing {
   }
 
   private static @Nullable UnnamedRow lineRow(
-      Line line, LineState state, Filter filter, Seen seen) {
+      Line line, LineState state, Filter filter, Seen seen, Whereabouts where) {
     LineLogins logins = state.logins();
     boolean unasked = line.kind() == LineKind.UNASKED;
     boolean revoked = unasked ? logins.unnamedRevoked() : state.isBarred();
     return (logins.hasUnnamed() || logins.named().isEmpty())
             && (!filter.onlyUnstoppable() || revoked)
-        ? new UnnamedRow(line, Scope.LINE, state.count().open(), revoked, unasked, seen)
+        ? new UnnamedRow(line, Scope.LINE, state.count().open(), revoked, unasked, seen, where)
         : null;
   }
 
@@ -178,7 +188,8 @@ public final class ShellListing {
         0,
         revoked,
         unasked,
-        new Seen(nowMs, table.generationOf(name), revoked));
+        new Seen(nowMs, table.generationOf(name), revoked),
+        Whereabouts.of(table, name, "", 0));
   }
 
   /** What another record has inherited is listed there. */

@@ -244,6 +244,7 @@ public final class Shells {
     switch (scope) {
       case LINE -> {
         LineState state = table.stateOf(device, line);
+        requireItsBoxKnown(table.lines.get(device, line), seen);
         requireAsSeen(!state.hasShells() || isAsSeen(state.grewAtMs(), state.isBarred(), seen));
         table.put(device, line, state.closed(nowMs));
       }
@@ -389,6 +390,19 @@ public final class Shells {
     table.put(device, line, step.apply(table.stateOf(device, line)));
   }
 
+  /** A close that names no listing has only the record's name to say which box was checked. */
+  private void requireItsBoxKnown(@Nullable TrackedLine tracked, Seen seen) {
+    if (tracked != null
+        && tracked.state().hasShells()
+        && seen.generation() == Seen.ANY_GENERATION
+        && table.has(Feature.HAND_OVER_BY_BOX)
+        && !Whereabouts.of(table, tracked).formerAddress().isEmpty()) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "This device's record has changed its address. List the line, check the box at the address that is listed, and close the line as listed.");
+    }
+  }
+
   private static boolean isAsSeen(long grewAtMs, boolean barred, Seen seen) {
     return grewAtMs < seen.atMs() && (seen.barred() || !barred);
   }
@@ -397,7 +411,7 @@ public final class Shells {
     if (!unchanged) {
       throw new Refused(
           Refusal.CONFLICT,
-          "The line has gained a shell or a bar since it was listed. Check the device again, then list and close it again.");
+          "The line has gained a shell or a bar since it was listed, or its device has moved. Check the device again, then list and close it again.");
     }
   }
 }

@@ -65,6 +65,11 @@ public final class TestFleet implements AutoCloseable {
   }
 
   /** Returns once the device's region knows that. */
+  public void setAddress(LabFile.Device it, String address) {
+    put(it, DeviceSpec.of(it.name(), address, it.platform(), it.region(), List.of(), it.secret()));
+  }
+
+  /** Returns once the device's region knows that. */
   public void setNoFallback(LabFile.Device it) {
     put(
         it,

@@ -4,7 +4,6 @@ import java.util.List;
 import latchkey.simulation.world.LineKey;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Login;
-import latchkey.simulation.world.Move;
 
 /**
  * Honest admins: each lists a line, sees on the box that no shell is left there, and closes the
@@ -26,30 +25,16 @@ record Closers(Stage stage, List<Terminals> boxes) {
   }
 
   private void closeIfEmpty(Listing listing) {
+    LineKey line = LineKey.of(listing.login());
     boolean isEmpty =
         boxes.stream()
             .flatMap(at -> at.busyShells().stream())
-            .noneMatch(shell -> mayBeOnItsLine(shell.login(), listing));
-    if (isEmpty && listing.hasTheLogin()) {
+            .noneMatch(shell -> LineKey.of(shell.login()).equals(line));
+    if (isEmpty && listing.hasTheLoginOnItsBox()) {
       for (int copies = stage.chance.oneIn(3) ? 2 : 1; copies > 0; copies--) {
         stage.later(stage.chance.between(1, 40_000) - 1, () -> close(listing));
       }
     }
-  }
-
-  /** During a swap of addresses, the record that was listed may already be the other box's. */
-  private boolean mayBeOnItsLine(Login other, Listing listing) {
-    Login seen = listing.login();
-    boolean mayBeSwapped =
-        other.box() != seen.box()
-            && stage.history.moves.stream()
-                .filter(move -> move.kind == Move.Kind.SWAP_ADDRESSES)
-                .filter(move -> move.knownMs() >= listing.attempt().sentMs())
-                .anyMatch(move -> move.boxes.containsAll(List.of(seen.box(), other.box())));
-    return mayBeSwapped
-        ? other.caller().user().equals(seen.caller().user())
-            && other.caller().remoteAddress().equals(seen.caller().remoteAddress())
-        : LineKey.of(other).equals(LineKey.of(seen));
   }
 
   private void close(Listing listing) {

@@ -5,6 +5,7 @@ import static latchkey.simulation.world.Population.ADMIN_CREDENTIAL;
 import java.util.Optional;
 import latchkey.model.Device;
 import latchkey.model.Place;
+import latchkey.model.Prefix;
 import latchkey.server.Roster;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
@@ -25,8 +26,11 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
             _ -> Outcome.DONE));
   }
 
-  public boolean hasTheLogin() {
-    return attempt.outcome().isYes() && row().isPresent();
+  /** Whether the login is listed, with the address of the box that it is on. */
+  public boolean hasTheLoginOnItsBox() {
+    String address = Prefix.of(login.box().address()).toString();
+    return attempt.outcome().isYes()
+        && row().filter(row -> row.where().address().equals(address)).isPresent();
   }
 
   /** Vouches that no shell is left on the line. */

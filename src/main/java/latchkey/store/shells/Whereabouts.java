@@ -1,0 +1,31 @@
+package latchkey.store.shells;
+
+import latchkey.model.Lineage;
+import latchkey.model.Place;
+
+/**
+ * The box that an admin must check before closing a line. A record's name does not say, since the
+ * inventory may give it to another box at any time.
+ *
+ * @param address of the box, or of the network if the line does not say which box it is on
+ * @param formerAddress empty, unless the line is from before its record left this other address
+ */
+public record Whereabouts(String address, String formerAddress) {
+  public static final Whereabouts UNKNOWN = new Whereabouts("", "");
+
+  static Whereabouts of(LineTable table, TrackedLine tracked) {
+    return of(table, tracked.line().device(), tracked.line().box(), tracked.sinceIndex());
+  }
+
+  /** Of shells that the device has counted since this index, on a box as a line has it. */
+  static Whereabouts of(LineTable table, String device, String box, long sinceIndex) {
+    Place place = table.mirror.view().estate().lastPlaceOf(device);
+    if (place == null || !box.isEmpty()) {
+      return new Whereabouts(box, "");
+    }
+    Lineage.Origin left = table.lineages().lastRenumbering(device);
+    String former =
+        left != null && sinceIndex < left.leftAt() ? left.from().place().prefix().toString() : "";
+    return new Whereabouts(place.prefix().toString(), former);
+  }
+}
