@@ -57,6 +57,23 @@ public record Lineages(
     return null;
   }
 
+  /** The name of the earliest record that is known to have had this address of the device's. */
+  public String firstNameAt(String device, Prefix address) {
+    String name = device;
+    for (Lineage heir = of(device); heir != null; ) {
+      name = heir.place().name();
+      heir =
+          heir.origins().stream()
+              .filter(it -> it.boxes().contains(address))
+              .map(Lineage.Origin::from)
+              .filter(from -> from.place().prefix().contains(address))
+              .findFirst()
+              .map(this::whole)
+              .orElse(null);
+    }
+    return name;
+  }
+
   /** Without its origins, if {@link #whole} can find them. */
   public Lineage brief(Lineage lineage) {
     Lineage named = lineage.cutTo(0);

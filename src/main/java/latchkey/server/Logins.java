@@ -9,11 +9,13 @@ import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Token;
+import latchkey.store.RecordNotes;
 import latchkey.store.Redemption;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
@@ -58,7 +60,10 @@ public final class Logins {
       result = completedFuture(Redemption.refused(Refusal.NOT_A_TOKEN, ""));
     } else {
       Digest hash = token.hash();
-      Digest request = sameness(asker.device().name(), asker, protocolId);
+      // A receipt from the first feature level knows its request only by the name of that time.
+      String name =
+          core.view().estate().lineages().firstNameAt(asker.device().name(), asker.address());
+      Digest request = sameness(name, asker, protocolId);
       var sender =
           new StoreCommand.Sender(
               asker.address(),
@@ -93,19 +98,38 @@ public final class Logins {
         ? completedFuture(Done.DONE)
         : tell(
             asker,
-            named ->
-                new StoreCommand.Start(
-                    named.line(),
-                    taskOf(named, record),
-                    counted
-                        ? stamp("start", named, record)
-                        : new StoreCommand.Stamp(0, record.times(), named.address())));
+            named -> {
+              StoreCommand.Stamp stamp = stamp("start", named, record);
+              var sent =
+                  counted ? stamp : new StoreCommand.Stamp(0, record.times(), named.address());
+              return count(
+                  named,
+                  new StoreCommand.Start(named.line(), taskOf(named, record), sent),
+                  stamp,
+                  counted);
+            });
   }
 
   /** The same for a stop record. */
   public CompletableFuture<Done> shellStopped(Asker asker, ShellRecord record) {
-    return tell(asker, named -> endOf(named, record))
+    boolean counted = Feature.COUNTED_SHELLS.isOnAt(core.mirror.level());
+    return tell(
+            asker,
+            named -> {
+              StoreCommand.End end = endOf(named, record);
+              return count(named, end, end.stamp(), counted);
+            })
         .whenComplete((_, _) -> cache.forget(asker.line()));
+  }
+
+  /** Where the shard is not given a record's stamp, a note of it follows, for the next level. */
+  private CompletableFuture<Done> count(
+      Asker asker, StoreCommand.FromServer record, StoreCommand.Stamp stamp, boolean stamped) {
+    CompletableFuture<Done> sent = send(asker, record);
+    if (!stamped && asker.line().kind() != LineKind.UNASKED) {
+      var _ = sent.thenCompose(_ -> send(asker, RecordNotes.of(record.device(), stamp.id())));
+    }
+    return sent;
   }
 
   private static StoreCommand.End endOf(Asker asker, ShellRecord record) {
@@ -125,8 +149,12 @@ public final class Logins {
         : tell(
             asker,
             named ->
-                new StoreCommand.Restart(
-                    named.line().device(), named.line().box(), stamp("restart", named, record)));
+                send(
+                    named,
+                    new StoreCommand.Restart(
+                        named.line().device(),
+                        named.line().box(),
+                        stamp("restart", named, record))));
   }
 
   private CompletableFuture<Redemption> redeem(
@@ -160,11 +188,9 @@ public final class Logins {
    * The shard must know the device as this server does, since it may have just been moved there.
    */
   private CompletableFuture<Done> tell(
-      Asker asker, Function<Asker, StoreCommand.FromServer> command) {
+      Asker asker, Function<Asker, CompletableFuture<Done>> sending) {
     return core.failingAfter(
-        Core.DEVICE_PATIENCE_MS,
-        Refusal.NO_STORE,
-        naming.ask(asker, RECORD_TIMEOUT_MS, named -> send(named, command.apply(named))));
+        Core.DEVICE_PATIENCE_MS, Refusal.NO_STORE, naming.ask(asker, RECORD_TIMEOUT_MS, sending));
   }
 
   private CompletableFuture<Done> send(Asker asker, StoreCommand.FromServer command) {

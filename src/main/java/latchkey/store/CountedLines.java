@@ -99,6 +99,9 @@ final class CountedLines implements Lines {
           shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
         }
       }
+      case StoreCommand.End(StoreCommand.Stop note, _, _)
+          when RecordNotes.isOne(note) && Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level()) ->
+          shells.noteCounted(note.line().device(), note.record().high());
       case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
         requireNumberRead(stop.line(), mirror.level());
         requireAt(stop.line(), stamp.address());

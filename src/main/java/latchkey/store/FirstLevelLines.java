@@ -108,6 +108,11 @@ final class FirstLevelLines implements Lines {
     return all.values();
   }
 
+  /** The digests of the recent stop records, oldest first. */
+  Collection<Digest> recentStops() {
+    return stops.keySet();
+  }
+
   @Override
   public LineSummary summary(Line line, long nowMs) {
     OpenLine open = lines.get(line);

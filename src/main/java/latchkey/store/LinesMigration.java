@@ -22,6 +22,9 @@ final class LinesMigration {
     for (OpenLine line : from.all()) {
       to.adopt(line.line, stateOf(line, mirror, lastMint, nowMs));
     }
+    if (Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level())) {
+      RecordNotes.copy(from.recentStops(), mirror.view().estate(), to);
+    }
   }
 
   private static LineState stateOf(OpenLine line, Mirror mirror, long lastMint, long nowMs) {

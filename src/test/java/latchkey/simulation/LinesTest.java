@@ -564,6 +564,101 @@ class LinesTest {
   }
 
   @InWorlds
+  void aShellThatEndsInItsFirstSecondIsNotTakenForACoarseOneOfAnotherLine(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    Box box = world.history().box(SWITCH);
+    box.setHabits(new Habits(true, true, false, true, true));
+    west.logIn(alice, SWITCH);
+    west.logIn(BOB, SWITCH);
+    world.runFor(ofMillis(15_000 - world.scheduler().nowMs() % 1000));
+    var mint = west.connect(alice, SWITCH).mint();
+    var elsewhere = new Caller(ALICE, "tty-b", "another-host");
+    var brief = west.open(world.history().shell(west.server(), mint, box, elsewhere));
+
+    assertThat(brief.stop()).isEqualTo(DONE);
+
+    assertThat(brief.closedSeconds()).isEqualTo(brief.openedSeconds());
+    assertThat(brief.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void theDevicesClockTellsANewShellsStopFromAClosedOnesLateStop(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var showsTheClock = west.connect(west.signIn(BOB), SWITCH);
+    assertThat(List.of(showsTheClock.redeem(), showsTheClock.stop())).containsOnly(ACCEPTED, DONE);
+    var late = runWithNoRecords(world, west.connect(alice, SWITCH), 5);
+    runWithNoRecords(world, west.connect(alice, SWITCH), 5);
+    assertThat(west.closeLineOf(late)).isEqualTo(DONE);
+    world.runFor(ofSeconds(10));
+    var next = runWithNoRecords(world, west.connect(alice, SWITCH), 5);
+
+    assertThat(late.stop()).isEqualTo(DONE);
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+
+    assertThat(next.stop()).isEqualTo(DONE);
+    assertThat(next.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void soDoesAnElapsedTimeThatIsTooLongForTheClosedOne(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(SWITCH).setHabits(new Habits(false, true, true, false, true));
+    var closed = runWithNoRecords(world, west.connect(alice, SWITCH), 5);
+    assertThat(west.closeLineOf(closed)).isEqualTo(DONE);
+    var next = runWithNoRecords(world, west.connect(alice, SWITCH), 20);
+
+    assertThat(next.stop()).isEqualTo(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void aLateStopEndsNoNewerShellWhoseStartLookedLikeACopy(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "20s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(SWITCH).setHabits(new Habits(true, true, true, false, true));
+    var shells = new ArrayList<Shell>();
+    for (int seconds : new int[] {5, 1, 1}) {
+      var shell = west.connect(alice, SWITCH, "tty-a");
+      shell.setTask("pts-1");
+      shells.add(west.open(shell));
+      world.runFor(ofSeconds(seconds));
+      if (shells.size() == 1) {
+        assertThat(shell.stop()).isEqualTo(DONE);
+      } else if (shells.size() == 2) {
+        shell.close();
+        world.runFor(ofSeconds(21));
+      }
+    }
+
+    assertThat(shells.get(1).stop()).isEqualTo(DONE);
+
+    assertThat(shells.getLast().run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aShellThatStartedWithNoExecGetsNoRightsFromTheNextOnesExec(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "20s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var expired = west.logIn(alice, SWITCH);
+    world.runFor(ofSeconds(21));
+    var next = west.connect(alice, SWITCH);
+    assertThat(List.of(next.redeem(), next.exec())).containsExactly(ACCEPTED, PERMITTED);
+
+    assertThat(List.of(next.start(), next.stop())).containsOnly(DONE);
+
+    assertThat(expired.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
   void twoStopsEndTwoShellsWithOneTaskThoughTheFirstFitsBoth(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
@@ -683,5 +778,13 @@ class LinesTest {
     assertThat(shell.run("show version")).isEqualTo(PERMITTED);
     world.runFor(ofMillis(1100));
     assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  private static Shell runWithNoRecords(World world, Shell shell, int seconds) {
+    assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+    shell.open();
+    world.runFor(ofSeconds(seconds));
+    shell.close();
+    return shell;
   }
 }

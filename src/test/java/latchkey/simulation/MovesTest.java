@@ -4,20 +4,26 @@ import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.DONE;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Population;
@@ -63,10 +69,7 @@ class MovesTest {
     var world = World.threeRegions(seed);
     Client east = world.region(EAST);
     Shell before = world.region(WEST).logIn(BACKUP, SWITCH);
-    world.cutOff(WEST);
-    world.runFor(ofSeconds(5));
-    Device moved = record(SWITCH.name(), SWITCH.prefix(), EAST);
-    put(east, moved);
+    Device moved = moveTheSwitchEastInACut(world);
 
     assertThat(before.stopAt(east.server()).await()).isEqualTo(DONE);
     world.heal();
@@ -108,6 +111,77 @@ class MovesTest {
   }
 
   @InWorlds
+  void aBoxThatIsRenumberedWhileItsHandOverIsDueKeepsItsGoodShellsAndItsBars(long seed) {
+    var world = World.threeRegions(seed);
+    Client east = world.region(EAST);
+    Shell older = world.region(WEST).logIn(BACKUP, SWITCH);
+    Device moved = moveTheSwitchEastInACut(world);
+    Shell good = east.logIn(BACKUP, moved);
+    assertThat(good.exec()).isEqualTo(PERMITTED);
+
+    put(east, record(SWITCH.name(), FIRST, EAST));
+    good.login().box().setAddress(FIRST.firstAddress());
+    world.runFor(ofSeconds(2));
+
+    Shell second = good.another();
+    assertThat(List.of(good.run(COMMAND), second.exec())).containsOnly(PERMITTED);
+    assertThat(east.run(older, COMMAND)).isEqualTo(BARRED);
+    assertThat(good.stop()).isEqualTo(DONE);
+    world.heal();
+    world.runFor(ofSeconds(10));
+    assertThat(second.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(east.revoke(good)).isEqualTo(SAVED);
+    assertThat(second.run(COMMAND)).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aRestartEndsTheShellsThatTheNewHomeCountsWhileTheHandOverIsDue(long seed) {
+    var world = World.threeRegions(seed);
+    Client east = world.region(EAST);
+    Device moved = moveTheSwitchEastInACut(world);
+    Shell ended = east.logIn(BACKUP, moved);
+    world.runFor(ofSeconds(2));
+    Box box = ended.login().box();
+    assertThat(box.announce(box.restart(world), east.server()).await()).isEqualTo(DONE);
+    Shell good = east.logIn(BACKUP, moved);
+
+    assertThat(east.revoke(ended)).isEqualTo(SAVED);
+
+    world.runFor(ofSeconds(2));
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aFormerHomeDoesNotSwallowTheRecordOfAShellThatTheNewOneCounts(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = world.region(EAST).logIn(BACKUP, moveTheSwitchEastInACut(world));
+
+    assertThat(shell.stopAt(world.region(WEST).server()).await()).isEqualTo(NO_STORE);
+
+    world.heal();
+    world.runFor(ofSeconds(20));
+    assertThat(shell.run(COMMAND)).as("the server has passed it on").isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void theLateStopOfAShellThatOutlivedItsSessionTimeFreesItsNameForAnotherPlatform(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "token_lifetime", "10s"));
+    Client west = world.region(WEST);
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    world.runFor(ofSeconds(90));
+    var listing = Listing.of(shell.login(), west.server());
+    listing.attempt().await();
+    assertThat(listing.hasTheLoginOnItsBox()).as("it has timed out").isFalse();
+    assertThat(shell.stop()).isEqualTo(DONE);
+
+    Device corrected = record(ROUTER.name(), ROUTER.prefix(), WEST);
+    put(west, corrected);
+    world.runFor(ofSeconds(2));
+
+    assertThat(west.logIn(BACKUP, corrected).name()).isEqualTo(BACKUP);
+  }
+
+  @InWorlds
   void aCloseThatARenameHasOvertakenSaysThatItLiftedNoBar(long seed) {
     var world = World.threeRegions(seed);
     Client west = world.region(WEST);
@@ -143,6 +217,14 @@ class MovesTest {
     assertThat(after.attempt().value().parts().getFirst().page().logins())
         .extracting(LoginPage.Listed::where)
         .containsExactly(new Whereabouts(SECOND.toString(), FIRST.toString()));
+  }
+
+  private static Device moveTheSwitchEastInACut(World world) {
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    Device moved = record(SWITCH.name(), SWITCH.prefix(), EAST);
+    put(world.region(EAST), moved);
+    return moved;
   }
 
   private static Device record(String name, Prefix address, Region region) {

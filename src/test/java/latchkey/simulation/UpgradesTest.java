@@ -6,6 +6,7 @@ import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
 import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.EAST;
@@ -14,6 +15,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import latchkey.model.Device;
+import latchkey.model.Edit;
 import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.simulation.machine.Scheduler;
@@ -92,6 +95,76 @@ class UpgradesTest {
     world.runFor(ofSeconds(2));
     assertThat(good.run("show version")).isEqualTo(PERMITTED);
     assertThat(west.connect(alice, SWITCH).name()).isEqualTo(ALICE);
+  }
+
+  @InWorlds
+  void norDoesOneOfAShellThatHadEndedBeforeTheUpgrade(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var former = west.logIn(alice, SWITCH);
+    assertThat(former.stop()).isEqualTo(Outcome.DONE);
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(former.start()).isEqualTo(Outcome.DONE);
+    var good = west.logIn(alice, SWITCH);
+
+    assertThat(west.revoke(former)).isEqualTo(SAVED);
+
+    world.runFor(ofSeconds(2));
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void butTheFirstCopyOfAStartFromBeforeTheUpgradeStillHoldsItsLine(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.region(WEST);
+    var first = west.logIn(BACKUP, SWITCH);
+    var second = first.another();
+    second.open();
+    assertThat(first.stop()).isEqualTo(Outcome.DONE);
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(second.start()).isEqualTo(Outcome.DONE);
+
+    assertThat(west.revoke(first)).isEqualTo(SAVED);
+
+    assertThat(west.logIn(BACKUP, SWITCH).name()).isEqualTo(BACKUP + "+1");
+    assertThat(second.run("show version")).isEqualTo(Outcome.BARRED);
+  }
+
+  @InWorlds
+  void aStopThatComesAgainAfterTheUpgradeAndAMoveEndsNoLaterShell(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.region(WEST);
+    var former = west.logIn(BACKUP, SWITCH);
+    assertThat(former.stop()).isEqualTo(Outcome.DONE);
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    var unannounced = west.connect(west.signIn(BACKUP), renameTheSwitch(world));
+    assertThat(unannounced.redeem()).isEqualTo(Outcome.ACCEPTED);
+
+    assertThat(former.stop()).isEqualTo(Outcome.DONE);
+
+    assertThat(unannounced.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aRedemptionThatComesAgainAfterTheUpgradeAndAMoveGetsItsFirstAnswer(long seed) {
+    World world = atTheFirstLevel(seed);
+    var shell = world.region(WEST).logIn(BACKUP, SWITCH);
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+
+    renameTheSwitch(world);
+
+    assertThat(shell.redeem()).isEqualTo(Outcome.ACCEPTED);
+  }
+
+  private static Device renameTheSwitch(World world) {
+    Device renamed = Population.device("renamed", SWITCH.prefix(), EAST, SWITCH.platform());
+    var removal = new Edit.RemoveDevice(SWITCH.name());
+    assertThat(world.region(WEST).apply(removal, new Edit.PutDevice(renamed))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    return renamed;
   }
 
   private static World atTheFirstLevel(long seed) {

@@ -25,7 +25,8 @@ final class DeviceLines {
       long inheritedAtMint,
       long coarseGrewAtMs,
       StartTimes starts,
-      @Since(3) List<HeldRecord> held) {}
+      @Since(3) List<HeldRecord> held,
+      @Since(3) List<DeviceClock> clocks) {}
 
   /** A principal's first free number from {@code from} on, by the marks up to the index. */
   record FreeNumber(long from, long number, long index) {}
@@ -70,6 +71,9 @@ final class DeviceLines {
   /** In order of arrival. It is replaced and never changed, since a snapshot may share it. */
   List<HeldRecord> held = List.of();
 
+  /** Only of boxes that send no start records. It too is replaced and never changed. */
+  List<DeviceClock> clocks = List.of();
+
   /** Only a cache, while a network awaits an inheritance. No snapshot holds it. */
   @Nullable AwaitedBoxes awaited;
 
@@ -87,6 +91,7 @@ final class DeviceLines {
     coarseGrewAtMs = facts.coarseGrewAtMs();
     setStarts(facts.starts());
     held = facts.held();
+    clocks = facts.clocks();
   }
 
   StartTimes starts() {
@@ -110,6 +115,7 @@ final class DeviceLines {
         inheritedAtMint,
         coarseGrewAtMs,
         starts(),
-        held);
+        held,
+        clocks);
   }
 }

@@ -42,7 +42,7 @@ public final class Inheritance {
 
   /** Whether this generation, of a record whose home is or was here, has all that it inherits. */
   public boolean isSettled(Lineage heir) {
-    return settled(heir) >= heir.generation();
+    return table.isSettled(heir);
   }
 
   /** The newest generation with the same lines whose inheritance has arrived. */

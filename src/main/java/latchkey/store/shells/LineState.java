@@ -101,6 +101,11 @@ public record LineState(
     return kind == LineKind.OWN_PORT ? this : after.with(LineLogins.NONE.withAnyToken());
   }
 
+  /** With no times, a start whose task id has been used before looks like a copy. */
+  LineState maybeStarted(Report start) {
+    return counted(count.maybeStarted(start), start.arrivedAtMs());
+  }
+
   public LineState stop(LineKind kind, Report stop, Doubts doubts) {
     if (doubts.cautious() && here(kind, doubts).besideUnknown() && isOlderThanEveryLogin(stop)) {
       return this;
@@ -117,6 +122,11 @@ public record LineState(
     return mayEmpty && after.count.isAllProbablyStopped()
         ? after.closed(stop.arrivedAtMs())
         : after;
+  }
+
+  /** Whether this stop, which has no start, cannot have been late. */
+  boolean showsToBeTimely(LineKind kind, Report stop, Doubts doubts) {
+    return count.showsToBeTimely(stop) && !here(kind, doubts).besideUnknown();
   }
 
   /** The device restarted at this time of its own. A late copy therefore ends nothing newer. */

@@ -85,6 +85,11 @@ final class LineTable {
     return lineage == null ? 0 : lineage.generation();
   }
 
+  /** Whether this generation, of a record whose home is or was here, has all that it inherits. */
+  boolean isSettled(Lineage heir) {
+    return device(DeviceLines.Key.of(heir)).settled >= heir.generation();
+  }
+
   /** Of the device's record as it is now. To change the result, use {@link #own} instead. */
   DeviceLines device(String name) {
     return device(keyOf(name));

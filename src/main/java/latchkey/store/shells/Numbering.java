@@ -1,5 +1,7 @@
 package latchkey.store.shells;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import latchkey.model.Lineage;
 import latchkey.model.Prefix;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which numbers a principal may log in under on a device.
@@ -98,6 +101,50 @@ final class Numbering {
     // The former shard may have lost its state in the same minute as this one.
     long block = line.number() / BLOCK;
     return block < generation || block >= FIRST_LOSS_BLOCK ? generation : 0;
+  }
+
+  /**
+   * Where the shells of this line are counted, or null if a hand-over may bring more. A box that is
+   * renumbered while one is due has no copy of its lines yet. Those that no awaited record can have
+   * used are still whole at its former address.
+   */
+  @Nullable DeviceLines keeperOf(Line line) {
+    DeviceLines device = table.device(line.device());
+    if (line.kind() == LineKind.UNASKED || awaitedOn(device, line) == 0) {
+      return device;
+    }
+    long block = line.number() / BLOCK;
+    if (block >= FIRST_LOSS_BLOCK || !table.has(Feature.HAND_OVER_BY_BOX)) {
+      return null;
+    }
+    Lineage heir = requireNonNull(table.lineageOf(line.device()));
+    while (heir.generation() > block && !table.isSettled(heir)) {
+      Lineage.Origin own = heir.originByName();
+      if (own == null || !isRenumbering(heir, own) || mayBringShells(heir, own, block)) {
+        return null;
+      }
+      heir = table.lineages().whole(own.from());
+    }
+    return table.device(DeviceLines.Key.of(heir));
+  }
+
+  /** What the record left at an address while it waited is found by its name too. */
+  private boolean mayBringShells(Lineage heir, Lineage.Origin own, long block) {
+    return heir.origins().stream()
+        .filter(origin -> !origin.equals(own) && origin.from().generation() >= block)
+        .anyMatch(origin -> !isRenumbering(heir, origin) || table.isSettled(origin.from()));
+  }
+
+  private static boolean isRenumbering(Lineage heir, Lineage.Origin origin) {
+    return heir.place().prefix().isHost() && heir.continues(origin.from());
+  }
+
+  /**
+   * Whether the name can only have been given out under a record that this shard has yet to see.
+   */
+  boolean isFromALaterRecord(Line line) {
+    long block = line.number() / BLOCK;
+    return block > table.generationOf(line.device()) && block < FIRST_LOSS_BLOCK;
   }
 
   /**

@@ -93,6 +93,10 @@ final class RecentRecords {
     return generation;
   }
 
+  boolean hasForgottenNone() {
+    return generation < 2;
+  }
+
   /** Whether this is the first copy. */
   boolean add(String device, long record) {
     if (contains(device, record)) {

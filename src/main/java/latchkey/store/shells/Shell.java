@@ -10,7 +10,8 @@ import latchkey.model.RadiusSession;
  * @param id tells it from others when two lines are merged
  * @param untilMs its rights end then; if it is gone, it is forgotten then
  * @param exec names the exec permit that it has had, or is 0
- * @param task and {@code startedAtS} are those of its start record, if it is {@code started}
+ * @param task and {@code startedAtS} are those of its start record, if it is {@code started}. If
+ *     not, a task is that of a start which may have been its own or a copy
  */
 public record Shell(
     long id,
@@ -67,7 +68,12 @@ public record Shell(
 
   /** Whether it was known to have ended seconds before the other opened. */
   boolean wasGoneLongBefore(Shell other) {
-    return !counts() && untilMs - LATEST_RECORD_MS + 1000 * ROUNDING_S < other.openedAtMs;
+    return !counts() && goneAtMs() + 1000 * ROUNDING_S < other.openedAtMs;
+  }
+
+  /** For one that is gone, when that became known. */
+  long goneAtMs() {
+    return untilMs - LATEST_RECORD_MS;
   }
 
   /** Level 1 kept nothing by which a copy of its start record would be known. */
@@ -91,7 +97,7 @@ public record Shell(
     DeviceTimes times = stop.times();
     boolean mayBeAFormers =
         startedAtS != 0 && times.madeS() == startedAtS && times.beganS() < startedAtS - ROUNDING_S;
-    return mayEndBy(stop) && !(doubts.cautious() && doubts.besideUnknown() && mayBeAFormers);
+    return mayEndBy(stop) && !(doubts.cautious() && doubts.mayHaveAFormerShell() && mayBeAFormers);
   }
 
   /**
@@ -136,6 +142,14 @@ public record Shell(
         true,
         start.task(),
         start.times().madeS());
+  }
+
+  Shell maybeStartedBy(Report start) {
+    return new Shell(id, state, openedAtMs, untilMs, exec, false, start.task(), 0);
+  }
+
+  boolean mayHaveStarted() {
+    return !started && !task.isEmpty();
   }
 
   Shell withStartOf(Shell other, long newestExpiryMs) {

@@ -107,7 +107,11 @@ public record ShellCount(
     if (find(shell -> shell.exec() == permit) != NOWHERE) {
       return this;
     }
-    int waiting = find(shell -> shell.counts() && shell.exec() == 0);
+    // An exec comes before its start, so a shell that started without one will never ask.
+    int waiting =
+        find(
+            shell ->
+                shell.counts() && shell.exec() == 0 && !(doubts.cautious() && shell.started()));
     if (waiting == NOWHERE) {
       return with(Shell.opened(permit, nowMs, untilMs).withExec(permit));
     }
@@ -162,6 +166,14 @@ public record ShellCount(
             && find(it -> !it.counts() && !it.started()) == NOWHERE;
     return new ShellCount(shells, Lists.without(earlyStops, spent), untracked, blurred)
         .afterSpentStops(inItsPlace ? backdated.probablyStopped() : backdated);
+  }
+
+  /** Counts nothing, but shows that the device sends starts which cannot be told from copies. */
+  ShellCount maybeStarted(Report start) {
+    int waiting = Lists.lastIndexOf(shells, shell -> shell.counts() && !shell.started());
+    return waiting == NOWHERE
+        ? this
+        : having(Lists.replacing(shells, waiting, shells.get(waiting).maybeStartedBy(start)));
   }
 
   ShellCount stop(Report stop, long newestExpiryMs, Doubts doubts) {
@@ -411,7 +423,7 @@ public record ShellCount(
   /** Whose rights a stop ends that matches no start. */
   private int guess(Report stop, Doubts doubts) {
     if (find(Shell::started) == NOWHERE) {
-      return guessWithoutStarts(stop);
+      return guessWithoutStarts(stop, doubts);
     }
     // Where a start is missing, the place of this stop's shell may have been taken by another.
     return doubts.cautious() && !lacksAStart()
@@ -424,25 +436,49 @@ public record ShellCount(
     boolean timed = stop.elapsedMs() != Report.UNTIMED;
     int guessed =
         doubts.onlyLongExpired() && timed && find(Shell::started) == NOWHERE
-            ? guessWithoutStarts(stop)
+            ? guessWithoutStarts(stop, doubts)
             : NOWHERE;
-    if (guessed == NOWHERE) {
-      return NOWHERE;
-    }
-    long afterMs = shells.get(guessed).openedAtMs() - (stop.arrivedAtMs() - stop.elapsedMs());
-    return Math.abs(afterMs) <= USUAL_DELAY_MS + ROUNDING_MS ? guessed : NOWHERE;
+    return pointsTo(guessed, stop) ? guessed : NOWHERE;
+  }
+
+  /** Whether the stop's shell began at this one's login, if the stop came at once. */
+  private boolean pointsTo(int at, Report stop) {
+    long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
+    return at != NOWHERE
+        && stop.elapsedMs() != Report.UNTIMED
+        && Math.abs(shells.get(at).openedAtMs() - beganAtMs) <= USUAL_DELAY_MS + ROUNDING_MS;
+  }
+
+  /** A late stop would seem to be of a shell that began after the oldest one here. */
+  boolean showsToBeTimely(Report stop) {
+    return !shells.isEmpty() && find(Shell::started) == NOWHERE && pointsTo(0, stop);
   }
 
   /**
-   * Whose rights a stop ends where no shell has a start record: the oldest's, unless the elapsed
-   * time shows that the shell began well after that one. A shell that is gone comes first, since a
-   * late record seems to be of a later shell.
+   * Whose rights a stop ends where no shell has a start record. A shell that is gone comes first,
+   * since a late record seems to be of a later shell, unless it was gone before the stop was made.
    */
-  private int guessWithoutStarts(Report stop) {
-    Predicate<Shell> possible = shell -> !shell.hasAStop();
-    int gone = find(possible.and(shell -> !shell.counts()));
-    if (gone != NOWHERE || stop.elapsedMs() == Report.UNTIMED) {
-      return gone != NOWHERE ? gone : find(possible);
+  private int guessWithoutStarts(Report stop, Doubts doubts) {
+    int counted = guessByAge(stop, shell -> shell.counts() && !shell.hasAStop());
+    if (doubts.cautious() && pointsTo(counted, stop)) {
+      long byClockMs = doubts.timely() ? stop.arrivedAtMs() - DeviceClock.TIMELY_MS : 0;
+      long byElapsedMs = shells.getFirst().openedAtMs() + stop.elapsedMs() - PROMPT_MS;
+      long madeAfterMs = Math.max(byClockMs, byElapsedMs);
+      if (find(shell -> !shell.counts() && shell.goneAtMs() >= madeAfterMs) == NOWHERE) {
+        return counted;
+      }
+    }
+    int unstopped = find(shell -> !shell.counts() && !shell.hasAStop());
+    return unstopped != NOWHERE ? unstopped : counted;
+  }
+
+  /**
+   * The oldest, unless the elapsed time shows that the shell began well after that one. A late stop
+   * misleads that guess, so it is not risked on a shell whose start record may have come.
+   */
+  private int guessByAge(Report stop, Predicate<Shell> possible) {
+    if (stop.elapsedMs() == Report.UNTIMED || find(Shell::mayHaveStarted) != NOWHERE) {
+      return find(possible);
     }
     long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
     int before = NOWHERE;

@@ -55,10 +55,12 @@ public final class ShellListing {
 
   private final LineTable table;
   private final Numbering numbering;
+  private final Sweep sweep;
   private final List<NamedRow> named = new ArrayList<>();
   private final List<UnnamedRow> unnamed = new ArrayList<>();
 
-  ShellListing(LineTable table, Numbering numbering) {
+  ShellListing(LineTable table, Numbering numbering, Sweep sweep) {
+    this.sweep = sweep;
     this.table = table;
     this.numbering = numbering;
   }
@@ -82,7 +84,8 @@ public final class ShellListing {
           || (filter.onlyUnstoppable()
               && line.kind() != LineKind.UNASKED
               && !isAdvised(line.device()))
-          || !isCurrent(table.deviceOf(tracked))) {
+          || !isCurrent(table.deviceOf(tracked))
+          || sweep.hasTimedOut(line, tracked.state(), nowMs)) {
         continue;
       }
       LineState state = table.stateOf(tracked);

@@ -1,5 +1,7 @@
 package latchkey.store.shells;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -51,7 +53,7 @@ public final class Shells {
   }
 
   public ShellListing listing() {
-    return new ShellListing(table, numbering);
+    return new ShellListing(table, numbering, sweep);
   }
 
   /** No token that was minted before {@code oldestMint} can still be redeemed. */
@@ -61,19 +63,19 @@ public final class Shells {
 
   /** Changes nothing that a snapshot holds, so a member may call it outside the log. */
   public Verdict verdict(Line asked, long nowMs) {
-    DeviceLines device = table.device(asked.device());
-    Line line = counting(device, table.namesakes.deciding(device, asked));
-    LineState state = table.stateOf(device, line);
-    boolean asks = line.kind() != LineKind.UNASKED;
-    if (asks && numbering.awaitedOn(device, line) != 0) {
+    DeviceLines device = numbering.keeperOf(asked);
+    if (device == null) {
       return new Verdict(Refusal.BARRED, 0);
     }
+    Line line = counting(device, table.namesakes.deciding(device, asked));
+    LineState state = table.stateOf(device, line);
     if (state.permits(line.kind(), nowMs)) {
       return new Verdict(null, state.untilMs());
     }
     if (state.isDenied(line.kind())) {
       return new Verdict(whyDenied(line, state), 0);
     }
+    boolean asks = line.kind() != LineKind.UNASKED;
     boolean coarseBar = asks && line.number() < numbering.lowestUsable(device, line.user());
     return new Verdict(coarseBar && !state.hasShells() ? Refusal.BARRED : Refusal.NO_LOGIN, 0);
   }
@@ -129,7 +131,7 @@ public final class Shells {
   public Verdict exec(Line line, long permit, long nowMs) {
     Verdict verdict = verdict(line, nowMs);
     if (verdict.refusal() == null) {
-      DeviceLines device = table.device(line.device());
+      DeviceLines device = requireNonNull(numbering.keeperOf(line));
       change(device, line, state -> state.exec(permit, nowMs, doubtsOn(device, line)));
     }
     return verdict;
@@ -154,6 +156,12 @@ public final class Shells {
   }
 
   private void take(HeldRecord.Kind kind, Line line, Report report) {
+    if (table.has(Feature.HAND_OVER_BY_BOX)
+        && numbering.isFromALaterRecord(line)
+        && isAPrincipals(line)) {
+      // The device's new home counts this shell, and would never hear of the record from here.
+      throw new Refused(Refusal.NO_STORE, "This region has yet to learn of the device's move.");
+    }
     DeviceLines device = table.device(line.device());
     Device now = table.mirror.view().estate().devices().get(line.device());
     String address = line.box().isEmpty() && now != null ? now.prefix().toString() : line.box();
@@ -167,6 +175,9 @@ public final class Shells {
         throw new Refused(Refusal.OVERLOADED);
       }
       table.own(device.key).held = Lists.plus(device.held, record);
+      if (kind == HeldRecord.Kind.RESTART) {
+        endShellsBefore(device, record); // Those that have opened here need not wait.
+      }
     }
   }
 
@@ -201,31 +212,51 @@ public final class Shells {
             LineState after = state.start(line.kind(), start, doubtsOn(device, line));
             return state.hasShells() ? after : after.after(all);
           });
+    } else if (start.times().madeS() == 0
+        && line.kind() == LineKind.SHARED
+        && table.has(Feature.CAUTIOUS_GUESSES)
+        && hasShells(line)) {
+      change(device, line, state -> state.maybeStarted(start));
     }
   }
 
   private void countStop(DeviceLines device, HeldRecord record) {
     Line line = table.namesakes.counting(device, record.line(), record.report().task());
     if (isNews(device, line, record)) {
-      change(
-          device, line, state -> state.stop(line.kind(), record.report(), doubtsOn(device, line)));
+      change(device, line, state -> afterStop(table.own(device.key), line, state, record.report()));
     }
   }
 
+  private LineState afterStop(DeviceLines device, Line line, LineState state, Report stop) {
+    Doubts doubts = doubtsOn(device, line);
+    if (doubts.cautious() && stop.times().madeS() != 0) {
+      var clock = DeviceClock.readFrom(line.box(), stop);
+      if (clock.agreesWith(device.clocks)) {
+        doubts = doubts.ofATimelyRecord();
+      } else if (state.showsToBeTimely(line.kind(), stop, doubts)) {
+        device.clocks = clock.replacingItsBoxIn(device.clocks);
+      }
+    }
+    return state.stop(line.kind(), stop, doubts);
+  }
+
   private void countRestart(DeviceLines device, HeldRecord record) {
-    Report restart = record.report();
     if (isFirstCopy(record)) {
-      for (TrackedLine tracked : table.lines.of(device)) {
-        if (tracked.line().box().equals(record.line().box())) {
-          LineState state = table.stateOf(tracked);
-          table.put(
-              device,
-              tracked.line(),
-              state.restarted(
-                  restart.times().madeS(),
-                  restart.arrivedAtMs(),
-                  doubtsOn(device, tracked.line())));
-        }
+      endShellsBefore(device, record);
+    }
+  }
+
+  private void endShellsBefore(DeviceLines device, HeldRecord record) {
+    Report restart = record.report();
+    for (TrackedLine tracked : table.lines.of(device)) {
+      Line line = tracked.line();
+      if (line.box().equals(record.line().box())) {
+        LineState state = table.stateOf(tracked);
+        table.put(
+            device,
+            line,
+            state.restarted(
+                restart.times().madeS(), restart.arrivedAtMs(), doubtsOn(device, line)));
       }
     }
   }
@@ -280,6 +311,11 @@ public final class Shells {
   /** Takes over a line that was kept in another form, with every mark so far applied. */
   public void adopt(Line line, LineState state) {
     table.put(table.own(new DeviceLines.Key(line.device(), 0)), line, state, 0);
+  }
+
+  /** The record with this id was counted in another form, so a copy of it is no news. */
+  public void noteCounted(String device, long id) {
+    records.add(table.own(device).key.name(), id); // Only a device in the table hands its ids over.
   }
 
   public FrozenPart freeze() {
@@ -377,7 +413,11 @@ public final class Shells {
             && !table.namesakes.spansAddresses(line)
             && !records.hasCoarsened(line, hasMoved(line));
     return new Doubts(
-        cautious, mayBeDropped && records.hasDropped(line, hasMoved(line)), onlyLongExpired);
+        cautious,
+        mayBeDropped && records.hasDropped(line, hasMoved(line)),
+        onlyLongExpired,
+        onlyLongExpired && records.hasForgottenNone() && !hasMoved(line),
+        false);
   }
 
   private boolean hasMoved(Line line) {

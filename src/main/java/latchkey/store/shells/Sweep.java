@@ -145,7 +145,7 @@ final class Sweep {
     }
     if (name.kind() == LineKind.OWN_PORT) {
       // Once only later tokens are left, the port's next login proves that this shell has ended.
-      boolean mayGo = excess > 0 ? dormant : state.hasShells() && hasTimedOut(name, state, nowMs);
+      boolean mayGo = excess > 0 ? dormant : !hasRoom() && hasTimedOut(name, state, nowMs);
       if (mayGo && state.lastMint() < oldestMint) {
         if (awaitsAStop) {
           records.addDropped(name);
@@ -168,9 +168,19 @@ final class Sweep {
     }
   }
 
+  /**
+   * Whether a shell that has timed out can stay for its stop record. It may have gone on, if the
+   * record had the wrong platform, and a coarse record of it would then cost its name for good.
+   */
+  private boolean hasRoom() {
+    return table.has(Feature.CAUTIOUS_GUESSES) && table.weight() <= budget / 2;
+  }
+
   /** The last exec was permitted before the login expired, and was given a session time. */
-  private boolean hasTimedOut(Line name, LineState state, long nowMs) {
-    if (nowMs < state.expiresAtMs() + Math.max(lifetimeMs, SHORTEST_SESSION_MS)) {
+  boolean hasTimedOut(Line name, LineState state, long nowMs) {
+    if (name.kind() != LineKind.OWN_PORT
+        || !state.hasShells()
+        || nowMs < state.expiresAtMs() + Math.max(lifetimeMs, SHORTEST_SESSION_MS)) {
       return false;
     }
     Device record = table.mirror.view().estate().devices().get(name.device());

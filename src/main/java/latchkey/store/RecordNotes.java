@@ -1,0 +1,53 @@
+package latchkey.store;
+
+import java.util.Collection;
+import java.util.HashMap;
+import latchkey.model.Device;
+import latchkey.model.Digest;
+import latchkey.model.Estate;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.store.shells.Shells;
+
+/**
+ * Carries the ids of start and stop records out of the first feature level, which knows none. A
+ * copy that came after the upgrade would otherwise begin a shell that never ends, or end a newer
+ * one.
+ *
+ * <p>That level's formats are fixed, but it keeps the digest of any stop record for 90 s, and the
+ * sender chooses that digest. So a note is a stop record on nobody's line. One half of its digest
+ * is the id, and the other stands for the device.
+ */
+public final class RecordNotes {
+  private RecordNotes() {}
+
+  /** Says that the shard has had the record with this id. */
+  public static StoreCommand.End of(String device, long id) {
+    var nobody = new Line(device, "", "", "", LineKind.SHARED, 0, "");
+    var stop = new StoreCommand.Stop(nobody, "", new Digest(id, signOf(device)), 0);
+    return new StoreCommand.End(stop, false, StoreCommand.Stamp.NONE);
+  }
+
+  static boolean isOne(StoreCommand.Stop stop) {
+    return stop.line().user().isEmpty() && stop.record().low() == signOf(stop.line().device());
+  }
+
+  /** Takes the notes from among the digests that the first level has kept. */
+  static void copy(Collection<Digest> stops, Estate estate, Shells to) {
+    if (stops.isEmpty()) {
+      return;
+    }
+    var devices = new HashMap<Long, String>();
+    estate.devices().values().map(Device::name).forEach(name -> devices.put(signOf(name), name));
+    for (Digest stop : stops) {
+      String device = devices.get(stop.low());
+      if (device != null) {
+        to.noteCounted(device, stop.high());
+      }
+    }
+  }
+
+  private static long signOf(String device) {
+    return Digest.of("a record of " + device).high();
+  }
+}
