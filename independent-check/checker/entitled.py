@@ -90,7 +90,8 @@ def may_borrow_rights(history, call) -> bool:
         # A copy with no answer may be decided for as long as its token lasts.
         opened = login.got + (0 if login.answer == YES else run.token_lifetime_s)
         unexpired = call.sent < opened + run.login_lifetime_s + EXPIRY_SLACK_S
-        return unexpired and not has_stopped(history, login, call.sent)
+        revoked = history.marks.is_surely_revoked(login, call)
+        return unexpired and not revoked and not has_stopped(history, login, call.sent)
 
     return any(map(may_be_live, history.namesakes(call)))
 

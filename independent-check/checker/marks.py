@@ -69,13 +69,20 @@ class Marks:
         ]
         return min(sure, key=lambda change: change.saved, default=None)
 
+    def is_surely_revoked(self, login: Call, call: Call) -> bool:
+        """Whether the call was sent past the deadline of a revocation of this other login."""
+        change = self.killer(login)
+        return bool(change) and change.bars and call.sent > self._known_by(call, change.saved)
+
     def may_have_killed(self, call):
         return bool(self._possible_killers(call))
 
     def may_be_barred(self, call: Call) -> bool:
-        """Whether a mark may have hit another login on its line."""
+        """Whether a mark may have hit another login on its line, unknown to the mint of its name."""
+        mint = self._history.mints.get(call.token)
+        given = mint if mint and mint.name == call.name else None
         return any(
-            change.bars
+            change.bars and (not given or given.sent < self._known_by(given, change.saved))
             for other in self._history.namesakes(call)
             for change in self._possible_killers(dataclasses.replace(other, got=call.got))
         )

@@ -40,6 +40,25 @@ class Namesakes(Story):
         self.command(1.5, **REVOKED)
         self.breaks("S1")
 
+    def test_it_bars_no_name_that_a_mint_gave_after_its_mark(self) -> None:
+        self.record.run.by_name = ("router",)
+        self.revoke(2)
+        self.log_in(3, "u", "racing")
+        self.command(8, "racing", "u", **REVOKED)
+        self.holds()
+        self.log_in(10, "v", "later")
+        self.command(11, "later", "v", **REVOKED)
+        self.breaks("S1")
+
+    def test_it_lends_no_rights_once_it_is_revoked(self) -> None:
+        self.record.run.by_name, self.record.run.login_lifetime_s = ("router",), 10
+        self.log_in(8, "u", "other")
+        self.revoke(12, "u")
+        self.command(13)
+        self.holds()
+        self.command(15)
+        self.breaks("T2")
+
     def test_it_lends_its_rights_only_while_it_is_live(self) -> None:
         self.record.run.by_name, self.record.run.login_lifetime_s = ("router",), 10
         self.log_in(8, "u", "other")

@@ -90,7 +90,7 @@ final class EditStory {
     population.add(new Edit.PutGrant(new Grant("all", List.of("*"), List.of("*"), "operator")));
     shards.publish(new Delta.Raised(level));
     shards.publish(new Delta.Edited(population));
-    edit(first, false);
+    edit(first);
     int budget = traffic.rememberedShells;
     traffic.rememberedShells = 1;
     stealShells();
@@ -110,7 +110,7 @@ final class EditStory {
     if (!amidTheFault) {
       shards.handOver();
     }
-    edit(edit, amidTheFault);
+    edit(edit);
     if (fault.is(Fault.Kind.UPGRADE, at)) {
       shards.publish(new Delta.Raised(Level.NEWEST));
     }
@@ -141,8 +141,8 @@ final class EditStory {
     check();
   }
 
-  /** A box that only takes an unused address counts as untouched, unless a hand-over may be due. */
-  private void edit(InventoryEdit edit, boolean mayBeOverdue) {
+  /** A box that only takes an unused address counts as untouched. */
+  private void edit(InventoryEdit edit) {
     beforeTheEdit = shards.directory.view();
     shards.publish(new Delta.Edited(edit.edits()));
     long index = shards.directory.index();
@@ -158,7 +158,7 @@ final class EditStory {
         box.movedAt = index;
       }
       Place now = placeOf(box.address, shards.directory.view().estate());
-      boolean onlyRenumbered = moves && !mayBeOverdue && !usedAddresses.contains(address);
+      boolean onlyRenumbered = moves && !usedAddresses.contains(address);
       if (!Objects.equals(old, now) && !onlyRenumbered) {
         touchedAt.put(box, index);
       }

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import latchkey.simulation.world.Box;
-import latchkey.simulation.world.History;
 import latchkey.simulation.world.LineKey;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Move;
@@ -51,19 +51,52 @@ final class Bars {
 
   /** Whether the login's line may have been barred at some time from its redemption to then. */
   boolean mayBar(Login login, long serverIndex, long byMs) {
-    History.Mint mint = login.mint();
-    Box box = login.box();
+    return mayMeetABar(login, moves.since(login.mint(), login.box(), serverIndex, byMs), byMs)
+        && (mayBarEveryName(login.principal(), login.box(), login.mint().attempt().sentMs(), byMs)
+            || mayBarItsLine(login, byMs));
+  }
+
+  /**
+   * The same for a shell that is open on a box whose record has at most had a new address since.
+   * What a move takes out of use is no cause then.
+   */
+  boolean mayDeny(Login login, long byMs) {
+    return mayMeetABar(login, Stream.empty(), byMs)
+        && (mayBarCoarsely(login.principal(), login.box(), byMs, Stream.empty())
+            || mayBarItsLine(login, byMs)
+            || mayShareItsLineThroughASwap(login, byMs));
+  }
+
+  /** A record takes its lines to its new address, where they do not empty if its box has stayed. */
+  private boolean mayShareItsLineThroughASwap(Login login, long byMs) {
+    List<Login> alike =
+        loginsOf(login.principal(), login.box(), byMs).stream()
+            .filter(other -> other.caller().user().equals(login.caller().user()))
+            .filter(other -> other.caller().remoteAddress().equals(login.caller().remoteAddress()))
+            .toList();
+    return alike.stream().anyMatch(other -> mayBeRevoked(other, byMs))
+        && moves
+            .of(login.box(), byMs)
+            .anyMatch(move -> move.kind == Move.Kind.SWAP_ADDRESSES && mayStrand(move, alike));
+  }
+
+  private boolean mayBeRevoked(Login login, long byMs) {
+    return revocations.mayKill(login.mint(), byMs) || mayHaveMissedMarks(login.firstSentMs(), byMs);
+  }
+
+  /** The name that a mint gives is free at that time. */
+  private boolean mayMeetABar(Login login, Stream<Move> racing, long byMs) {
+    var minting = login.mint().attempt();
     boolean usesItsName =
-        login.caller().user().equals(mint.attempt().value().user())
-            && mint.attempt().sentMs() >= judge.world().history().upgradedMs;
-    if (usesItsName && !hasRaced(login, serverIndex, byMs)) {
-      return false;
-    }
-    long fromMs = login.firstSentMs();
-    return mayBarEveryName(login.principal(), box, mint.attempt().sentMs(), byMs)
-        || lineOf(login).logins.stream()
-            .filter(other -> other.firstSentMs() <= byMs && !surelyReplaces(login, other))
-            .anyMatch(other -> mayHoldABar(other, fromMs, byMs));
+        login.caller().user().equals(minting.value().user())
+            && minting.sentMs() >= judge.world().history().upgradedMs;
+    return !usesItsName || racing.findAny().isPresent() || hasRaced(login, byMs);
+  }
+
+  private boolean mayBarItsLine(Login login, long byMs) {
+    return lineOf(login).logins.stream()
+        .filter(other -> other.firstSentMs() <= byMs && !surelyReplaces(login, other))
+        .anyMatch(other -> mayHoldABar(other, login.firstSentMs(), byMs));
   }
 
   /** Whether a mint between these times may have found the principal's plain name barred. */
@@ -76,13 +109,12 @@ final class Bars {
   }
 
   /**
-   * Whether anything that can raise a bar may have reached the shard after the mint. The late start
-   * record of a shell that is known only coarsely is one such thing.
+   * Whether anything but a move that can raise a bar may have reached the shard after the mint. The
+   * late start record of a shell that is known only coarsely is one such thing.
    */
-  private boolean hasRaced(Login login, long serverIndex, long byMs) {
+  private boolean hasRaced(Login login, long byMs) {
     var minting = login.mint().attempt();
     return revocations.mayConcern(login.principal(), login.box(), minting.markIndex(), byMs)
-        || moves.since(login.mint(), login.box(), serverIndex, byMs).findAny().isPresent()
         || mayHaveMissedMarks(minting.sentMs(), byMs)
         || lineOf(login).logins.stream()
             .filter(other -> other != login && mayBeCoarse(other, byMs))
@@ -92,9 +124,7 @@ final class Bars {
   /** A line remembers each login until it is empty, and a mark or a move bars it until then. */
   private boolean mayHoldABar(Login login, long fromMs, long toMs) {
     return lineOf(login).emptiedMs(login) >= fromMs
-        && (revocations.mayKill(login.mint(), toMs)
-            || hasMoved(login, toMs)
-            || mayHaveMissedMarks(login.firstSentMs(), toMs));
+        && (mayBeRevoked(login, toMs) || hasMoved(login, toMs));
   }
 
   private boolean hasMoved(Login login, long byMs) {
@@ -115,10 +145,14 @@ final class Bars {
     List<Login> logins = loginsOf(principal, box, toMs);
     return moves.of(box, toMs).anyMatch(move -> mayAwaitItsHandOver(move, fromMs))
         || moves.of(box, toMs).anyMatch(move -> mayStrand(move, logins))
-        || (logins.stream().anyMatch(login -> mayBeCoarse(login, toMs))
-            && (revocations.mayConcern(principal, box, 0, toMs)
-                || moves.of(box, toMs).findAny().isPresent()
-                || mayHaveMissedMarks(0, toMs)));
+        || mayBarCoarsely(principal, box, toMs, moves.of(box, toMs));
+  }
+
+  private boolean mayBarCoarsely(String principal, Box box, long byMs, Stream<Move> moved) {
+    return loginsOf(principal, box, byMs).stream().anyMatch(login -> mayBeCoarse(login, byMs))
+        && (revocations.mayConcern(principal, box, 0, byMs)
+            || moved.findAny().isPresent()
+            || mayHaveMissedMarks(0, byMs));
   }
 
   /** Until the old shard has been reached, the new one knows no older name to be safe. */
@@ -135,10 +169,7 @@ final class Bars {
     return move.kind.tangles
         && logins.stream()
             .filter(login -> login.mint().attempt().markIndex() < move.change.index())
-            .anyMatch(
-                login ->
-                    lineOf(login).emptiedMs(login) >= move.change.firstSentMs()
-                        || lineOf(login).mayHaveOutlivedItsSession(login));
+            .anyMatch(login -> lineOf(login).emptiedMs(login) >= move.change.firstSentMs());
   }
 
   /** Whether the store may know of the login's line only that it is this principal's. */

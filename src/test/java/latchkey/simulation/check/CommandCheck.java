@@ -8,6 +8,7 @@ import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
 
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Move;
 import latchkey.simulation.world.Shell;
@@ -36,9 +37,10 @@ record CommandCheck(Judge judge, Bars bars) {
     }
     judge.ceiling(request, shell);
     LineHistory line = bars.lineOf(shell.login());
+    Box box = shell.login().box();
     long index = judge.truth().bindingIndex(request, request.endedMs());
     if (line.isSurelyOver(request.beganMs(), request.endedMs(), index)
-        && judge.moves().of(shell.login().box(), request.endedMs()).findAny().isEmpty()) {
+        && judge.moves().of(box, request.endedMs()).noneMatch(move -> move.boxes.contains(box))) {
       judge.denied(A_LINE_ENDS_WITH_ITS_SHELLS, request, shell);
     }
     // An answer that comes when its shell is gone reaches nobody.
@@ -83,7 +85,7 @@ record CommandCheck(Judge judge, Bars bars) {
     if (judge
         .moves()
         .since(login.mint(), login.box(), request.markIndex(), byMs)
-        .anyMatch(move -> move.kind != Move.Kind.NEW_ADDRESS)) {
+        .anyMatch(move -> move.kind != Move.Kind.NEW_ADDRESS && move.boxes.contains(login.box()))) {
       return;
     }
     boolean mayBeLost = line.mayHaveLostItsRights(shell, byMs);
@@ -101,7 +103,7 @@ record CommandCheck(Judge judge, Bars bars) {
     boolean cause =
         switch (request.outcome()) {
           case STALE -> true;
-          case REVOKED, BARRED -> bars.mayBar(login, request.markIndex(), byMs);
+          case REVOKED, BARRED -> bars.mayDeny(login, byMs);
           case LOCKED, DEVICE_LOCKED ->
               judge.mayBeLocked(
                   request.outcome(),

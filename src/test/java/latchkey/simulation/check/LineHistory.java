@@ -26,9 +26,6 @@ final class LineHistory {
   /** Elapsed time tells two logins apart if they are this far apart, and it arrives in a second. */
   private static final long APART_MS = 5000;
 
-  /** On IOS a shell is dropped no sooner than this after its login has expired. */
-  private static final long SHORTEST_SESSION_MS = 60_000;
-
   /** More than any run opens. */
   private static final int ENOUGH_SHELLS = 10_000;
 
@@ -72,14 +69,6 @@ final class LineHistory {
 
   private long earliestExpiryMs(Login login) {
     return login.firstSentMs() + loginLifetimeMs - SLACK_MS;
-  }
-
-  /**
-   * Whether its box let a shell run past its session time, at which the store stops following it.
-   */
-  boolean mayHaveOutlivedItsSession(Login login) {
-    return login.mint().device().platform().enforcesSessionTime()
-        && earliestExpiryMs(login) + SHORTEST_SESSION_MS <= emptiedMs(login);
   }
 
   /** Whether a store that is short of memory may have stopped following the login's shells. */

@@ -55,20 +55,10 @@ record RedemptionCheck(
                 || (copy.beganMs() < first.endedMs() && isForgotten(login, copy, first));
         tally.check(
             P2_A_RESEND_GETS_THE_SAME_ANSWER,
-            copy.outcome() == first.outcome()
-                || forgotten
-                || missesItsReceipt(login, copy)
-                || (late && !copy.outcome().isYes()),
+            copy.outcome() == first.outcome() || forgotten || (late && !copy.outcome().isYes()),
             () -> first + ", then " + copy + ", for " + login);
       }
     }
-  }
-
-  /** A receipt of the first feature level knows its request by the name of the box's record. */
-  private boolean missesItsReceipt(Login login, Attempt<?> copy) {
-    return login.firstSentMs() < history.upgradedMs
-        && copy.outcome() == ALREADY_USED
-        && judge.moves().of(login.box(), copy.endedMs()).findAny().isPresent();
   }
 
   /** A second use leaves no receipt. It stays refused, in other words once the token is gone. */
