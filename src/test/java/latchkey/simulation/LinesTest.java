@@ -323,6 +323,30 @@ class LinesTest {
   }
 
   @InWorlds
+  void norDoesOneWithNoTimesAtAllUnlessTheDroppedShellHadAnotherTask(long seed) {
+    var world =
+        World.threeRegions(
+            seed,
+            Map.of("login_lifetime", "8s", "token_lifetime", "10s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(ROUTER).setHabits(new Habits(true, true, false, false, true));
+    var unannounced = runWithNoRecords(world, west.connect(alice, ROUTER, "tty-a"), 1);
+    west.open(west.connect(alice, ROUTER, "tty-b"));
+    west.logIn(BOB, ROUTER);
+    world.runFor(ofSeconds(15));
+    var next = west.connect(alice, ROUTER, "tty-a");
+    next.setTask(unannounced.task());
+    west.open(next);
+    var other = west.open(west.connect(alice, ROUTER, "tty-b"));
+
+    assertThat(List.of(unannounced.stop(), other.stop())).containsOnly(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+    assertThat(other.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
   void aShellThatWasDroppedOnOneBoxCastsNoDoubtOnAnother(long seed) {
     var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "token_lifetime", "10s"));
     var west = world.region(WEST);
@@ -524,6 +548,24 @@ class LinesTest {
     assertThat(expired.stop()).isEqualTo(DONE);
 
     assertThat(unannounced.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void norDoesOneWithNoTimesWhoseTaskANewerShellOnItsLineHas(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "20s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(SWITCH).setHabits(new Habits(true, true, false, false, true));
+    var untracked = runWithNoRecords(world, west.connect(alice, SWITCH), 20);
+    runWithNoRecords(world, west.connect(alice, SWITCH), 10).start();
+    var next = west.connect(alice, SWITCH);
+    next.setTask(untracked.task());
+    west.open(next);
+
+    assertThat(untracked.stop()).isEqualTo(DONE);
+
+    world.runFor(ofSeconds(15));
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
   }
 
   @InWorlds

@@ -8,29 +8,34 @@ import latchkey.wire.Feature;
  * @param cautious whether {@link Feature#CAUTIOUS_GUESSES} is on
  * @param besideUnknown a record may be that of a shell which the line does not count
  * @param onlyLongExpired no such shell has left this very line lately, or been lost with the state
- * @param noneForgotten "lately" is since the shard began
  * @param timely the device's clock shows that the record has come at once
  */
 public record Doubts(
-    boolean cautious,
-    boolean besideUnknown,
-    boolean onlyLongExpired,
-    boolean noneForgotten,
-    boolean timely) {
-  /** Whether a stop may be due from a shell that has left this very line. */
-  boolean mayHaveAFormerShell() {
-    return besideUnknown && !(onlyLongExpired && noneForgotten);
+    boolean cautious, boolean besideUnknown, boolean onlyLongExpired, Task task, boolean timely) {
+
+  /** Whether a shell that has left this very line, and still owes a stop, had the record's task. */
+  public enum Task {
+    NO_FORMER_SHELLS,
+    /** It would be too long ago for a note, or the shell left none. */
+    UNKNOWN,
+    /** One had it, or had no start record. */
+    A_FORMER_SHELLS
+  }
+
+  Doubts with(Task known) {
+    return new Doubts(cautious, besideUnknown, onlyLongExpired, known, timely);
   }
 
   Doubts ofATimelyRecord() {
-    return new Doubts(cautious, besideUnknown, onlyLongExpired, noneForgotten, true);
+    return new Doubts(cautious, besideUnknown, onlyLongExpired, task, true);
   }
 
   Doubts besideUntracked(boolean untracked) {
-    return untracked ? new Doubts(cautious, true, false, noneForgotten, timely) : this;
+    Task known = task == Task.NO_FORMER_SHELLS ? Task.UNKNOWN : task;
+    return untracked ? new Doubts(cautious, true, false, known, timely) : this;
   }
 
   Doubts orBesideUnknown(boolean unknown) {
-    return unknown ? new Doubts(cautious, true, onlyLongExpired, noneForgotten, timely) : this;
+    return unknown ? new Doubts(cautious, true, onlyLongExpired, task, timely) : this;
   }
 }

@@ -1,5 +1,10 @@
 package latchkey.store.shells;
 
+import static java.util.stream.Collectors.toCollection;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
@@ -43,6 +48,15 @@ public record LineState(
   /** Whether the stop record of any of its shells, open or gone, may still come. */
   boolean awaitsAStop() {
     return count.shells().stream().anyMatch(shell -> !shell.hasAStop()) || count.untracked() > 0;
+  }
+
+  /** The tasks, in order, of the shells that owe a stop and that this later state has lost. */
+  Set<String> tasksLostIn(LineState later) {
+    var kept = new HashSet<>(later.count.shells());
+    return count.shells().stream()
+        .filter(shell -> !shell.hasAStop() && !kept.contains(shell))
+        .map(Shell::task)
+        .collect(toCollection(TreeSet::new));
   }
 
   /** Whether a command may run, or a shell open. */

@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import latchkey.model.Digest;
 import latchkey.model.Line;
@@ -16,6 +17,12 @@ import latchkey.wire.FrozenPart;
 final class RecentRecords {
   static final int PER_GENERATION = 1 << 20;
   private static final int MOST_COARSENED_BY_NAME = 32;
+
+  /** A line with more shells than this is noted as if any task were theirs. */
+  private static final int MOST_TASKS = 4;
+
+  /** That of a shell with no start record. */
+  private static final String ANY_TASK = "";
 
   /** The bits of a kept id that come from its device's name, so that they can be handed over. */
   private static final long DEVICE_BITS = -1L << 44;
@@ -117,8 +124,15 @@ final class RecentRecords {
     return newer.contains(id) || older.contains(id);
   }
 
-  /** Notes a line whose shell is no longer there to take its own late stop record. */
-  void addDropped(Line line) {
+  /**
+   * Notes a line whose shells are no longer there to take their own late stop records.
+   *
+   * @param tasks theirs, in an order that is the same on every member
+   */
+  void addDropped(Line line, Set<String> tasks) {
+    for (String task : tasks.size() > MOST_TASKS ? Set.of(ANY_TASK) : tasks) {
+      add(line.device(), idOfTask(line, task));
+    }
     add(line.device(), idOf(line));
     if (!line.box().isEmpty()) {
       add(line.device(), idOnItsBox(line));
@@ -129,7 +143,10 @@ final class RecentRecords {
    * The same for a line that is coarsened to save memory. Past a few of its principal's lines on
    * the device, one note stands for them all.
    */
-  void addCoarsened(Line line) {
+  void addCoarsened(Line line, Set<String> tasks) {
+    if (hasDropped(line, false)) {
+      addDropped(line, tasks);
+    }
     if (hasCoarsened(line, false)) {
       return;
     }
@@ -138,7 +155,7 @@ final class RecentRecords {
       place++;
     }
     if (place < MOST_COARSENED_BY_NAME) {
-      addDropped(line);
+      addDropped(line, tasks);
     }
   }
 
@@ -151,6 +168,12 @@ final class RecentRecords {
   boolean hasDropped(Line line, boolean moved) {
     return contains(line.device(), idOf(line))
         && (moved || line.box().isEmpty() || contains(line.device(), idOnItsBox(line)));
+  }
+
+  /** For a line that {@link #hasDropped} a shell, whether that may have had this task. */
+  boolean hasDroppedTask(Line line, String task) {
+    return contains(line.device(), idOfTask(line, task))
+        || contains(line.device(), idOfTask(line, ANY_TASK));
   }
 
   /** The device's, and perhaps a few of others. */
@@ -176,6 +199,10 @@ final class RecentRecords {
   /** Counts a principal's coarsened lines on a device. */
   private static long idOfPlace(Line line, int place) {
     return Digest.of(place + " " + line.user()).high();
+  }
+
+  private static long idOfTask(Line line, String task) {
+    return idOf(line) ^ Digest.of("task " + task).high();
   }
 
   private static long idOnItsBox(Line line) {

@@ -91,13 +91,20 @@ public record Shell(
   }
 
   /**
-   * A shell that is not counted may have had the task until the very second of this one's start.
+   * A shell that is not counted may have had the task until the very second of this one's start. A
+   * stop with no time may then be that one's however late it comes.
    */
   boolean endsBy(Report stop, Doubts doubts) {
     DeviceTimes times = stop.times();
-    boolean mayBeAFormers =
+    boolean fromItsFirstSecond =
         startedAtS != 0 && times.madeS() == startedAtS && times.beganS() < startedAtS - ROUNDING_S;
-    return mayEndBy(stop) && !(doubts.cautious() && doubts.mayHaveAFormerShell() && mayBeAFormers);
+    boolean mayBeAFormers =
+        switch (doubts.task()) {
+          case NO_FORMER_SHELLS -> false;
+          case UNKNOWN -> fromItsFirstSecond;
+          case A_FORMER_SHELLS -> fromItsFirstSecond || times.madeS() == 0;
+        };
+    return mayEndBy(stop) && !(doubts.cautious() && doubts.besideUnknown() && mayBeAFormers);
   }
 
   /**

@@ -170,7 +170,7 @@ public record ShellCount(
 
   /** Counts nothing, but shows that the device sends starts which cannot be told from copies. */
   ShellCount maybeStarted(Report start) {
-    int waiting = Lists.lastIndexOf(shells, shell -> shell.counts() && !shell.started());
+    int waiting = find(shell -> shell.counts() && !shell.started() && !shell.mayHaveStarted());
     return waiting == NOWHERE
         ? this
         : having(Lists.replacing(shells, waiting, shells.get(waiting).maybeStartedBy(start)));

@@ -209,11 +209,11 @@ public final class Shells {
           device,
           line,
           state -> {
-            LineState after = state.start(line.kind(), start, doubtsOn(device, line));
+            LineState after = state.start(line.kind(), start, doubtsOn(device, line, state, start));
             return state.hasShells() ? after : after.after(all);
           });
     } else if (start.times().madeS() == 0
-        && line.kind() == LineKind.SHARED
+        && line.kind() != LineKind.UNASKED
         && table.has(Feature.CAUTIOUS_GUESSES)
         && hasShells(line)) {
       change(device, line, state -> state.maybeStarted(start));
@@ -228,7 +228,7 @@ public final class Shells {
   }
 
   private LineState afterStop(DeviceLines device, Line line, LineState state, Report stop) {
-    Doubts doubts = doubtsOn(device, line);
+    Doubts doubts = doubtsOn(device, line, state, stop);
     if (doubts.cautious() && stop.times().madeS() != 0) {
       var clock = DeviceClock.readFrom(line.box(), stop);
       if (clock.agreesWith(device.clocks)) {
@@ -416,8 +416,26 @@ public final class Shells {
         cautious,
         mayBeDropped && records.hasDropped(line, hasMoved(line)),
         onlyLongExpired,
-        onlyLongExpired && records.hasForgottenNone() && !hasMoved(line),
+        Doubts.Task.UNKNOWN,
         false);
+  }
+
+  /** The same, with what the notes of former shells say about this record's task. */
+  private Doubts doubtsOn(DeviceLines device, Line line, LineState state, Report record) {
+    Doubts doubts = doubtsOn(device, line);
+    boolean mayBeCoarse =
+        state.count().untracked() > 0
+            || line.number() < device.coarse.get(line.user()).firstUnused();
+    boolean noted =
+        doubts.besideUnknown()
+            || (doubts.cautious() && mayBeCoarse && records.hasDropped(line, hasMoved(line)));
+    if (noted && records.hasDroppedTask(line, record.task())) {
+      return doubts.with(Doubts.Task.A_FORMER_SHELLS);
+    }
+    boolean allNoted =
+        line.kind() == LineKind.OWN_PORT
+            || (doubts.onlyLongExpired() && records.hasForgottenNone() && !hasMoved(line));
+    return allNoted ? doubts.with(Doubts.Task.NO_FORMER_SHELLS) : doubts;
   }
 
   private boolean hasMoved(Line line) {

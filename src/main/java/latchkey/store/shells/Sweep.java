@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -148,20 +149,26 @@ final class Sweep {
       boolean mayGo = excess > 0 ? dormant : !hasRoom() && hasTimedOut(name, state, nowMs);
       if (mayGo && state.lastMint() < oldestMint) {
         if (awaitsAStop) {
-          records.addDropped(name);
+          records.addDropped(name, state.tasksLostIn(LineState.EMPTY));
         }
         table.coarsen(table.deviceOf(tracked), name, state);
         return;
       }
     } else if (excess > 0 && dormant) {
       if (awaitsAStop && name.kind() == LineKind.SHARED) {
-        records.addCoarsened(name);
+        records.addCoarsened(name, state.tasksLostIn(LineState.EMPTY));
       }
       table.coarsen(table.deviceOf(tracked), name, state);
       return;
     } else if (excess > 0 && state.weight() > 1) {
       LineState coarser = state.coarsened(longAgoMs);
-      state = coarser.weight() < state.weight() ? coarser : state;
+      if (coarser.weight() < state.weight()) {
+        Set<String> tasks = state.tasksLostIn(coarser);
+        if (awaitsAStop && name.kind() == LineKind.SHARED && !tasks.isEmpty()) {
+          records.addCoarsened(name, tasks);
+        }
+        state = coarser;
+      }
     }
     if (!state.equals(tracked.state())) {
       table.put(table.deviceOf(tracked), name, state);
