@@ -114,8 +114,10 @@ final class CountedLines implements Lines {
         shells.restarted(
             device, box, new Report(stamp.id(), "", stamp.times(), Report.UNTIMED, nowMs));
       }
-      case StoreCommand.Close close ->
-          shells.close(close.line(), close.scope(), close.seen(), nowMs);
+      case StoreCommand.Close close -> {
+        requireLastHome(close.line().device());
+        shells.close(close.line(), close.scope(), close.seen(), nowMs);
+      }
       case StoreCommand.Stop _, StoreCommand.Mint _, StoreCommand.Redeem _ ->
           throw Refused.invalid("No server sends that.");
     }
@@ -202,6 +204,14 @@ final class CountedLines implements Lines {
       throw outdated();
     }
     return Place.of(device);
+  }
+
+  /** A former home would find nothing to close, and report success. */
+  private void requireLastHome(String name) {
+    Place place = mirror.view().estate().lastPlaceOf(name);
+    if (place != null && !isHome.test(place) && Feature.HAND_OVER_BY_BOX.isOnAt(mirror.level())) {
+      throw new Refused(Refusal.CONFLICT, "The device has just moved. List it and close it again.");
+    }
   }
 
   /** A server with an older inventory may name the line as this shard no longer does. */

@@ -198,6 +198,20 @@ class MovesTest {
   }
 
   @InWorlds
+  void soDoesOneThatIsSentToTheDevicesFormerHome(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell shell = west.logIn(BACKUP, SWITCH);
+    put(west, record(SWITCH.name(), SWITCH.prefix(), EAST));
+    world.runFor(ofSeconds(2));
+    var listing = Listing.of(shell.login(), west.server());
+    listing.attempt().await();
+
+    assertThat(listing.record().region()).isEqualTo(SWITCH.region());
+    assertThat(listing.closeAt(west.server()).await()).isEqualTo(CONFLICT);
+  }
+
+  @InWorlds
   void aListingAfterASwapNamesTheBoxThatACloseWouldBeFor(long seed) {
     var world = World.threeRegions(seed);
     Client west = world.region(WEST);
