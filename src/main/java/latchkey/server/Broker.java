@@ -23,6 +23,7 @@ import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Names;
+import latchkey.model.Refusal;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.runtime.HealthLog;
@@ -199,13 +200,16 @@ public final class Broker {
     if (Feature.COUNTED_SHELLS.isOnAt(level) || !LoginName.isNumbered(user)) {
       return request.apply(level);
     }
-    return core.loop
-        .call(
-            () ->
-                core.progress.await(
-                    () -> Feature.COUNTED_SHELLS.isOnAt(core.mirror.level()),
-                    core.lease.standing() == Standing.CURRENT ? UPGRADE_NEWS_MS : 0))
-        .thenCompose(_ -> request.apply(view().level()));
+    CompletableFuture<T> result =
+        core.loop
+            .call(
+                () ->
+                    core.progress.await(
+                        () -> Feature.COUNTED_SHELLS.isOnAt(core.mirror.level()),
+                        core.lease.standing() == Standing.CURRENT ? UPGRADE_NEWS_MS : 0))
+            .thenCompose(_ -> request.apply(view().level()));
+    // The request counts its own time only from the end of that wait.
+    return core.failingAfter(Core.DEVICE_PATIENCE_MS, Refusal.NO_LEASE, result);
   }
 
   public Status status() {

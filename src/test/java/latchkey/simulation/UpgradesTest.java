@@ -159,6 +159,20 @@ class UpgradesTest {
     assertThat(shell.redeem()).isEqualTo(Outcome.ACCEPTED);
   }
 
+  @InWorlds
+  void aCommandThatWaitsForNewsOfTheUpgradeIsStillAnsweredInTime(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.region(WEST);
+    var numbered = west.connectAs(BACKUP + "+1", west.signIn(BACKUP), SWITCH);
+    world.region(EAST).logIn(BACKUP, SWITCH);
+    world.witness(WEST).forEach(member -> member.process().pause());
+
+    var command = numbered.runAt(world.region(EAST).server(), "show version");
+
+    assertThat(command.await().isYes()).isFalse();
+    assertThat(command.endedMs() - command.sentMs()).isBetween(1500L, 1800L);
+  }
+
   private static Device renameTheSwitch(World world) {
     Device renamed = Population.device("renamed", SWITCH.prefix(), EAST, SWITCH.platform());
     var removal = new Edit.RemoveDevice(SWITCH.name());

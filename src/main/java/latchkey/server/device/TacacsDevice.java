@@ -117,10 +117,13 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   private CompletableFuture<AuthorizationReply> reply(
       CompletableFuture<Authorization> decision, Function<Rights, AuthorizationReply> permit) {
-    return decision.isDone()
+    return decision.isDone() && !decision.isCompletedExceptionally()
         ? completedFuture(reply(decision.join(), permit))
         : metrics.authorization.time(
-            () -> decision.thenApply(authorization -> reply(authorization, permit)));
+            () ->
+                decision
+                    .exceptionally(failure -> new Authorization.Deny(Refused.reasonOf(failure)))
+                    .thenApply(authorization -> reply(authorization, permit)));
   }
 
   private AuthorizationReply reply(
