@@ -11,6 +11,7 @@ import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
 import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Population.SWITCH;
@@ -334,7 +335,7 @@ class LinesTest {
     var unannounced = runWithNoRecords(world, west.connect(alice, ROUTER, "tty-a"), 1);
     west.open(west.connect(alice, ROUTER, "tty-b"));
     west.logIn(BOB, ROUTER);
-    world.runFor(ofSeconds(15));
+    world.runFor(ofSeconds(135));
     var next = west.connect(alice, ROUTER, "tty-a");
     next.setTask(unannounced.task());
     west.open(next);
@@ -344,6 +345,27 @@ class LinesTest {
 
     assertThat(next.run("show version")).isEqualTo(PERMITTED);
     assertThat(other.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void aShellIsNotDroppedWhileItsStartMayComeAndTakeTheNextOnesPlace(long seed) {
+    var world =
+        World.threeRegions(
+            seed,
+            Map.of("login_lifetime", "8s", "token_lifetime", "10s", "remembered_shells", "1"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var late = runWithNoRecords(world, west.connect(alice, ROUTER, "tty-a"), 1);
+    for (int second = 0; second < 20; second++) {
+      west.logIn(BACKUP, SWITCH);
+      world.runFor(ofSeconds(1));
+    }
+    var next = west.connect(alice, ROUTER, "tty-a");
+    assertThat(next.redeem()).isEqualTo(ACCEPTED);
+
+    assertThat(List.of(late.start(), late.stop())).containsOnly(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
   }
 
   @InWorlds
@@ -556,7 +578,7 @@ class LinesTest {
     var west = world.region(WEST);
     var alice = west.signIn(ALICE);
     world.history().box(SWITCH).setHabits(new Habits(true, true, false, false, true));
-    var untracked = runWithNoRecords(world, west.connect(alice, SWITCH), 20);
+    var untracked = runWithNoRecords(world, west.connect(alice, SWITCH), 135);
     runWithNoRecords(world, west.connect(alice, SWITCH), 10).start();
     var next = west.connect(alice, SWITCH);
     next.setTask(untracked.task());

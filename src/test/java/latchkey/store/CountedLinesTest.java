@@ -146,7 +146,7 @@ class CountedLinesTest {
     shard.budget = 1;
     Session first = shard.logIn("alice", leaf).start();
     shard.revoke(first.token());
-    shard.revoke(shard.logIn("alice", leaf).token());
+    shard.revoke(shard.logIn("alice", leaf).start().token());
     first.stop();
     shard.runFor(LIFETIME_MS + 1000);
     Session live = shard.logIn("alice", leaf);

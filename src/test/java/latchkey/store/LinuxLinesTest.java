@@ -44,7 +44,7 @@ class LinuxLinesTest {
   @Test
   void norOnceItsLineHasBeenCoarsened() {
     shard.budget = 1;
-    Shard.Session old = logIn("alice", "home");
+    Shard.Session old = logIn("alice", "home").start();
     shard.runFor(Shard.LIFETIME_MS + Shard.LIFETIME_MS / 8);
     logIn("alice", "office");
     shard.runFor(Shard.LIFETIME_MS / 2);

@@ -82,7 +82,11 @@ public record Shell(
   }
 
   boolean awaitsStart(long nowMs) {
-    return !started && (counts() || nowMs - openedAtMs <= LATEST_START_MS);
+    return (!started && counts()) || expectsStart(nowMs);
+  }
+
+  boolean expectsStart(long nowMs) {
+    return !started && nowMs - openedAtMs <= LATEST_START_MS;
   }
 
   /** A task id may be used again, by a shell that ended before this one began or began after it. */

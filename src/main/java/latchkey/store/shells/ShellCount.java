@@ -381,6 +381,11 @@ public record ShellCount(
     return new ShellCount(shells, Lists.replacing(earlyStops, own, awaited), untracked, blurred);
   }
 
+  /** Whether the start record may yet come of a shell whose rights ended before this time. */
+  boolean expectsAnExpiredShellsStart(long beforeMs, long nowMs) {
+    return find(shell -> shell.untilMs() < beforeMs && shell.expectsStart(nowMs)) != NOWHERE;
+  }
+
   private boolean lacksAStart() {
     return find(it -> !it.started()) != NOWHERE;
   }

@@ -139,6 +139,10 @@ final class Sweep {
     LineState state = table.stateOf(tracked).tidied(nowMs);
     // A shell often outlives its login a little, and its stop record should still find it.
     long longAgoMs = nowMs - lifetimeMs / 4;
+    if (table.has(Feature.CAUTIOUS_GUESSES)
+        && state.count().expectsAnExpiredShellsStart(longAgoMs, nowMs)) {
+      longAgoMs = 0; // That start would take a newer shell's place, and its stop then end that one.
+    }
     boolean dormant = Math.max(state.expiresAtMs(), state.grewAtMs()) < longAgoMs;
     boolean awaitsAStop = table.has(Feature.CAUTIOUS_GUESSES) && state.awaitsAStop();
     if (awaitsAStop && !state.hasShells()) {
