@@ -182,6 +182,27 @@ class MovesTest {
   }
 
   @InWorlds
+  void theLateStopOfAClosedShellEndsNoOtherOnceItsBoxSharesItsLines(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell closed = west.connect(west.signIn(BACKUP), ROUTER);
+    assertThat(closed.redeem().isYes()).isTrue();
+    closed.open();
+    closed.close();
+    world.runFor(ofSeconds(2));
+    assertThat(west.closeLineOf(closed)).isEqualTo(DONE);
+    Device corrected = record(ROUTER.name(), ROUTER.prefix(), WEST);
+    put(west, corrected);
+    world.runFor(ofSeconds(2));
+    Shell unannounced = west.connect(west.signIn(BACKUP), corrected);
+    assertThat(unannounced.redeem().isYes()).isTrue();
+
+    assertThat(closed.stop()).isEqualTo(DONE);
+
+    assertThat(unannounced.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void aCloseThatARenameHasOvertakenSaysThatItLiftedNoBar(long seed) {
     var world = World.threeRegions(seed);
     Client west = world.region(WEST);

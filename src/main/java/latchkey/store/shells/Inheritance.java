@@ -183,7 +183,7 @@ public final class Inheritance {
     Predicate<Line> exposed = line -> isOn(boxes, line);
     device.inheritedAtMint = newestMint;
     for (Bequest.Held held : page.lines()) {
-      Line line = held.line().movedTo(heir.place(), inherited.from()).orElse(null);
+      Line line = asTheHeirNamesIt(held, heir).movedTo(heir.place(), inherited.from()).orElse(null);
       if (line != null) {
         LineState merged = table.stateOf(device, line).inheriting(held.state(), newestMint, nowMs);
         table.put(device, line, merged, 0);
@@ -203,6 +203,17 @@ public final class Inheritance {
     if (inherited.boxes().isPresent() || page.lowestForAll() > device.lowestForAll) {
       addForAll(device, page.lowestForAll(), nowMs, exposed);
     }
+  }
+
+  /** Shells that are gone from a port must still take their late stops once ports share a line. */
+  private Line asTheHeirNamesIt(Bequest.Held held, Lineage heir) {
+    Line line = held.line();
+    boolean joinsOtherPorts =
+        line.kind() == LineKind.OWN_PORT && heir.place().platform().lineKind() == LineKind.SHARED;
+    return joinsOtherPorts && !held.state().hasShells() && table.has(Feature.HAND_OVER_BY_BOX)
+        ? Line.of(
+            line.device(), LineKind.SHARED, line.box(), line.loginName(), line.remoteAddress(), "")
+        : line;
   }
 
   private void add(DeviceLines device, String principal, CoarseRecord record, long grewAtMs) {
