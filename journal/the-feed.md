@@ -89,3 +89,17 @@ that offered. An image starts again at the local member once that is as new.
 The switch's 0.24 to 0.36 s were still too long on a full machine, where all 18 processes switch at once. Every loop was stuck for over 0.8 s, and all six servers lost their leases, in two runs of two.
 Whether a device can inherit anything depends only on the estate before the change, so each is now sifted as its chunk arrives (5860d94). The switch sees only those that
 moved, or whose address somebody has had. In two imports of 450,000 devices under load, the switch then cost no lease, and no command was denied or late. In the second, one server lost its lease for a moment when a starved leader handed over. A change that moves that many devices still does all its work at the switch.
+
+## Later: the reply to a bulk change
+
+In those imports, the server that applied the change kept no audit records for about 3 s. We blamed the `edit` records, and then the closing of a full audit file. Both guesses were wrong:
+the stall came about a minute after the last `edit` record. A change is answered once its own record is kept, and that news arrives on the audit log's loop. Thread dumps showed that loop writing the reply's diff of 450,000 entries as JSON.
+
+| Where the diff is written | |
+|---|---|
+| On the audit log's loop (3400692) | The log stood still for 3.1 to 4.5 s in four imports, with 2 to 265 accounting time-outs and 1 to 12 redemptions refused |
+| On the thread that plans changes | Not built. Its queue may refuse, which would report a saved change as refused |
+| In the common pool | Not built. On two CPUs that is one thread, which searches and `status` need |
+| On a thread of its own | Chosen |
+
+Each import ran beside `peak.json` at 90 sessions a second, in a lab that filled eight CPUs.

@@ -1,6 +1,8 @@
 package latchkey.server.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
@@ -45,12 +47,23 @@ final class Bodies {
   /** The reply to a change, which names its outcome even when it failed. */
   static CompletableFuture<Reply> replyToChange(CompletableFuture<ChangeReply> change) {
     return change
-        .thenApply(Bodies::reply)
+        .thenCompose(Bodies::written)
         .exceptionallyCompose(
             failure -> {
               Refused refused = Refused.in(failure);
               return failedFuture(refused == null ? failure : withOutcome(refused));
             });
+  }
+
+  /**
+   * The news that a change is saved comes on the audit log's loop, and a whole inventory's diff
+   * takes seconds to write. It gets a thread of its own, since a queue could refuse it or make it
+   * wait behind another change.
+   */
+  private static CompletableFuture<Reply> written(ChangeReply change) {
+    return change.outcome() == Outcome.SAVED && change.diff() != null
+        ? supplyAsync(() -> reply(change), Thread.ofPlatform().daemon().name("api-diff")::start)
+        : completedFuture(reply(change));
   }
 
   /** Only a 503 is sure that the change never left this server. */
