@@ -64,57 +64,89 @@ The spent stop then denied a good shell in seed 930800200, because it came from 
 such ties. A stop is now spent only on a start from an earlier second. The stop that waits had a like fault in seed 940820856, where the second stop was a third shell's.
 It now settles nothing while another shell with that task is gone and has had no stop. So two of our own fixes denied a good shell, and only 10,000 seeds showed it.
 
-Moving seed 930826495 permitted a revoked shell, and the fault was the simulated admin's. A swap of addresses had been saved, and the admin had not heard so. They listed a record,
-checked the box that it used to name, and closed a line with an open shell on the other. They now check both boxes until they have heard.
+An id for each coarsened line undid much of the coarsening: 3,000 lines of one user left 24 KB where the test of the budget allows 6.5. So a user's first
+32 lines on a device are noted by name, and after that one id puts all of them in doubt.
+
+## A third round
+
+At b37bf76, 8 of 24,500 fresh seeds failed, two of them for P12. We looked again at five cases that we had called undecidable, and narrowed the
+[excuses for moves](repairing-the-hand-over.md#narrower-excuses). Each fix has a scenario in `LinesTest`, `MovesTest` or `UpgradesTest`. A seed replays only near the commit where it was found, so most were checked by that scenario and not by a replay.
+
+| Fault | Seeds | Fix |
+|---|---|---|
+| A start from level 1 came again after the upgrade, and **barred a good shell** | 417313823, 417318812, 775000285 | A server notes the record's id at level 1, as below |
+| A stop did the same, and **ended a good shell** | 417302020 | The same |
+| A redemption from level 1 came again after a rename, and got `already_used` | Moving 528402799 | The request is named by the first record that had its address. The excuse is gone |
+| A shell had started though its exec was denied. The next login's exec filled its place, and lent it rights | The drill, on a job's logout | An exec fills no place that has started |
+| With no times, a start looked like a copy. A late stop's elapsed time then pointed to that shell, and **ended it** | Moving 741203193 | Such a line guesses the oldest shell, which is always safe |
+| With no times, a dropped shell's late stop **ended the next one** with its task | 773002684 | The shard notes the tasks of shells that it drops |
+| A dropped shell's late start took the next one's place, and its stop **ended that shell** | 775000950 | No shell is dropped while its start may come |
+| A closed shell was lost when its box came to share its lines, and its late stop **ended a newer one** | Moving 518300895 | It joins the shared line. In the other direction its port is unknown, and that is not fixed |
+| A stop from its shell's first second was taken for a coarse shell's | 940770555, 774001299 | The notes show when no former shell had that task. On a shared line they do so only until the shard forgets its first ids |
+| A stop went to a closed shell, on a device with no starts | 417317291 | The device's clock or the elapsed time can rule the closed shell out |
+| A command waited 400 ms for news of the upgrade, and then 1.75 s for its shard | 974100363 | One deadline covers both. The device port's own limit of 1.8 s had hidden this from real devices |
+
+### Ids across the upgrade
+
+Level 1 keeps nothing of a start, and its formats are fixed. So a copy after the upgrade looked just like the late first start of a second shell, which must hold its line.
+
+| Option | Against it |
+|---|---|
+| Ignore a start on an empty line for some minutes | It forgets that second shell |
+| Servers remember ids, and send them at the upgrade | A crash loses them, and they come in a burst |
+| Members remember tasks outside their snapshots | A restart loses them, and a task is not an id |
+| **A note in level 1's own memory of stop records** | One more command for each start and stop, until the level is committed. That cost was not measured |
+
+The note is a stop record on nobody's line, whose digest holds the id. It is replicated, and after the upgrade it follows a hand-over as any id does.
+
+### A learned clock
+
+We had written that with no starts, nothing bounds how late a device's records are. That was wrong. A stop whose elapsed time points to the oldest login on its line cannot be late,
+so it shows how the box's clock stands. A later stop that agrees with that clock was made just now, and is no closed shell's. It serves only to end rights, and only if its elapsed
+time also points to a login. To mislead it, a clock must be set by just as much as a record is late.
 
 ## What cannot be decided
 
 In each case below, the shard gets the same requests at the same times in both histories, and they need different answers. It gives the answer that the second needs.
-The checks demand the other in the first history, and we left them so. Together they still fail about 3 seeds in 10,000. None permits a revoked shell.
+The checks demand the other in the first history, and we left them so. None permits a revoked shell or denies a good one.
 
-**A whole shell at level 1, whose start comes again** (660181254, 910822096, 930771520, 930800688). A login, a start and a stop are handled at level 1, which then keeps only a hash of the stop.
-The level rises, and a start arrives on the empty line. Later the login is revoked, and the user logs in again.
-
-1. The start is a copy. The plain name is free, and a new shell there is good.
-2. The start is the first copy from a second shell of that login, which is open. A new login on the line would revive it.
-
-The requests differ only in a task id that level 1 did not keep, and its bytes are fixed. Ignoring such starts would pass the check, at the price of the second history.
-This is the one case that can bar a good shell, and an admin's close ends it.
-
-**A stop beside a closed shell, where no starts are sent** (650181036, 910820338, 930781519, 940780504). A opens at 13 s, and an admin closes its line at 27 s. B opens at 45 s. At 50 s a stop comes with 5 s elapsed.
-
-1. It is B's, and A's was lost. The line should deny.
-2. It is A's, 32 s late. B is good, and must be permitted.
-
-The device's time would tell if we knew its offset, but with no starts nothing bounds how late its records are.
-
-**A reused task id with no times** (500000487, 930770304, 940820480). Task 4 has come and gone. A logs in, and a start of task 4 comes. B logs in, and the start and stop of task 7 come.
+**A reused task id with no times** (moving 528403903, 974102567). Task 4 has come and gone. A logs in, and a start of task 4 comes. B logs in, and the start and stop of task 7 come.
 
 1. Task 4 is A's and task 7 is B's. A is left, and its rights end with its own login.
 2. The first start is a copy, task 7 is A's and was late, and B's start was lost. B is left, and needs its later rights.
 
-**A closed shell with no start** (738291988). A line counts a shell that had an exec and no start, and an admin closes it. Within 2 minutes B logs in, a start and its stop come, and B is revoked.
+The first is far likelier, but to choose it would now and then deny a good shell.
+
+**A stop beside a closed shell, where no starts are sent** (774001698). A opens at 13 s, and an admin closes its line at 27 s. B opens at 45 s. At 50 s a stop comes with 5 s elapsed.
+The device sends no times, or no earlier stop has shown its clock.
+
+1. It is B's, and A's was lost. The line should deny.
+2. It is A's, 32 s late. B is good, and must be permitted.
+
+**A closed shell with no start** (940821113, 774500400, 1090). A line counts a shell whose start has not come, or looked like a copy, and an admin closes it. Within 2 minutes B logs in, a start and its stop come, and B is revoked.
 
 1. They are B's. The plain name should come back.
 2. They are the closed shell's, late, and B's start was lost. B is open, so the bar must stand.
 
-Earlier starts on that line give the offset of the device's clock, but a clock may be set, and a guess never lifts a bar.
+The device's clock would often tell, but a clock may be set, and a guess never lifts a bar.
 
-**One stop for two shells with one task** (no seed so far). A is replaced on its port. B starts with A's task, and a stop with no elapsed time comes from that very second. No other stop ever comes.
+**One stop for two shells with one task** (185704607). A is replaced on its port, or dropped from it. B starts with A's task, and a stop with no elapsed time comes from that very second. No other stop ever comes.
 
 1. It is B's, and A's was lost. The line should deny.
 2. It is A's, which ended in that second. B is good.
 
-An id for each coarsened line undid much of the coarsening: 3,000 lines of one user left 24 KB where the test of the budget allows 6.5. So a user's first
-32 lines on a device are noted by name, and after that one id puts all of them in doubt.
+In that seed the device had restarted in between, which would tell if the note of A had kept its start time. Notes are bare ids, so that part could be decided and is not.
 
 ## What is left
 
-Four other seeds failed among the last 30,000, and are not fixed.
+At 0166927, the 10,000 fresh seeds from 504300000 were clean. Of the 10,000 from 376800000 that all move devices, 4 failed. None permitted a revoked shell.
+The first result has some luck in it, since the cases above had failed 3 of the 16,000 mixed seeds that we ran just before. These faults are open.
 
-- In moving seed 930795716 a region that had not heard of a device's move acknowledged a stop and a start at the old shard. The new shard had gone on without it, so its line stayed counted, and a mark cost a numbered name.
-- In seed 940770555 a shell ended in the second of its start, beside a coarse shell of its user, and its stop had no elapsed time. The stop might be the coarse shell's, so the line kept its rights.
-- Seed 940821113 gave a needless numbered name on a device with no times and reused task ids, after several moves and closes. We have not traced it.
+- In moving seed 376805204 a shard that was behind got the new level and a job's logout in one page, and took the logout for a revocation. That **barred a good shell**.
+- In seed 2192 a server that was still at level 1 sent a stop with no id, and another sent a copy with one. The second **ended a good shell**.
+- In moving seed 376807068 a server that had restarted from a snapshot of level 1 acknowledged a device's restart and dropped it, which cost a numbered name.
+- In moving seed 376804024 the shard counted an exec that the server then denied, because the device had just been renamed. That cost a numbered name too.
+- In moving seed 376804245 a shell ended in its first second, and its stop overtook its start beside ended shells with its task. The line kept its rights.
 
 ## Planted bugs
 

@@ -52,7 +52,7 @@ We first barred whatever came from an earlier address. Then putting a mistyped a
 record left behind have tokens in its own name, so marks work on them, and they can be merged as they are.
 
 What it costs: shells that were open at a renumbering bar their names for the next record at the old address, even if they have ended since.
-And a device that is renumbered while an earlier hand-over is still due has its shells denied until that comes, where level 2 let them run.
+And at first a device that was renumbered while an earlier hand-over was due had its shells denied until that came, which is [repaired](#narrower-excuses).
 
 ## The exploration
 
@@ -83,6 +83,30 @@ network, which is a box leaving that network and had not been labelled so. One w
 
 At 393378d, 10,000 fresh seeds that all move devices were clean. Of 10,000 others, 850710904 failed, with no move: a port's second shell stopped in the second of its
 start, so that stop went to the first shell, in doubt, and the first shell's late stop was then too old for the second. The count errs high. It is not fixed.
+
+## A close is for one box
+
+Moving seed 930826495 permitted a revoked shell. A swap of addresses had been saved, and the simulated admin listed a record, checked the box that it used to name, and closed a line with an open shell on the other.
+In 12af65a we made that admin check both boxes. That was wrong, because a real admin could be misled in the same way. A listing gave only the record's name, and `logins close` lists
+afresh, so the generation that fences a close could be newer than anything that the admin had seen.
+
+A row now has the address of its box, from the same shard's read as that generation. The simulated admin again checks one box, and closes only if the row names it.
+A line from before its record's last change of address needs `--address`. To ask for that on every close would have broken scripts for devices that never moved.
+
+Seed 863504420 showed one more fault. A close that reached the device's former home found nothing there, and reported success. It is now a conflict.
+
+## Narrower excuses
+
+| Fault behind an excuse | Fix | The excuse now |
+|---|---|---|
+| A timed-out IOS shell was dropped to a coarse note, which its stop could not end | It stays, unlisted, while the shard is under half of its budget | Deleted |
+| A renumbering during a hand-over denied good shells | A line whose block no awaited record can have used is judged by the original. An early copy would have needed a second one, which brings back shells that have stopped | A hand-over excuses no denial, in the simulation or the exploration |
+| A restart waited for the hand-over, so ended shells stayed on a line and a mark on one barred a good shell (639101883) | It acts at once on the lines that are here, and again after the hand-over | The same |
+| A former home acknowledged the records of a name that only the new home had given out (moving 930795716) | It refuses a name from a later generation's block | There was none |
+| Any move of a kin box excused a denial | The sweeps showed no fault behind it but the restart above | Only the box's own move does, or a swap that brings a line of the same name and address |
+
+Our first narrowing left swaps out, and about 1 moving seed in 220 then failed. The product was right in those that we traced. A record takes its lines to its new address, and a mark on a shell there
+must bar the line, since the box may have moved too. Coarse records for each box of a network would not give the plain name back on its other boxes, because a mint does not know which box its token is for.
 
 ## Moving live shells between shards
 
