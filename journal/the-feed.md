@@ -95,11 +95,11 @@ moved, or whose address somebody has had. In two imports of 450,000 devices unde
 In those imports, the server that applied the change kept no audit records for about 3 s. We blamed the `edit` records, and then the closing of a full audit file. Both guesses were wrong:
 the stall came about a minute after the last `edit` record. A change is answered once its own record is kept, and that news arrives on the audit log's loop. Thread dumps showed that loop writing the reply's diff of 450,000 entries as JSON.
 
-| Where the diff is written | |
+| Where the diff is written | Result |
 |---|---|
 | On the audit log's loop (3400692) | The log stood still for 3.1 to 4.5 s in four imports, with 2 to 265 accounting time-outs and 1 to 12 redemptions refused |
 | On the thread that plans changes | Not built. Its queue may refuse, which would report a saved change as refused |
 | In the common pool | Not built. On two CPUs that is one thread, which searches and `status` need |
-| On a thread of its own | Chosen |
+| On a thread of its own (4d46132) | Chosen. Four imports on the same machines had no time-out and no refusal. The slowest accounting answer took 0.6 to 1.4 s, against 3.0 to 4.5 s |
 
 Each import ran beside `peak.json` at 90 sessions a second, in a lab that filled eight CPUs.
