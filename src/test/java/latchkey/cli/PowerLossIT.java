@@ -39,10 +39,14 @@ class PowerLossIT {
       assertThat(fleet.logIn(JOB, strict, "tty1")).isEqualTo("yes");
       assertThat(fleet.authorize(JOB, strict, "tty1", "reload")).isEqualTo(Status.FAIL);
 
+      // A server that was up before its witness has logged the same words once already.
+      Patience.await(PATIENCE, () -> troubles(lab).isEmpty(), () -> troubles(lab));
       lab.cut("central");
       lab.kill(members, true);
-      awaitLog(
-          lab, "west-server-0", "is unwell: it has no lease, so it refuses. Its witness is silent");
+      Patience.await(
+          PATIENCE,
+          () -> troubles(lab).contains("it has no lease, so it refuses. Its witness is silent"),
+          () -> "the server never said that its witness is silent: " + troubles(lab));
       assertThat(fleet.authorize(JOB, plain, "tty1", "show version")).isEqualTo(Status.FAIL);
       assertThat(fleet.authorize(JOB, strict, "tty1", "show version")).isEqualTo(Status.ERROR);
 
@@ -65,6 +69,13 @@ class PowerLossIT {
           .content()
           .contains("\"vouch\"", "the hall lost power");
     }
+  }
+
+  /** What west's server has logged since it became unwell, or nothing if it is well again. */
+  private static String troubles(Lab lab) {
+    String log = read(lab.log("west-server-0"));
+    int since = log.indexOf("is unwell: ", log.lastIndexOf("is well again"));
+    return since < 0 ? "" : log.substring(since);
   }
 
   private static void awaitLog(Lab lab, String id, String words) {
