@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import latchkey.cli.EarlierRelease;
 import latchkey.simulation.random.RandomRun;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,10 +30,15 @@ class ReleasesAgreeIT {
   private static final int ENTRIES_BETWEEN_SWAPS = 10 * ENTRIES_BETWEEN_COMPARISONS;
   private static final Map<EarlierRelease, Release> LOADED = new EnumMap<>(EarlierRelease.class);
 
-  @BeforeAll
-  static void load(@TempDir Path dir) throws IOException, InterruptedException {
+  @TempDir static Path dir;
+
+  /** Without the history each test is skipped. Skipping the class would count as running none. */
+  @BeforeEach
+  void load() throws IOException, InterruptedException {
     for (EarlierRelease each : EarlierRelease.values()) {
-      LOADED.put(each, Release.load(each, Files.createDirectory(dir.resolve(each.name()))));
+      if (!LOADED.containsKey(each)) {
+        LOADED.put(each, Release.load(each, Files.createDirectories(dir.resolve(each.name()))));
+      }
     }
   }
 
