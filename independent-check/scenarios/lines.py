@@ -1,7 +1,10 @@
 """What the next login does to a line that has a revoked one."""
 
+import functools
+import itertools
 import time
 
+from checker.entitled import LINE_CACHE_S
 from checker.timeline import DENY_S
 from clients.devices import Use
 from record import YES
@@ -49,6 +52,39 @@ def job_logout_bars_nothing(scene: Scene) -> str:
     time.sleep(DENY_S)
     scene.expect_revoked(beside)
     return "the other run's shell and the plain name went on; a later revocation barred the line"
+
+
+def logged_out_shell_keeps_nothing_of_a_later_run(scene: Scene) -> str:
+    """The logout may overtake the shell's exec request, or its start record too."""
+    server, job = scene.server("east"), scene.fleet.jobs[2]
+    ended, going = (scene.sign_in("east", job) for _ in range(2))
+    cases = list(itertools.product(("iosxr", "nxos", "eos"), range(3)))
+    shells = [scene.redeem(scene.token("east", platform, ended)) for platform, _ in cases]
+    steps = [
+        functools.partial(scene.devices.open_shell, server),
+        functools.partial(scene.account, op="start"),
+    ]
+    for shell, (_, in_time) in zip(shells, cases):
+        for step in steps[:in_time]:
+            step(shell)
+    logout = scene.api.mark(server, ended, [("logout", "sign_in", ended.id)])
+    expect(logout.answer == YES, "the logout to be saved", logout)
+    time.sleep(DENY_S)
+    for shell, (platform, in_time) in zip(shells, cases):
+        for step in steps[in_time:]:
+            step(shell)
+        later = scene.shell(scene.token("east", platform, going), line=shell.line)
+        scene.expect_permitted(later)
+        scene.account(later, "stop")
+    time.sleep(LINE_CACHE_S)
+    failures = [
+        f"{platform}, with {in_time} of its exec and start before the logout: {call}"
+        for shell, (platform, in_time) in zip(shells, cases)
+        for call in scene.commands(shell)
+        if not call.is_verdict
+    ]
+    expect(not failures, "each logged-out shell to be denied", *failures)
+    return f"{len(cases)} cases: each was denied once the later run had ended"
 
 
 def linux_line_ignores_the_address(scene: Scene) -> str:

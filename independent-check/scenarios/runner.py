@@ -27,6 +27,7 @@ GROUPS = {
         lines.revoked_login_bars_a_shared_line,
         lines.closing_a_line_lifts_its_bar,
         lines.job_logout_bars_nothing,
+        lines.logged_out_shell_keeps_nothing_of_a_later_run,
         lines.linux_line_ignores_the_address,
         lines.own_port_keeps_the_later_token,
         late_requests.unlock_that_waited_lifts_no_newer_lock,
