@@ -44,8 +44,11 @@ class UpgradeIT {
   private static final Set<String> NEVER_BARRED = Set.of("ios", "junos");
   private static final Duration AT_THE_NEW_LEVEL = Duration.ofSeconds(10);
 
-  /** The work takes twelve turns, and each is slower under load than the one that is timed. */
-  private static final int LOAD_IN_TURNS = 22;
+  /**
+   * The work takes twelve turns, and each is slower under load than the one that is timed. On four
+   * CPUs it is three times slower.
+   */
+  private static final int LOAD_IN_TURNS = Cpus.suffice(8) ? 22 : 44;
 
   /** The timed turn lacks this release's waits, such as that for audit copies to be whole. */
   private static final Duration WAITS_OF_THIS_RELEASE = Duration.ofSeconds(12 * 6);
