@@ -21,7 +21,12 @@ One start on two CPUs took 7.3 to 9.7 CPU-seconds, of which the optimizing compi
 | A first heap of 256 MB | 3.6, 3.8 | 1.3, 1.3 | No |
 | Huge pages | 3.7, 4.7 | 1.3, 1.7 | No |
 
-[A quick start](a-quick-start.md) goes on from here.
+Less inlining in the quick compiler gave 2.4, 2.5, 2.9 and 3.5 s against 3.3 to 4.7. It is not in the product, since we did not measure what that code then costs under a stampede.
+Without its warm-up a start took 2.05 s and 3.8 CPU-seconds, so even that would miss the aim of 1.5 s. The next thing to try is a cache recorded from one real server: today's comes from a whole lab in one JVM,
+never reads a snapshot, and leaves about 550 classes for method handles to be made at each start.
+
+We feared that a compiler at the lowest priority would never finish on a saturated server. Under a closed loop on four CPUs, a new server answered 155, 199, 277, 261 and 234 thousand a second
+in its first five windows of 2 s. At the ordinary priority it answered 131, 185, 208, 223 and 209. The windows had short gaps between them, so a load with none may still hold it back.
 
 ## What steady traffic costs
 
