@@ -107,7 +107,11 @@ final class CountedLines implements Lines {
         requireAt(stop.line(), stamp.address());
         long id = stamp.id() != 0 ? stamp.id() : stop.record().high();
         long elapsedMs = timed ? stop.elapsedMs() : Report.UNTIMED;
-        shells.stop(stop.line(), new Report(id, stop.task(), stamp.times(), elapsedMs, nowMs));
+        // A server that was still at the first level may have sent a copy with no stamp.
+        if (!Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level())
+            || !shells.hasCounted(stop.line(), stop.record().high())) {
+          shells.stop(stop.line(), new Report(id, stop.task(), stamp.times(), elapsedMs, nowMs));
+        }
       }
       case StoreCommand.Restart(String device, String box, StoreCommand.Stamp stamp) -> {
         requireAt(device, stamp.address());

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
+import latchkey.model.Digest;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Refusal;
@@ -320,6 +321,19 @@ class CountedLinesTest {
 
     shard.revoke(ended.token());
     assertThat(shard.mint("alice", leaf).given).isZero();
+  }
+
+  @Test
+  void aStopThatAServerAtTheFirstLevelHasSentEndsNoOtherShellWhenItComesAgain() {
+    Session ended = shard.logIn("alice", leaf).start();
+    Session unannounced = shard.logIn("alice", leaf);
+    var stop = new StoreCommand.Stop(ended.line, ended.task, Digest.of("stop"), 0);
+    var stamp = new StoreCommand.Stamp(7, DeviceTimes.NONE, leaf.prefix());
+
+    shard.state.apply(new StoreCommand.End(stop, false, StoreCommand.Stamp.NONE));
+    shard.state.apply(new StoreCommand.End(stop, false, stamp));
+
+    assertThat(unannounced.command()).isEmpty();
   }
 
   private StoreCommand closeAsListed() {

@@ -318,6 +318,11 @@ public final class Shells {
     records.add(table.own(device).key.name(), id); // Only a device in the table hands its ids over.
   }
 
+  /** Whether a record with this id has been counted. */
+  public boolean hasCounted(Line line, long id) {
+    return records.contains(line.device(), id);
+  }
+
   public FrozenPart freeze() {
     return FrozenPart.all(table.freeze(), numbering.freeze(), sweep.freeze(), records.freeze());
   }
