@@ -77,7 +77,16 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
 
   /** Why this token, and the login that it opened, are dead; or null if no mark hits them. */
   public @Nullable Refusal against(Minted token) {
-    Refusal refusal = against(token.signIn());
+    return againstItself(token, against(token.signIn()));
+  }
+
+  /** The same, but for the logout of its sign-in. */
+  public @Nullable Refusal revocationOf(Minted token) {
+    return againstItself(token, revocationOf(token.signIn()));
+  }
+
+  private @Nullable Refusal againstItself(Minted token, @Nullable Refusal ofItsSignIn) {
+    Refusal refusal = ofItsSignIn;
     if (refusal == null) {
       refusal = against(Subject.device(token.device()), token.mintIndex(), Refusal.DEVICE_LOCKED);
     }

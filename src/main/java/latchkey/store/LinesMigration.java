@@ -32,12 +32,14 @@ final class LinesMigration {
     ShellCount count = ShellCount.NONE;
     long expiresAtMs = 0;
     for (Login login : line.logins) {
-      Refusal refusal = mirror.view().marks().against(login.token());
+      // A shard that was behind may get a job's logout in the same page as the new level.
+      boolean loggedOut = mirror.view().marks().hasLoggedOut(login.token().signIn());
+      Refusal refusal = mirror.view().marks().revocationOf(login.token());
       boolean revoked = login.isDeadForGood(refusal, mirror.index());
       logins =
           logins.with(
               new LineLogins.Named(
-                  login.token(), login.openedAtMs(), login.expiresAtMs(), revoked, false, 0));
+                  login.token(), login.openedAtMs(), login.expiresAtMs(), revoked, loggedOut, 0));
       expiresAtMs = Math.max(expiresAtMs, login.expiresAtMs());
       count = login.stopped() ? count : count.with(shellOf(login, mirror.level(), nowMs));
     }

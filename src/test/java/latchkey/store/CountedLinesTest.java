@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import latchkey.feed.Delta;
+import latchkey.feed.Page;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
@@ -334,6 +335,25 @@ class CountedLinesTest {
     shard.state.apply(new StoreCommand.End(stop, false, stamp));
 
     assertThat(unannounced.command()).isEmpty();
+  }
+
+  @Test
+  void aLogoutThatComesWithTheNewLevelBarsNothing() {
+    var old = new Shard(Level.FIRST);
+    Device device = old.put("leaf-1", "192.0.2.1", Platform.NXOS);
+    var run = new SignIn("alice", 77, 5, old.state.mirror.index(), Long.MAX_VALUE);
+    old.logIn(run, device, JUMP_HOST);
+    Session alone = old.logIn(run, device, "elsewhere");
+    Session good = old.logIn("alice", device);
+    List<byte[]> both =
+        List.of(
+            Delta.CODEC.encode(new Delta.Raised(Level.NEWEST)),
+            Delta.CODEC.encode(new Delta.Marked(List.of(Mark.logOut(run)))));
+
+    old.state.apply(new StoreCommand.Accept(new Page.Deltas(old.state.mirror.index(), both)));
+
+    assertThat(good.command()).isEmpty();
+    assertThat(alone.command()).contains(Refusal.NO_LOGIN);
   }
 
   private StoreCommand closeAsListed() {
