@@ -140,10 +140,10 @@ In that seed the device had restarted in between, which would tell if the note o
 ## What is left
 
 At 0166927, the 10,000 fresh seeds from 504300000 were clean. Of the 10,000 from 376800000 that all move devices, 4 failed. None permitted a revoked shell.
-The first result has some luck in it, since the cases above had failed 3 of the 16,000 mixed seeds that we ran just before. These faults are open.
+The first result has some luck in it, since the cases above had failed 3 of the 16,000 mixed seeds that we ran just before. The first two faults below have been fixed since, and the others are open.
 
 - In moving seed 376805204 a shard that was behind got the new level and a job's logout in one page, and took the logout for a revocation. That **barred a good shell**.
-- In seed 2192 a server that was still at level 1 sent a stop with no id, and another sent a copy with one. The second **ended a good shell**.
+- In seed 2192 a server that was still at level 1 sent a stop with no id, and another sent a copy with one. The second **ended a good shell**. The fix covers only that order of the two copies.
 - In moving seed 376807068 a server that had restarted from a snapshot of level 1 acknowledged a device's restart and dropped it, which cost a numbered name.
 - In moving seed 376804024 the shard counted an exec that the server then denied, because the device had just been renamed. That cost a numbered name too.
 - In moving seed 376804245 a shell ended in its first second, and its stop overtook its start beside ended shells with its task. The line kept its rights.
