@@ -1,6 +1,6 @@
 # The storms on separate machines
 
-No run had a wrong permit, a reused token or code, or a lost mark. Together they found three faults in the
+These runs are of 0.1.0, except for [the last section](#restarts-and-a-power-loss-at-the-peak). No run of 0.1.0 had a wrong permit, a reused token or code, or a lost mark. Together they found three faults in the
 product (A to C). **None of the four storms has a clean pass at full scale with all of its
 faults**: each table row says why, and the machines ran out before the repeats.
 
@@ -100,3 +100,44 @@ Two results needed a second look.
   and ten of the other, all within 5 s of the heal and with no restart between.
 - The last run **failed as first judged**, on ten requests that broke 35 to 50 ms before the logged kill. They were on two
   machines whose clocks then measured about 100 ms fast. With the kills' `begin` 110 ms earlier, the same history passes.
+
+## Restarts and a power loss at the peak
+
+**The question.** Can every process be restarted in turn at the peak, and a region lose its power, with no good command denied by a running
+server? Are mints back to normal within 10 s of the servers' return, although thousands of clients reconnect?
+
+**Method.** There were 47 virtual machines, in regions that were 40, 60 and 80 ms apart. The 18 servers (8, 6 and 4 a region) and the 14 load processes
+had 4 cores each, store members 3 or 4, and directory members 2. Clocks were steered to within 2 ms of one. The workload was the peak, with half of the devices picking a
+server for each exchange.
+
+From 45 s on, one process got SIGTERM every 8 s and was started again at once, 30 in all. A region's servers went from last to first. A device moves on to
+the next server in its list, so the other order would gather all of them on one machine, which no tunnel could carry. At 302 s the largest region fell silent and lost its unsynced writes and its memory.
+It was started again at 320 s. Meanwhile 5,000 more clients at two addresses each asked for a token on a connection of its own, once a second until they had it. An admin at each of those addresses
+revoked twice a second, on new connections.
+
+We did not put the load beside its servers, because it would have lost power with them. All device traffic therefore crossed the tunnels, and we used enough machines to keep each
+tunnel at about 0.7 of a core. That left the servers' machines about 70% busy. A server with fewer neighbours takes more traffic when it opens, and these runs do not show that.
+
+| | b37bf76, seed 420907 | 0166927, seed 362137 |
+|---|---|---|
+| Verdict | **Failed** | Passed |
+| Good requests denied | 22 of 23.7 million | None of 24.0 million |
+| Commands that a running server answered after 2 s, or not at all | 1,736 | None |
+| Silence on a revoked shell | 1 | None |
+| Logins held up for over 2 s beside a restarted member (P12) | 1,529 | None |
+| From a server's launch to its first answer, at most | 10.5 s | 6.3 s |
+| Mints in a region whose server restarts | A p99 of about 3 s, for 3 to 18 s | Refused only beside one of the 18 restarts: 406 in 4 s |
+| From the first open device port after the power loss until no mint is refused | 41 s | 9.7 s, which is 15 s after the launch |
+| The same, until the last of the 5,000 clients had a token | 36 s | 12 s |
+| The drill's slowest revocation that was sent after the API had opened | 3.4 s | Under 1 s |
+| The admins' revocations | All saved | All 84 saved, in at most 1.2 s |
+| Sessions completed | 93.8% | 95.4% |
+
+In the first run every denial came from one server on a slow machine, in the 5 s after each of its starts. The API also took connections some seconds before it could answer them, so clients
+waited there in place of moving on. The admins' waits are left out for that run, because they shared a busy thread with the 5,000 clients. Between the two runs the start, TLS, the leases and the throttle all changed,
+so these runs cannot say what each change gained.
+
+The second run meets the 10 s with little to spare, and it is one run. Its refusals rose again for 2 s as the crowd's connections got through. The drill also lists 8 tries of revocations that broke with no fault to explain them, which its 1% tolerance
+allows. The three that it shows were reset within 8 ms, in the region that had lost power, so we take them for connections that were kept from before. Neither run searched the audit log: in the first we gave up after two minutes.
+
+A trial of the scripts at 3% of the peak, with one core for each process, failed too (b37bf76, seed 1001). Its load machines were full, and 17% of the mints got no answer. It had 17 late permits, and no wrong answer.
