@@ -343,3 +343,43 @@ The rule for P13 looks for every sign-in, mint, login and change by its id. It w
 records, and held for 32,565 cases afterwards.
 
 The check also found that on IOS a stop with no start record sometimes left a login's rights in place (1 of 2,526 cases; fixed in d81a4cb).
+
+## Listing the promises a fifth time
+
+A model that wrote none of the product read the design, the README and the pages on promises, logins, shells, members, overload and the audit log. P1 to P13 each have a rule under load, and P14 has a scenario.
+
+| Promised, with no rule here | Now |
+|---|---|
+| A logged-out shell works only while a live shell of another run may be on its line. The rules asked only once every login there had expired or logged out | A scenario. A drill had found such a permit. At 058455e it failed in the 3 of its 9 cases where the logout overtook the exec request. All 9 held at 0166927 |
+| What a search says just after a server's loss, recovered records, and where copies are put | Listed as not checked |
+| The order of work in an overload, most fair shares, and a crowd at a new server | Listed as not checked. The [runs at the peak](separate-machines.md#restarts-and-a-power-loss-at-the-peak) had such a crowd |
+
+The [README](../independent-check/README.md#results-on-separate-machines) has the two runs that followed. In the second, P13's rule missed one change. We first took it for a lost record. It was there under its index, with the request id
+`[token]7a3cb98`: the first 25 digits of a random id had passed for a token. We left the rule as it is, since an admin who looks for that id would not find it either. A fault on a member was left out, 4 and 3 times, when its group was not seen to be whole.
+
+Two shorter runs came before those, with 270 s of load, about 30 faults, and no machine destroyed.
+
+| Commit | 04970e1 | 7a5f10a |
+|---|--:|--:|
+| Faults | 29 | 33 |
+| P1 | 4,172 | 4,088 |
+| P2 | 6,056 | 5,897 |
+| P3 | 1,262 | 1,231 |
+| P4 | 413 | 371 |
+| P5 | 14,486 | 12,682 |
+| P6 | 51,472 | 49,710 |
+| P7 | 23,054 | 23,119 |
+| P8 | 1,527 | 1,697 |
+| P9 | 10,700 | 8,852 |
+| P10 | 7,564 | 6,140 |
+| P11 | 63,199 | 73,134 |
+| P12 | 80,186 | 62,267 |
+| Accounting records kept (A1) | 102,121 | 102,620 |
+| Other records kept (P13) | Not checked | 149,663 |
+| No live login, no command (D2) | 4,928 **(1)** | 4,865 |
+| Answered in 2 s (D3) | 313,390 | 305,430 **(2)** |
+| Served (S1) | 427,148 | 429,334 |
+
+**Both runs failed**, and no other rule had a violation. The first permitted a command after its shell's stop record, which d81a4cb has fixed. In the
+second, two answers took 2.09 and 2.02 s. Around the longer one, the load sent a third of its usual requests to both of that region's servers, so the
+wait may have been the load's own. The other is not traced.

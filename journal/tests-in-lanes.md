@@ -79,3 +79,21 @@ Today's simulation sends only what today's servers send. To replay what 0.2.0 re
 | A leader that hears nobody stops sending, and urges a follower to stand | Kept. The product does so, and its replica still believes in itself for a while |
 | A transfer of the lead never fails | Put back to one in four. The real one can time out |
 | Everything from an isolation's last second arrives | Now only if the whole isolation was shorter than a second, since a link gives up a silent connection |
+
+## The whole suite on four CPUs
+
+These ran on virtual machines with 4 cores, Maven offline and no outside clients. All three runs failed.
+
+| Commit | How | Failed |
+|---|---|---|
+| b37bf76 | A copy with no history; 33 min | `AuditIT`, `PowerLossIT`, `ReleasesAgreeIT`, and `lint`, whose plugin we had not brought along |
+| 058455e, with the first two repairs below | A clone; 47 min | `AuditIT`, `UpgradeIT`, and the light independent check |
+| 0166927, with the repairs | Clones on five machines, which divided the jobs | The light independent check |
+
+| Test | Cause | Repair |
+|---|---|---|
+| `PowerLossIT` | It waited for words that every server had already logged at its start, in 12 of 12 starts. So it asked within the server's lease | It waits for a newer complaint |
+| `ReleasesAgreeIT` | With no history it skipped as a class, which counts as no test | Each test skips. We did not run that path again |
+| `UpgradeIT` | The upgrade took 243 s, and its load ended after 239 s | The load runs for twice as many turns below 8 CPUs |
+| `AuditIT` | A search named a healthy region as unanswered | The product: 947ea95 |
+| The light check | In the second run, 6 of 16,419 rightful requests were undecided, within about 6 s. In the third, 4 of 14,398 answers took 2.01 to 2.13 s, one of them to a revoked shell, and P10 got no case | None. Its CPUs were 70% busy when it passed, and 76% and 84% when it failed. We infer that the 18 processes lacked CPU, and have not traced it |
