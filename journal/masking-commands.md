@@ -21,3 +21,8 @@ looks the device up. A `[secret]` that is already there never grows, so a later 
 
 The server's own reasons share the field `details` with devices' arguments. Moving them to a new field would not have helped records that
 are masked on their way out, so a value that is a sentence with no `name=value` pair is left alone.
+
+## An id that passed for a token
+
+The [independent check](checking-from-outside.md) missed one record in 349,379, because 25 digits of its random request id had a token's checksum and were masked. Sparing the field `request_id` would let a pasted
+token through, and would not help a hash in a command. So no token is now minted that is all hexadecimal digits, which rejects one draw in eight million, and masking passes over such text.

@@ -2,6 +2,7 @@ package latchkey.model;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32;
@@ -34,7 +35,20 @@ public final class Token {
     for (byte value : bytes) {
       body.append(ALPHABET.charAt(value & 31));
     }
-    return new Token(withChecksum(body.toString()));
+    String text = withChecksum(body.toString());
+    return isHexadecimal(text) ? generate(shard, random) : new Token(text);
+  }
+
+  /**
+   * Whether this is a token that could have been minted. None is all hexadecimal digits, so that a
+   * part of an id or a hash is never taken for one.
+   */
+  public static boolean mayBeMinted(String text) {
+    return parse(text).isPresent() && !isHexadecimal(text);
+  }
+
+  private static boolean isHexadecimal(String text) {
+    return text.chars().allMatch(HexFormat::isHexDigit);
   }
 
   /** Empty for text that can never be a token. */

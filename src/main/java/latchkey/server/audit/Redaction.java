@@ -45,7 +45,7 @@ public final class Redaction {
       }
       if (runStart > start) {
         end = runStart + Token.LENGTH - 1; // no token can end sooner
-      } else if (Token.parse(text.substring(start, end)).isPresent()) {
+      } else if (Token.mayBeMinted(text.substring(start, end))) {
         masked = masked == null ? new StringBuilder() : masked;
         masked.append(text, copied, Math.max(copied, start)).append(MASK);
         copied = end;

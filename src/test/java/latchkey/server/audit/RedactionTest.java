@@ -2,6 +2,8 @@ package latchkey.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import latchkey.model.JobKey;
@@ -38,5 +40,34 @@ class RedactionTest {
   void otherLongWordsStay() {
     String command = "verify /md5 flash:a.bin d41d8cd98f00b204e9800998ecf8427e";
     assertThat(Redaction.apply(command)).isEqualTo(command);
+  }
+
+  @Test
+  void anIdWhoseDigitsHappenToHaveATokensChecksumIsKept() {
+    String id = "c3bc55ffbf7ea21903c8cf2597a3cb98";
+
+    assertThat(Token.parse(id.substring(0, Token.LENGTH))).isPresent();
+    assertThat(Redaction.apply(id)).isEqualTo(id);
+  }
+
+  @Test
+  void aTokenThatWouldLookLikeSuchAnIdIsDrawnAgain() {
+    var shard = new Layout.Shard(2, 25);
+    var draws = new ArrayDeque<>(List.of("c3bc55ffbf7ea21903c8cf", "c3zzzzzzzzzzzzzzzzzzzz"));
+    var chosen =
+        new Random() {
+          @Override
+          public void nextBytes(byte[] bytes) {
+            String body = draws.remove();
+            for (int i = 0; i < bytes.length; i++) {
+              bytes[i] = (byte) "abcdefghjkmnpqrstvwxyz0123456789".indexOf(body.charAt(i));
+            }
+          }
+        };
+
+    String token = Token.generate(shard, chosen).text();
+
+    assertThat(token).startsWith("c3zzz");
+    assertThat(Redaction.apply(token)).isEqualTo("[token]");
   }
 }
