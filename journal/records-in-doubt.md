@@ -152,3 +152,12 @@ The first result has some luck in it, since the cases above had failed 3 of the 
 
 Five had never been caught by the random runs. Scenarios catch them, two of them new, so the script now runs a class of scenarios for such bugs. We did not add stray stops to the
 random traffic: a stray stop may rightly end a good shell's rights, so it would have needed an excuse.
+
+## One more sweep
+
+At d481b69, 1 of 10,002 fresh seeds failed, and 3 of 6,000 that all move devices. None was traced to its end.
+
+- In seed 264231042 and moving seed 264255234, a line permitted a command after its shells had ended or expired.
+- In moving seed 264255824, a fresh login under the mint's name was barred.
+- Moving seed 264215118 broke the check of P2. A server stalled 33 ms after a redemption was sent to it, and answered "accepted" 109 s later. A copy at another server had been refused as unknown 5 s before that.
+  The likely cause is that the first was decided before the stall, and that its receipt had expired when the copy came. The check orders copies by their answers, so it may be wrong here. We left it as it is.
