@@ -63,3 +63,11 @@ carries no counters, and it is good enough for a path that is mostly kernel.
 The drill calls a session complete only if every one of its commands was judged, and a closed port judges nothing. In the full workload, the cut loses the sessions that cross
 it, which is about 2.5%. Each storm also hits the sessions that are open in its region, about 7,500, and those that begin while the ports are closed, 1,350 a second. So even with ports closed for only 2 s, at most 93%
 could complete. We kept the definition, and report the miss.
+
+## Half failures on the same kind of machine
+
+`half-failures.json` at full scale failed three times of three at 3400692, on good mints that were refused as `overloaded` beside one bad member. Two of those runs had over 160 CPU-seconds withheld by the host, and 33,140 and 44,947 such cases.
+The quiet one had 167, all from another region. In alternating runs a548f32 refused none, but its load ran too late to be judged. So the throttle may cost P12 what it gains for P14, and that is open.
+
+Seed 340500193 also had 12 wrong permits, whose examples we did not keep. That commit lacked the fix for a logged-out job's shell that borrowed a later login's rights, which this workload had shown before. At 6339eaf the same seed passed,
+with no mint refused and the slowest login at 1.7 s. A seed does not fix a drill's timing, so that proves neither the cause nor the cure.
