@@ -365,6 +365,8 @@ components:
         password_hash: {type: string, description: Argon2id in PHC form.}
         totp_secret: {type: string, description: Base32.}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        admin_rights: {type: array, items: {type: string, enum: [read, revoke, unlock, invite, inventory]}}
+        invite_groups: {type: array, items: {type: string}, description: It may invite engineers who have the grants of these groups.}
     Key:
       type: object
       required: [id, hash]

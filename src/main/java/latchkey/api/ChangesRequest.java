@@ -1,6 +1,7 @@
 package latchkey.api;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,17 @@ public record ChangesRequest(
       List<RoleSpec> roles,
       List<GrantSpec> grants) {
     return new ChangesRequest(requestId, false, principals, devices, roles, grants, null, null);
+  }
+
+  /** Whether it gives, removes and prunes no other kind of record. */
+  public boolean namesOnlyDevices() {
+    Stream<@Nullable List<?>> given = Stream.of(principals, roles, grants);
+    Stream<@Nullable List<?>> removed =
+        remove == null
+            ? Stream.empty()
+            : Stream.of(remove.principals(), remove.roles(), remove.grants());
+    return Stream.concat(given, removed).allMatch(list -> list == null || list.isEmpty())
+        && (prune == null || prune.stream().allMatch(RecordKind.DEVICE.plural()::equals));
   }
 
   @Override

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param kind {@code engineer} or {@code job}
  * @param passwordHash Argon2id, as a PHC string
  * @param totpSecret base32
+ * @param adminRights any of read, revoke, unlock, invite and inventory
+ * @param inviteGroups it may invite engineers who have the grants of these groups
  */
 public record PrincipalSpec(
     String name,
@@ -19,7 +21,9 @@ public record PrincipalSpec(
     @Nullable Boolean admin,
     @Nullable String passwordHash,
     @Nullable String totpSecret,
-    @Nullable List<Key> keys) {
+    @Nullable List<Key> keys,
+    @Nullable List<String> adminRights,
+    @Nullable List<String> inviteGroups) {
 
   /**
    * A job's key.
@@ -35,11 +39,12 @@ public record PrincipalSpec(
 
   public static PrincipalSpec engineer(
       String name, List<String> groups, String passwordHash, String totpSecret) {
-    return new PrincipalSpec(name, "engineer", groups, null, passwordHash, totpSecret, null);
+    return new PrincipalSpec(
+        name, "engineer", groups, null, passwordHash, totpSecret, null, null, null);
   }
 
   public static PrincipalSpec job(String name, List<String> groups, List<Key> keys) {
-    return new PrincipalSpec(name, "job", groups, null, null, null, keys);
+    return new PrincipalSpec(name, "job", groups, null, null, null, keys, null, null);
   }
 
   @Override

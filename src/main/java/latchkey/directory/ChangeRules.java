@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Authority;
 import latchkey.model.Estate;
 import latchkey.model.JobKey;
 import latchkey.model.Mark;
+import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
@@ -27,17 +29,20 @@ public final class ChangeRules {
   static void checkMayMark(SignIn by, List<Mark> marks, View view, long nowMs) {
     boolean onlyLoggedOut = view.marks().hasLoggedOut(by) && view.marks().revocationOf(by) == null;
     if (!Mark.allOwnedBy(marks, by.principal())) {
-      checkAdmin(by, view, nowMs);
+      authorityOf(by, view, nowMs).checkMayMark(marks);
     } else if (!onlyLoggedOut || !marks.equals(List.of(Mark.revoke(by.subject())))) {
       checkLive(by, view, nowMs);
     }
   }
 
   static void checkAdmin(SignIn by, View view, long nowMs) {
+    authorityOf(by, view, nowMs).require(Need.ADMIN);
+  }
+
+  /** What a sign-in may do, if it is live. */
+  static Authority authorityOf(SignIn by, View view, long nowMs) {
     checkLive(by, view, nowMs);
-    if (!view.estate().isAdmin(by.principal())) {
-      throw new Refused(Refusal.NOT_ADMIN);
-    }
+    return Authority.of(view.estate(), by.principal());
   }
 
   /** An id is taken on trust, since what it names may be inside a cut region. A name is not. */

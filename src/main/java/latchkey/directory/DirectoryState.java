@@ -136,7 +136,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
           change(
               origin, by -> ChangeRules.checkMayMark(by, marks, view(), nowMs), () -> write(marks));
       case Proposal.ApplyEdits(Proposal.Origin origin, List<Edit> edits) ->
-          change(origin, this::checkAdmin, () -> publish(new Delta.Edited(edits)));
+          change(
+              origin,
+              by -> checkMayEdit(by, List.of(edits)),
+              () -> publish(new Delta.Edited(edits)));
       case Proposal.Stage stage -> stage(stage);
       case Proposal.SwitchOn switchOn -> switchOn(switchOn);
       case Proposal.SpendCode spend ->
@@ -179,8 +182,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     return changes.once(origin.id(), origin.content(), nowMs, decide);
   }
 
-  private void checkAdmin(SignIn by) {
-    ChangeRules.checkAdmin(by, view(), nowMs);
+  private void checkMayEdit(SignIn by, List<List<Edit>> chunks) {
+    ChangeRules.authorityOf(by, view(), nowMs)
+        .checkMayEdit(chunks.stream().flatMap(List::stream), view().marks());
   }
 
   private Saved write(List<Mark> marks) {
@@ -205,7 +209,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   private Done stage(Proposal.Stage stage) {
-    checkAdmin(stage.by());
+    checkMayEdit(stage.by(), List.of(stage.edits()));
     int have = view().chunksOf(stage.bulk()).size();
     if (stage.number() > have) {
       throw bulkLost();
@@ -227,7 +231,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       throw bulkLost();
     }
     try {
-      return change(switchOn.origin(), this::checkAdmin, () -> publish(new Delta.SwitchedOn(bulk)));
+      return change(
+          switchOn.origin(),
+          by -> checkMayEdit(by, view().chunksOf(bulk)),
+          () -> publish(new Delta.SwitchedOn(bulk)));
     } finally {
       discard(bulk);
     }

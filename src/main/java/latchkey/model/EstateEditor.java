@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Makes one edited copy of an estate. Edits that do not fit throw {@link Refused}. */
 public final class EstateEditor {
@@ -70,7 +71,7 @@ public final class EstateEditor {
     return keysOfRemoved;
   }
 
-  /** The principals who ceased to be admins. Their invitations end, from level 2. */
+  /** The principals who ceased to be admins, or to invite. Their invitations end, from level 2. */
   public List<String> demoted() {
     return demoted;
   }
@@ -115,7 +116,8 @@ public final class EstateEditor {
     Account old = accounts.get(principal.name());
     if (old != null && old.principal().kind() == principal.kind()) {
       accounts.put(principal.name(), new Account(principal, old.enrolment(), old.keys()));
-      if (old.principal().admin() && !principal.admin()) {
+      if (Stream.of(Need.ADMIN, Need.INVITE)
+          .anyMatch(need -> need.isMetBy(old.principal()) && !need.isMetBy(principal))) {
         demoted.add(principal.name());
       }
     } else {

@@ -14,7 +14,19 @@ public record Grant(
   }
 
   public boolean covers(Principal principal, Device device) {
-    return overlap(principalGroups, principal.groups()) && overlap(deviceGroups, device.groups());
+    return covers(principal) && covers(device);
+  }
+
+  public boolean covers(Principal principal) {
+    return principal.takesGrants() && isForAnyOf(principal.groups());
+  }
+
+  public boolean covers(Device device) {
+    return overlap(deviceGroups, device.groups());
+  }
+
+  boolean isForAnyOf(List<String> groups) {
+    return overlap(principalGroups, groups);
   }
 
   private static boolean overlap(List<String> granted, List<String> held) {

@@ -25,6 +25,9 @@ final class GrantIndex {
 
   /** The names of the roles. The caller must not change the set. */
   Set<String> roles(Principal principal, Device device) {
+    if (!principal.takesGrants()) {
+      return Set.of();
+    }
     Set<String> held = rolesOf(Names.EVERYTHING, device.groups());
     for (String group : principal.groups()) {
       held = union(held, rolesOf(group, device.groups()));

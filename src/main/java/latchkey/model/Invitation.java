@@ -40,10 +40,14 @@ public record Invitation(SignIn invitee, long replaces, SignIn by) {
     if (account == null || marks.against(invitee) != null) {
       throw closed("was revoked");
     }
+    Authority authority = Authority.of(estate, by.principal());
     if (marks.against(by) != null
-        || !estate.isAdmin(by.principal())
+        || !authority.meets(Need.INVITE)
         || marks.wasDemotedSince(by.principal(), invitee.epoch())) {
       throw closed("ended when the admin who made it logged out or lost access");
+    }
+    if (authority.againstInviting(account.principal()) != null) {
+      throw closed("ended when its engineer got more rights than its maker may invite for");
     }
   }
 

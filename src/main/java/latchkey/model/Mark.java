@@ -41,10 +41,11 @@ public record Mark(Kind kind, Subject subject, long lock) {
 
   /** Whether these only revoke the principal's own sign-ins and tokens, which anyone may do. */
   public static boolean allOwnedBy(List<Mark> marks, String principal) {
-    return marks.stream()
-        .map(Mark::subject)
-        .allMatch(
-            subject -> subject.kind().isCredential() && subject.principal().equals(principal));
+    return marks.stream().allMatch(mark -> mark.isOwnedBy(principal));
+  }
+
+  boolean isOwnedBy(String principal) {
+    return subject.kind().isCredential() && subject.principal().equals(principal);
   }
 
   public static Mark revoke(Subject subject) {

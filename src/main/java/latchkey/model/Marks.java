@@ -3,6 +3,7 @@ package latchkey.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
    * @param lockedAt the index of its standing lock, or 0
    */
   public record Standing(String subjectId, long revokedAt, long lockedAt) {}
+
+  /** A lock that stands, and the index that it was saved at. */
+  public record Lock(Subject subject, long index) {}
 
   /** A revoked key stays revoked: it never expires, and whoever stole it could sign in again. */
   private static final long FOR_GOOD = Long.MAX_VALUE;
@@ -41,6 +45,14 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   public long lockOn(Subject subject) {
     Standing standing = standings.get(subject.id());
     return standing == null ? 0 : standing.lockedAt();
+  }
+
+  /** Every standing lock, in no order. */
+  public Stream<Lock> locks() {
+    return standings
+        .values()
+        .filter(standing -> standing.lockedAt() != 0)
+        .map(standing -> new Lock(Subject.ofId(standing.subjectId()), standing.lockedAt()));
   }
 
   /** Why this sign-in cannot be used now, or null. Its logins outlive its expiry, not its marks. */

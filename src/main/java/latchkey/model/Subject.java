@@ -56,6 +56,17 @@ public record Subject(Kind kind, String principal, String device, long serial) {
     return new Subject(kind, parts[2], token ? parts[3] : "", parseSerial(parts[1]));
   }
 
+  /** The subject whose {@link #id} this is. */
+  public static Subject ofId(String id) {
+    for (Kind kind : Kind.values()) {
+      if (id.startsWith(kind.word + ':')) {
+        boolean named = kind == Kind.PRINCIPAL || kind == Kind.DEVICE;
+        return parse(kind, named ? id.substring(kind.word.length() + 1) : id);
+      }
+    }
+    throw Refused.invalid("An id starts with principal:, device:, key:, sign-in: or token:.");
+  }
+
   static long parseSerial(String hex) {
     if (hex.length() != 16 || !hex.chars().allMatch(HexFormat::isHexDigit)) {
       throw Refused.invalid("The serial number in an id is 16 hexadecimal digits.");

@@ -16,11 +16,13 @@ import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
-import latchkey.model.Account;
+import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
+import latchkey.model.Estate;
 import latchkey.model.Mark;
 import latchkey.model.Names;
+import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
@@ -302,11 +304,9 @@ public final class Changes {
       throw Refused.invalid(
           "At most " + MAX_UNLOCK_LOOKUPS + " unlocks in a request may leave out their lock.");
     }
-    Account account = core.view().estate().accounts().get(by.principal());
-    if (account != null
-        && !account.principal().admin()
-        && !Mark.allOwnedBy(marks, by.principal())) {
-      throw new Refused(Refusal.NOT_ADMIN);
+    Estate estate = core.view().estate();
+    if (estate.accounts().get(by.principal()) != null && !Mark.allOwnedBy(marks, by.principal())) {
+      Authority.of(estate, by.principal()).require(Need.MARK);
     }
   }
 

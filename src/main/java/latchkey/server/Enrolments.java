@@ -11,12 +11,14 @@ import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Authority;
 import latchkey.model.CodeSecrets;
 import latchkey.model.Digest;
 import latchkey.model.Enrolment;
 import latchkey.model.Estate;
 import latchkey.model.Invitation;
 import latchkey.model.Names;
+import latchkey.model.Need;
 import latchkey.model.Passwords;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
@@ -62,7 +64,7 @@ public final class Enrolments {
                   .thenCompose(
                       now ->
                           signIns
-                              .judgeAdmin(credential)
+                              .judge(credential, Need.INVITE)
                               .thenApply(
                                   admin -> invite(admin, Names.principal(user), now, arrival)));
             });
@@ -114,6 +116,7 @@ public final class Enrolments {
           Refusal.UNKNOWN_SUBJECT,
           "There is no engineer " + name + ". Apply a principal of kind engineer first.");
     }
+    Authority.of(now.view().estate(), by.principal()).checkMayInvite(account.principal());
     if (now.view().marks().lockOn(Subject.principal(name)) != 0) {
       throw new Refused(Refusal.CONFLICT, name + " is locked. Unlock first.");
     }

@@ -14,6 +14,7 @@ import latchkey.consensus.Done;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.Need;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -52,7 +53,7 @@ public final class Roster {
   }
 
   /**
-   * For an admin, at most {@code limit} logins.
+   * For whoever may read, at most {@code limit} logins.
    *
    * @param markIndex a shard that lacks the marks up to here does not answer
    * @param after empty, or the {@code next} of the page before
@@ -61,6 +62,7 @@ public final class Roster {
       String credential, LoginQuery query, long markIndex, String after, int limit, String source) {
     return asAdmin(
         credential,
+        Need.READ,
         Stake.RESCUE,
         "list_logins",
         () -> ask(query, markIndex, cursor(query, after), limit),
@@ -88,6 +90,7 @@ public final class Roster {
     Line line = closing.line();
     return asAdmin(
         credential,
+        Need.ADMIN,
         Stake.CHANGE,
         "close_line",
         () ->
@@ -134,6 +137,7 @@ public final class Roster {
   /** The sign-in is judged under a lease, so that a revoked admin cannot lift its own bars. */
   private <T> CompletableFuture<T> asAdmin(
       String credential,
+      Need need,
       Stake stake,
       String event,
       Supplier<CompletableFuture<T>> work,
@@ -141,7 +145,7 @@ public final class Roster {
     CompletableFuture<T> result =
         core.loop
             .call(() -> core.lease.require(Core.HOLD_MS))
-            .thenApply(_ -> signIns.authenticateAdmin(credential))
+            .thenApply(_ -> signIns.authenticate(credential, need))
             .thenComposeAsync(_ -> work.get(), core.loop);
     return core.audited(result, _ -> stake, event, _ -> List.of(), fields);
   }

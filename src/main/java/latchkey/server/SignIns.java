@@ -11,11 +11,13 @@ import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Enrolment;
 import latchkey.model.JobKey;
 import latchkey.model.Keyring;
 import latchkey.model.Names;
+import latchkey.model.Need;
 import latchkey.model.Passwords;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
@@ -125,26 +127,32 @@ public final class SignIns {
   }
 
   /**
-   * The sign-in, if under a lease it is live and an admin's. Every admin request that the directory
-   * does not judge passes here, once all of it has been read. Completes on the loop.
+   * The sign-in, if under a lease it is live and meets the need. Every admin request that the
+   * directory does not judge passes here, once all of it has been read. Completes on the loop.
    */
-  public CompletableFuture<SignIn> judgeAdmin(String credential) {
+  public CompletableFuture<SignIn> judge(String credential, Need need) {
     return core.loop.call(
         () -> {
           core.signInOf(credential);
-          return core.lease.require(Core.HOLD_MS).thenApply(_ -> authenticateAdmin(credential));
+          return core.lease.require(Core.HOLD_MS).thenApply(_ -> authenticate(credential, need));
         });
   }
 
   /** The same, and the refusal of a true sign-in is audited as this event. */
-  public CompletableFuture<SignIn> judgeAdmin(String credential, String event, String source) {
-    return judgeAdmin(credential)
+  public CompletableFuture<SignIn> judge(
+      String credential, Need need, String event, String source) {
+    return judge(credential, need)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
                 auditRefusal(credential, event, source, Refused.reasonOf(failure));
               }
             });
+  }
+
+  /** The same, for a request that no narrower right allows. */
+  public CompletableFuture<SignIn> judgeAdmin(String credential, String event, String source) {
+    return judge(credential, Need.ADMIN, event, source);
   }
 
   /** The sign-in, unless this server knows it to be dead; then it throws {@link Refused}. */
@@ -158,25 +166,35 @@ public final class SignIns {
   }
 
   /**
-   * The same, and it must be an admin's. With no lease this proves nothing: it serves to turn a
+   * The same, and it must meet the need. With no lease this proves nothing: it serves to turn a
    * stranger away before reading a body.
    */
-  public SignIn authenticateAdmin(String credential) {
+  public SignIn authenticate(String credential, Need need) {
     SignIn signIn = authenticate(credential);
-    if (!core.view().estate().isAdmin(signIn.principal())) {
-      throw new Refused(core.mirror.index() == 0 ? Refusal.NO_LEASE : Refusal.NOT_ADMIN);
+    if (core.mirror.index() == 0) {
+      throw new Refused(Refusal.NO_LEASE);
     }
+    authorityOf(signIn).require(need);
     return signIn;
   }
 
   /** The same, for a request that is turned away unread. That of a true sign-in is audited. */
-  public void admitAdmin(String credential, String event, String source) {
+  public void admit(String credential, Need need, String event, String source) {
     try {
-      authenticateAdmin(credential);
+      authenticate(credential, need);
     } catch (Refused refused) {
       auditRefusal(credential, event, source, refused.refusal());
       throw refused;
     }
+  }
+
+  /** The same, for a request that no narrower right allows. */
+  public void admitAdmin(String credential, String event, String source) {
+    admit(credential, Need.ADMIN, event, source);
+  }
+
+  private Authority authorityOf(SignIn signIn) {
+    return Authority.of(core.view().estate(), signIn.principal());
   }
 
   private void auditRefusal(String credential, String event, String source, Refusal refusal) {
@@ -304,8 +322,8 @@ public final class SignIns {
         .thenApply(signIn -> new SignedIn(signIn.credential(core.keyring), signIn));
   }
 
-  /** An admin may need to revoke while nothing can be recorded. */
+  /** Whoever may revoke may need to while nothing can be recorded. */
   private Stake stakeOf(SignIn signIn) {
-    return core.view().estate().isAdmin(signIn.principal()) ? Stake.RESCUE : Stake.GRANT;
+    return authorityOf(signIn).meets(Need.REVOKE) ? Stake.RESCUE : Stake.GRANT;
   }
 }

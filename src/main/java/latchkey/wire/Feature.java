@@ -70,6 +70,8 @@ public enum Feature {
    */
   SELF_REPORTS(3),
 
+  /** A principal can have some of an admin's rights. */
+  ADMIN_RIGHTS(3),
   /** A single device can have several addresses. */
   OTHER_ADDRESSES(3),
 

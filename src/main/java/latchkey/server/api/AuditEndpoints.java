@@ -15,6 +15,7 @@ import latchkey.audit.Key;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
 import latchkey.model.Names;
+import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
@@ -29,7 +30,7 @@ import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.MalformedException;
 
-/** Searches the whole cluster's audit log, for admins. */
+/** Searches the whole cluster's audit log, for whoever may read. */
 record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   private static final String EVENT = "search_audit";
   private static final int DEFAULT_LIMIT = 1000;
@@ -58,7 +59,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             call ->
                 broker
                     .signIns()
-                    .judgeAdmin(call.bearer(), EVENT, call.source())
+                    .judge(call.bearer(), Need.READ, EVENT, call.source())
                     .thenComposeAsync(admin -> search(admin, call))));
   }
 

@@ -33,12 +33,15 @@ import latchkey.api.SubjectKind;
 import latchkey.directory.ChangeRules;
 import latchkey.directory.Locks;
 import latchkey.feed.View;
+import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Resealing;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.server.Arrival;
 import latchkey.server.Broker;
@@ -59,7 +62,11 @@ final class ChangeEndpoints implements AutoCloseable {
   private static final int MAX_PLANS = 5;
 
   private record Editing(
-      String requestId, Digest content, boolean dryRun, Function<View, Planned> planner) {}
+      Need need,
+      String requestId,
+      Digest content,
+      boolean dryRun,
+      Function<View, Planned> planner) {}
 
   private record Planned(List<Edit> edits, Diff diff, Iterator<List<String>> auditRecords) {}
 
@@ -76,11 +83,11 @@ final class ChangeEndpoints implements AutoCloseable {
         Endpoint.post("/v1/marks", this::marksLimit, call -> on(markWorker, () -> mark(call))),
         Endpoint.post(
             "/v1/changes",
-            call -> forAdmin(call, CHANGES_BYTES),
+            call -> admit(call, Need.EDIT_DEVICES, CHANGES_BYTES),
             call -> on(changeWorker, () -> apply(call))),
         Endpoint.post(
             "/v1/reseals",
-            call -> forAdmin(call, Bodies.SMALL_BYTES),
+            call -> admit(call, Need.ADMIN, Bodies.SMALL_BYTES),
             call -> on(changeWorker, () -> reseal(call))),
         Endpoint.get("/v1/locks", this::locks));
   }
@@ -88,13 +95,13 @@ final class ChangeEndpoints implements AutoCloseable {
   /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
   private int marksLimit(Call call) {
     return call.mayExceed(Bodies.SMALL_BYTES)
-        ? forAdmin(call, ADMINS_MARKS_BYTES)
+        ? admit(call, Need.MARK, ADMINS_MARKS_BYTES)
         : Bodies.SMALL_BYTES;
   }
 
-  private int forAdmin(Call call, int bodyLimit) {
+  private int admit(Call call, Need need, int bodyLimit) {
     try {
-      broker.signIns().admitAdmin(call.bearer(), "change", call.source());
+      broker.signIns().admit(call.bearer(), need, "change", call.source());
       return bodyLimit;
     } catch (Refused refused) {
       throw Bodies.withOutcome(refused);
@@ -139,9 +146,11 @@ final class ChangeEndpoints implements AutoCloseable {
             broker.layout(),
             broker.settings().shortestDeviceSecret(),
             broker.view().level());
+    SignIn by = SignIn.verify(call.bearer(), broker.keyring()).orElseThrow();
     return edit(
         call,
         new Editing(
+            request.namesOnlyDevices() ? Need.EDIT_DEVICES : Need.ADMIN,
             requestId,
             content,
             request.dryRun(),
@@ -149,8 +158,9 @@ final class ChangeEndpoints implements AutoCloseable {
               var plan =
                   new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC));
               if (request.dryRun()) {
-                // Of a real change the directory checks this, once it knows the change to be no
-                // retry.
+                // The directory checks these of a real change, once it knows it to be no retry.
+                Authority.of(view.estate(), by.principal())
+                    .checkMayEdit(plan.edits().stream(), view.marks());
                 ChangeRules.checkAnAdminRemains(
                     new View(view.index() + 1, view.level(), plan.after(), view.marks(), Map.of()));
               }
@@ -172,6 +182,7 @@ final class ChangeEndpoints implements AutoCloseable {
     return edit(
         call,
         new Editing(
+            Need.ADMIN,
             Specs.requestId(request.requestId()),
             Digest.of("reseal"),
             request.dryRun(),
@@ -186,12 +197,12 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private CompletableFuture<ChangeReply> edit(Call call, Editing editing) {
     Arrival arrival = Bodies.arrival(call, broker);
-    return basis(call, arrival)
+    return basis(call, arrival, editing.need())
         .thenComposeAsync(basis -> edit(call, arrival, editing, basis, MAX_PLANS), changeWorker);
   }
 
   /** A plan's diff and its errors show the estate, so its admin is judged before it is made. */
-  private CompletableFuture<Changes.Basis> basis(Call call, Arrival arrival) {
+  private CompletableFuture<Changes.Basis> basis(Call call, Arrival arrival, Need need) {
     return broker
         .changes()
         .latest(arrival)
@@ -199,7 +210,7 @@ final class ChangeEndpoints implements AutoCloseable {
             basis ->
                 broker
                     .signIns()
-                    .judgeAdmin(call.bearer(), "change", call.source())
+                    .judge(call.bearer(), need, "change", call.source())
                     .thenApply(_ -> basis));
   }
 
@@ -241,7 +252,7 @@ final class ChangeEndpoints implements AutoCloseable {
                   || basis.isLate()) {
                 return failedFuture(failure);
               }
-              return basis(call, arrival)
+              return basis(call, arrival, editing.need())
                   .thenComposeAsync(
                       now ->
                           now.view().estate() == view.estate()
@@ -254,7 +265,7 @@ final class ChangeEndpoints implements AutoCloseable {
   private CompletableFuture<Reply> locks(Call call) {
     return broker
         .signIns()
-        .judgeAdmin(call.bearer())
+        .judge(call.bearer(), Need.READ_LOCKS)
         .thenCompose(_ -> broker.changes().locksOn(subjectIn(call.query())))
         .thenApplyAsync(ChangeEndpoints::reply, markWorker);
   }

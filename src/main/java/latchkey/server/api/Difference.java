@@ -41,7 +41,7 @@ record Difference<T>(Shape<T> shape, String name, @Nullable T before, @Nullable 
     var values = new LinkedHashMap<String, Object>();
     for (Shape.Field<T> field : shape.fields()) {
       Object value = field.value().apply(record);
-      if ((changed.isEmpty() || changed.contains(field.name()))
+      if ((changed.isEmpty() ? !shape.isLeftOut(field, record) : changed.contains(field.name()))
           && !(field instanceof Shape.Secret && value.equals(List.of()))) {
         values.put(
             field.name(),
@@ -107,19 +107,8 @@ record Difference<T>(Shape<T> shape, String name, @Nullable T before, @Nullable 
         .collect(joining(" "));
   }
 
-  /** The record as a request would give it, less its secrets. */
   private String json(@Nullable T record) {
-    if (record == null) {
-      return "";
-    }
-    var values = new LinkedHashMap<String, Object>();
-    values.put("name", name);
-    for (Shape.Field<T> field : shape.fields()) {
-      if (field instanceof Shape.Shown) {
-        values.put(field.name(), field.value().apply(record));
-      }
-    }
-    return new String(Json.write(values), UTF_8);
+    return record == null ? "" : new String(Json.write(shape.shown(name, record)), UTF_8);
   }
 
   private String keyIds(@Nullable T record) {

@@ -5,6 +5,7 @@ import latchkey.api.ExplainRequest;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Names;
+import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.server.Broker;
@@ -12,7 +13,7 @@ import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
 
-/** Tells admins what the policy says of a command. */
+/** Tells whoever may read what the policy says of a command. */
 record PolicyEndpoints(Broker broker) {
   /** Holds the longest command that can be permitted, with every character escaped. */
   private static final int BODY_BYTES = 64 << 10;
@@ -22,10 +23,14 @@ record PolicyEndpoints(Broker broker) {
         Endpoint.post(
             "/v1/explanations",
             call -> {
-              broker.signIns().authenticateAdmin(call.bearer());
+              broker.signIns().authenticate(call.bearer(), Need.READ);
               return BODY_BYTES;
             },
-            call -> broker.signIns().judgeAdmin(call.bearer()).thenApplyAsync(_ -> explain(call))));
+            call ->
+                broker
+                    .signIns()
+                    .judge(call.bearer(), Need.READ)
+                    .thenApplyAsync(_ -> explain(call))));
   }
 
   private Reply explain(Call call) {

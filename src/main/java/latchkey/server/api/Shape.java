@@ -1,10 +1,12 @@
 package latchkey.server.api;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import latchkey.api.RecordKind;
 import latchkey.model.Account;
+import latchkey.model.AdminRight;
 import latchkey.model.Device;
 import latchkey.model.Enrolment;
 import latchkey.model.Grant;
@@ -21,8 +23,34 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
     Function<T, ?> value();
   }
 
-  /** Its value is fit for a request's JSON. */
-  record Shown<T>(String name, Function<T, ?> value) implements Field<T> {}
+  /**
+   * Its value is fit for a request's JSON.
+   *
+   * @param rare it is a list that a whole record leaves out if it is empty
+   */
+  record Shown<T>(String name, Function<T, ?> value, boolean rare) implements Field<T> {
+    Shown(String name, Function<T, ?> value) {
+      this(name, value, false);
+    }
+  }
+
+  /** The record as a request would give it, less its secrets. */
+  Map<String, Object> shown(String name, T record) {
+    var values = new LinkedHashMap<String, Object>();
+    values.put("name", name);
+    for (Field<T> field : fields) {
+      if (field instanceof Shown && !isLeftOut(field, record)) {
+        values.put(field.name(), field.value().apply(record));
+      }
+    }
+    return values;
+  }
+
+  /** Whether the record lacks a secret or a rare field. */
+  boolean isLeftOut(Field<T> field, T record) {
+    return !(field instanceof Shown<T> shown && !shown.rare())
+        && field.value().apply(record).equals(List.of());
+  }
 
   /** Its value is only ever compared. It is an empty list if the record has none. */
   record Secret<T>(String name, Function<T, List<?>> value) implements Field<T> {}
@@ -34,6 +62,12 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
               new Shown<>("kind", account -> Names.fold(account.principal().kind().name())),
               new Shown<>("groups", account -> account.principal().groups()),
               new Shown<>("admin", account -> account.principal().admin()),
+              new Shown<>(
+                  "admin_rights",
+                  account ->
+                      account.principal().adminRights().stream().map(AdminRight::word).toList(),
+                  true),
+              new Shown<>("invite_groups", account -> account.principal().inviteGroups(), true),
               new Secret<>(
                   "password_hash",
                   account -> account.enrolment().stream().map(Enrolment::passwordHash).toList()),

@@ -17,6 +17,7 @@ import latchkey.api.RoleSpec;
 import latchkey.api.Slugs;
 import latchkey.api.SubjectKind;
 import latchkey.feed.View;
+import latchkey.model.AdminRight;
 import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -129,7 +130,14 @@ final class Specs {
             required(spec.name(), "name"),
             choice(Principal.Kind.values(), spec.kind()),
             groups(spec.groups(), "groups"),
-            requireNonNullElse(spec.admin(), false));
+            requireNonNullElse(spec.admin(), false),
+            listed(spec.adminRights(), "admin_rights").stream()
+                .map(word -> choice(AdminRight.values(), word, "admin_rights"))
+                .toList(),
+            groups(spec.inviteGroups(), "invite_groups"));
+    if (!principal.adminRights().isEmpty() && !Feature.ADMIN_RIGHTS.isOnAt(level)) {
+      throw Refused.invalid("'admin_rights' needs feature level 3. Run: latchkey upgrade");
+    }
     boolean enrols = spec.passwordHash() != null || spec.totpSecret() != null;
     if (principal.kind() == Principal.Kind.JOB ? enrols : spec.keys() != null) {
       throw Refused.invalid(
@@ -229,10 +237,14 @@ final class Specs {
   }
 
   private static <K extends Enum<K>> K choice(K[] kinds, @Nullable String word) {
+    return choice(kinds, word, "kind");
+  }
+
+  private static <K extends Enum<K>> K choice(K[] kinds, @Nullable String word, String field) {
     List<String> words = Arrays.stream(kinds).map(kind -> Names.fold(kind.name())).toList();
-    int at = words.indexOf(Names.fold(required(word, "kind")));
+    int at = words.indexOf(Names.fold(required(word, field)));
     if (at < 0) {
-      throw Refused.invalid("'kind' is one of " + String.join(", ", words) + ".");
+      throw Refused.invalid("'" + field + "' is one of " + String.join(", ", words) + ".");
     }
     return kinds[at];
   }

@@ -36,7 +36,7 @@ public final class Change {
     return this;
   }
 
-  /** Its marks are sent with this sign-in, and not with the admin's. */
+  /** It is sent with this sign-in, and not with the admin's. */
   public Change by(SignIn signIn) {
     credential = signIn.credential(Population.KEYRING);
     return this;
@@ -87,14 +87,7 @@ public final class Change {
       Digest content = Digest.of(requestId);
       return broker
           .changes()
-          .apply(
-              ADMIN_CREDENTIAL,
-              requestId,
-              content,
-              Long.MAX_VALUE,
-              edits,
-              records.iterator(),
-              "desk");
+          .apply(credential, requestId, content, Long.MAX_VALUE, edits, records.iterator(), "desk");
     }
     List<String> reasons = Collections.nCopies(marks.size(), "");
     return broker.changes().mark(credential, requestId, marks, reasons, "desk", arrival);

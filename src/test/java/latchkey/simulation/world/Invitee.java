@@ -18,7 +18,7 @@ public record Invitee(World world, Invitation invitation, String password, Strin
     return invite(server, Population.ADMIN_CREDENTIAL, user);
   }
 
-  static Attempt<Invitation> invite(Server server, String credential, String user) {
+  public static Attempt<Invitation> invite(Server server, String credential, String user) {
     return server.askDated(
         (broker, arrival) -> broker.enrolments().invite(credential, user, "desk", arrival),
         _ -> Outcome.DONE);
@@ -57,7 +57,7 @@ public record Invitee(World world, Invitation invitation, String password, Strin
     return Totp.code(Totp.parseSecret(codeSecret), world.code(invitation.user(), steps).step());
   }
 
-  static Invitee choosing(World world, Invitation invitation, int number) {
+  public static Invitee choosing(World world, Invitation invitation, int number) {
     return new Invitee(
         world, invitation, "long password " + number, Totp.newSecret(new SplittableRandom(number)));
   }

@@ -21,6 +21,7 @@ public enum Outcome {
   LOCKED,
   DEVICE_LOCKED,
   NO_ROLE,
+  NOT_ADMIN,
   UNKNOWN_SUBJECT,
   CONFLICT,
   INVALID,

@@ -1,0 +1,38 @@
+package latchkey.model;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+
+/** Whom a request is for: admins, and whoever has any one of some rights. */
+public enum Need {
+  ADMIN,
+  READ(AdminRight.READ),
+  READ_DEVICES(AdminRight.READ, AdminRight.INVENTORY),
+  READ_LOCKS(AdminRight.READ, AdminRight.UNLOCK),
+  REVOKE(AdminRight.REVOKE),
+  UNLOCK(AdminRight.UNLOCK),
+  MARK(AdminRight.REVOKE, AdminRight.UNLOCK),
+  INVITE(AdminRight.INVITE),
+  EDIT_DEVICES(AdminRight.INVENTORY);
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of gives an immutable list.
+  private final List<AdminRight> anyOf;
+
+  Need(AdminRight... anyOf) {
+    this.anyOf = List.of(anyOf);
+  }
+
+  boolean isMetBy(Principal principal) {
+    return principal.admin() || anyOf.stream().anyMatch(principal.adminRights()::contains);
+  }
+
+  Refused refusal() {
+    return anyOf.isEmpty()
+        ? new Refused(Refusal.NOT_ADMIN)
+        : new Refused(
+            Refusal.NOT_ADMIN,
+            "Only an admin may do this, or a principal with the admin right %s."
+                .formatted(anyOf.stream().map(AdminRight::word).collect(joining(" or "))));
+  }
+}
