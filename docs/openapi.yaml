@@ -83,7 +83,7 @@ paths:
   /v1/changes:
     post:
       operationId: apply
-      summary: Add, replace and remove principals, devices, roles and grants, all or nothing. For admins.
+      summary: Add, replace and remove principals, devices, roles, grants and platforms, all or nothing. For admins.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ChangesRequest"}}}
@@ -349,10 +349,11 @@ components:
         prune:
           type: array
           description: Lists that are complete in this request. What they lack is removed.
-          items: {type: string, enum: [principals, devices, roles, grants]}
+          items: {type: string, enum: [principals, devices, roles, grants, platforms]}
         confirm_prune: {type: boolean, description: Needed for a prune of more than ten records and a tenth of their list.}
         skipped_devices: {type: array, items: {type: string}, description: Names that a prune leaves alone and warns of.}
         new_device_secret: {type: string, description: The secret of each new device that is given none.}
+        platforms: {type: array, items: {$ref: "#/components/schemas/PlatformSpec"}}
     PrincipalSpec:
       type: object
       description: Secrets that are left out stay as they are.
@@ -379,7 +380,7 @@ components:
       properties:
         name: {type: string}
         address: {type: string, description: An IPv4 or IPv6 address or prefix.}
-        platform: {type: string, enum: [ios, iosxr, nxos, eos, junos, linux]}
+        platform: {type: string, description: "The name of a shipped platform, such as ios, or of one of your own."}
         region: {type: string}
         groups: {type: array, items: {type: string}}
         secret: {type: string, description: "If it is left out, the device keeps its secrets."}
@@ -396,6 +397,69 @@ components:
         name: {type: string}
         privilege: {type: integer, minimum: 0, maximum: 15}
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        attributes: {type: array, items: {$ref: "#/components/schemas/Attributes"}}
+    Attributes:
+      type: object
+      description: What a role adds to the replies of one platform.
+      required: [platform]
+      properties:
+        platform: {type: string}
+        tacacs: {type: array, items: {type: string}}
+        radius: {type: array, items: {$ref: "#/components/schemas/Radius"}}
+    PlatformSpec:
+      type: object
+      description: A family of devices. It needs line and grammar, or else like. docs/platforms.md explains each field.
+      required: [name]
+      properties:
+        name: {type: string}
+        like: {type: string, description: A shipped platform that gives the fields which are left out.}
+        title: {type: string}
+        known: {type: string, enum: [untried, recalled, documented, observed, tested]}
+        notes: {type: string}
+        line: {type: string, enum: [own_port, shared, unasked]}
+        looks_up_before_login: {type: boolean}
+        checks_are_advice: {type: boolean}
+        longest_user_name: {type: integer, minimum: 16, maximum: 255}
+        numbered_names: {type: string, enum: [plus, dot]}
+        services: {type: array, items: {type: string}}
+        start_commands: {type: array, items: {type: string}}
+        stop_commands: {type: array, items: {type: string}}
+        password_in_start: {type: boolean}
+        terminal_in_records: {type: boolean}
+        grammar: {$ref: "#/components/schemas/Grammar"}
+        replies: {type: array, items: {$ref: "#/components/schemas/Reply"}}
+        junos_patterns: {type: boolean}
+        netconf_at_full_privilege: {type: boolean}
+        lowest_privilege: {type: integer, minimum: 0, maximum: 15}
+    Grammar:
+      type: object
+      properties:
+        traits: {type: array, items: {type: string, enum: [endless_patterns, chains, redirects, unix_pipes, argument_lists]}}
+        filters: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        writers: {type: array, items: {type: string}}
+        programs: {type: array, items: {type: string}}
+    Filter:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        exact: {type: boolean, description: It cannot be shortened.}
+        arguments: {type: string, description: An RE2 pattern of all that may follow it.}
+    Reply:
+      type: object
+      properties:
+        privilege: {type: string, description: "A level, or a range such as 0-14. By default, every level."}
+        tacacs: {type: array, items: {type: string}}
+        radius: {type: array, items: {$ref: "#/components/schemas/Radius"}}
+    Radius:
+      type: object
+      description: A RADIUS attribute, with either text or number.
+      required: [type]
+      properties:
+        vendor: {type: integer}
+        type: {type: integer}
+        text: {type: string}
+        number: {type: string}
     Rule:
       type: object
       description: An RE2 pattern under exactly one of the two. One that would be too large to run is refused.
@@ -417,6 +481,7 @@ components:
         devices: {type: array, items: {type: string}}
         roles: {type: array, items: {type: string}}
         grants: {type: array, items: {type: string}}
+        platforms: {type: array, items: {type: string}}
     ChangeReply:
       type: object
       required: [outcome]
@@ -440,7 +505,7 @@ components:
       required: [action, kind, name, fields]
       properties:
         action: {type: string, enum: [add, change, remove]}
-        kind: {type: string, enum: [principal, device, role, grant]}
+        kind: {type: string, enum: [principal, device, role, grant, platform]}
         name: {type: string}
         fields: {type: array, items: {type: string}}
         before: {$ref: "#/components/schemas/Values"}
@@ -460,6 +525,20 @@ components:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         principal_groups: {type: array, items: {type: string}}
         device_groups: {type: array, items: {type: string}}
+        attributes: {type: array, items: {$ref: "#/components/schemas/Attributes"}}
+        looks_up_before_login: {type: boolean}
+        checks_are_advice: {type: boolean}
+        longest_user_name: {type: integer}
+        services: {type: array, items: {type: string}}
+        start_commands: {type: array, items: {type: string}}
+        stop_commands: {type: array, items: {type: string}}
+        password_in_start: {type: boolean}
+        terminal_in_records: {type: boolean}
+        grammar: {$ref: "#/components/schemas/Grammar"}
+        replies: {type: array, items: {$ref: "#/components/schemas/Reply"}}
+        junos_patterns: {type: boolean}
+        netconf_at_full_privilege: {type: boolean}
+        lowest_privilege: {type: integer}
       additionalProperties: {type: string}
     LocksReply:
       type: object

@@ -23,9 +23,10 @@ public record ChangesRequest(
     @Nullable List<String> prune,
     @Nullable Boolean confirmPrune,
     @Nullable List<String> skippedDevices,
-    @Nullable String newDeviceSecret) {
+    @Nullable String newDeviceSecret,
+    @Nullable List<PlatformSpec> platforms) {
 
-  /** With none of the options for a sync of the inventory. */
+  /** With no platforms, and none of the options for a sync of the inventory. */
   public ChangesRequest(
       String requestId,
       boolean dryRun,
@@ -35,7 +36,19 @@ public record ChangesRequest(
       @Nullable List<GrantSpec> grants,
       @Nullable Removals remove,
       @Nullable List<String> prune) {
-    this(requestId, dryRun, principals, devices, roles, grants, remove, prune, null, null, null);
+    this(
+        requestId,
+        dryRun,
+        principals,
+        devices,
+        roles,
+        grants,
+        remove,
+        prune,
+        null,
+        null,
+        null,
+        null);
   }
 
   public static ChangesRequest upserting(
@@ -49,11 +62,11 @@ public record ChangesRequest(
 
   /** Whether it gives, removes and prunes no other kind of record. */
   public boolean namesOnlyDevices() {
-    Stream<@Nullable List<?>> given = Stream.of(principals, roles, grants);
+    Stream<@Nullable List<?>> given = Stream.of(principals, roles, grants, platforms);
     Stream<@Nullable List<?>> removed =
         remove == null
             ? Stream.empty()
-            : Stream.of(remove.principals(), remove.roles(), remove.grants());
+            : Stream.of(remove.principals(), remove.roles(), remove.grants(), remove.platforms());
     return Stream.concat(given, removed).allMatch(list -> list == null || list.isEmpty())
         && (prune == null || prune.stream().allMatch(RecordKind.DEVICE.plural()::equals));
   }

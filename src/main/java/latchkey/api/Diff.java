@@ -20,7 +20,7 @@ public record Diff(
    * One record that differs.
    *
    * @param action {@code add}, {@code change} or {@code remove}
-   * @param kind {@code principal}, {@code device}, {@code role} or {@code grant}
+   * @param kind {@code principal}, {@code device}, {@code role}, {@code grant} or {@code platform}
    * @param fields for a change, the fields that differ
    * @param before the values of those fields, or for a removal of all. A secret shows only that it
    *     is there, and a job's keys show their ids

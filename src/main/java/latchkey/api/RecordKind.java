@@ -4,12 +4,13 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 
-/** The four lists that make up the estate. */
+/** The lists that make up the estate. */
 public enum RecordKind {
   PRINCIPAL,
   DEVICE,
   ROLE,
-  GRANT;
+  GRANT,
+  PLATFORM;
 
   public String word() {
     return name().toLowerCase(Locale.ROOT);

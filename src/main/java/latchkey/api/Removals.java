@@ -8,4 +8,14 @@ public record Removals(
     @Nullable List<String> principals,
     @Nullable List<String> devices,
     @Nullable List<String> roles,
-    @Nullable List<String> grants) {}
+    @Nullable List<String> grants,
+    @Nullable List<String> platforms) {
+  /** With no platforms. */
+  public Removals(
+      @Nullable List<String> principals,
+      @Nullable List<String> devices,
+      @Nullable List<String> roles,
+      @Nullable List<String> grants) {
+    this(principals, devices, roles, grants, null);
+  }
+}

@@ -4,7 +4,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A privilege level and ordered command rules. The first rule that matches decides. */
-public record RoleSpec(String name, Integer privilege, List<Rule> rules) {
+public record RoleSpec(
+    String name, Integer privilege, List<Rule> rules, @Nullable List<Attributes> attributes) {
+  /** With no attributes. */
+  public RoleSpec(String name, Integer privilege, List<Rule> rules) {
+    this(name, privilege, rules, null);
+  }
+
+  /** What the role adds to the replies of one platform. */
+  public record Attributes(
+      String platform, @Nullable List<String> tacacs, @Nullable List<PlatformSpec.Radius> radius) {}
+
   /** An RE2 pattern for a whole command, under exactly one of the two fields. */
   public record Rule(@Nullable String permit, @Nullable String deny) {
     public static Rule permitting(String pattern) {

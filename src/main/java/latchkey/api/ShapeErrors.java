@@ -35,13 +35,15 @@ public final class ShapeErrors {
     return flaw + " The fields are " + String.join(", ", fields) + ".";
   }
 
+  /** The steps to what does not fit, with a slash between them. It may hold a mistyped value. */
+  public static String pathOf(JacksonException failure) {
+    return failure.getPath().stream()
+        .map(step -> requireNonNullElse(step.getPropertyName(), Integer.toString(step.getIndex())))
+        .collect(Collectors.joining("/"));
+  }
+
   private static String place(JacksonException failure) {
-    String path =
-        failure.getPath().stream()
-            .map(
-                step ->
-                    requireNonNullElse(step.getPropertyName(), Integer.toString(step.getIndex())))
-            .collect(Collectors.joining("/"));
+    String path = pathOf(failure);
     return path.isEmpty() ? "This" : "'" + path + "'";
   }
 

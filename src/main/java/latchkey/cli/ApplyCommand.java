@@ -42,7 +42,8 @@ final class ApplyCommand implements Callable<Integer> {
       names = "--prune",
       split = ",",
       paramLabel = "LIST",
-      description = "Remove the principals, devices, roles or grants that the files do not name.")
+      description =
+          "Remove the principals, devices, roles, grants or platforms that the files do not name.")
   private List<String> prune = new ArrayList<>();
 
   @Option(names = "--confirm-prune", description = "Let --prune remove much of a list.")

@@ -70,6 +70,9 @@ public final class Image {
     List<Edit> roles =
         estate.policy().roles().values().stream().<Edit>map(Edit.PutRole::new).toList();
     cut(roles, _ -> 1, ROLES_PER_PART, Content.Edits::new);
+    List<Edit> platforms =
+        estate.platforms().own().values().stream().<Edit>map(Edit.PutPlatform::new).toList();
+    cut(platforms, _ -> 1, ROLES_PER_PART, Content.Edits::new);
     List<Edit> grants =
         estate.policy().grants().values().stream().<Edit>map(Edit.PutGrant::new).toList();
     cut(grants, _ -> 1, RECORDS_PER_PART, Content.Edits::new);

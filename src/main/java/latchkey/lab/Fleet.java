@@ -34,7 +34,7 @@ final class Fleet {
                   permitting("(show|ping|traceroute|terminal|exit)( .*)?"),
                   permitting("set cli (screen-length|screen-width|complete-on-space) .*"))));
 
-  private static final List<Platform> PLATFORMS = List.of(Platform.values());
+  private static final List<Platform> PLATFORMS = Platform.FIRST_SIX;
 
   /** A carrier's mix: most devices log in by ASCII, and most of those run IOS. */
   private static final Map<Platform, Double> PLATFORM_SHARE =

@@ -107,13 +107,14 @@ final class CommandLine {
     String name = wordAt(nameAt);
     int rest = nameAt + name.length();
     Filter filter = grammar.filter(name);
-    if (filter == null || (nameAt != start && (filter.shortens() || filter.arguments() == null))) {
+    if (filter == null
+        || (nameAt != start && (filter.shortens() || filter.arguments().isEmpty()))) {
       String writer = grammar.writer(first);
       return writer == null
           ? add("", pastDo(text, start), nextSign(start))
           : add(writer, start + first.length(), nextSign(start));
     }
-    int end = endOfPattern(rest, filter.arguments() != null && grammar.has(UNIX_PIPES));
+    int end = endOfPattern(rest, filter.arguments().isPresent() && grammar.has(UNIX_PIPES));
     return filter.takes(text.substring(rest, end).stripTrailing()) ? end : add("", start, end);
   }
 

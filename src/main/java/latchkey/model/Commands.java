@@ -40,7 +40,7 @@ final class Commands {
    * Every part that needs a permit of its own, or none if the line can never be permitted. A line
    * with no sign in it, as nearly all are, is read once.
    */
-  static List<Part> parts(String line, Platform platform) {
+  static List<Part> parts(String line, Grammar grammar) {
     if (line.length() > MAX_LENGTH) {
       return List.of();
     }
@@ -62,9 +62,8 @@ final class Commands {
       before = c;
     }
     String text = looseSpaces ? withSingleSpaces(line, end) : line.substring(0, end);
-    Grammar grammar = platform.grammar();
     if (grammar.has(Grammar.Trait.ARGUMENT_LISTS)) {
-      return Programs.parts(text);
+      return Programs.parts(text, grammar);
     }
     if (signs) {
       return CommandLine.split(text, grammar).stream().map(Names::fold).map(Part::of).toList();

@@ -3,6 +3,7 @@ package latchkey.model;
 import java.util.Comparator;
 import java.util.List;
 import latchkey.wire.Bytes;
+import latchkey.wire.Since;
 
 /** One change to the principals, the inventory or the policy. */
 public sealed interface Edit {
@@ -47,4 +48,11 @@ public sealed interface Edit {
 
   /** The same secrets under another key. It does nothing if they have changed meanwhile. */
   record ResealDevice(String name, List<Bytes> from, List<Bytes> to) implements Edit {}
+
+  @Since(3)
+  record PutPlatform(PlatformProfile profile) implements Edit {}
+
+  /** Removes the operator's own record. A shipped one of that name then applies again. */
+  @Since(3)
+  record RemovePlatform(String name) implements Edit {}
 }

@@ -1,6 +1,7 @@
 package latchkey.model;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,21 @@ import org.jspecify.annotations.Nullable;
 public final class Estate {
   public static final Estate EMPTY =
       new Estate(
-          Table.empty(), Table.empty(), Table.empty(), new int[0], Policy.EMPTY, Lineages.NONE);
+          Table.empty(),
+          Table.empty(),
+          Table.empty(),
+          new int[0],
+          Map.of(),
+          Policy.EMPTY,
+          Lineages.NONE);
 
   final Table<Prefix, Device> byPrefix;
 
   /** Every prefix length that a device has had, longest first. */
   final int[] prefixLengths;
+
+  /** How many devices have each platform, for those that any has. */
+  final Map<Platform, Integer> deviceCounts;
 
   private final Table<String, Account> accounts;
   private final Table<String, Device> devices;
@@ -26,6 +36,7 @@ public final class Estate {
       Table<String, Device> devices,
       Table<Prefix, Device> byPrefix,
       int[] prefixLengths,
+      Map<Platform, Integer> deviceCounts,
       Policy policy,
       Lineages lineages) {
     this.lineages = lineages;
@@ -33,6 +44,7 @@ public final class Estate {
     this.devices = devices;
     this.byPrefix = byPrefix;
     this.prefixLengths = prefixLengths;
+    this.deviceCounts = deviceCounts;
     this.policy = policy;
   }
 
@@ -50,12 +62,20 @@ public final class Estate {
     return policy;
   }
 
+  public Platforms platforms() {
+    return policy.platforms();
+  }
+
+  public int devicesOn(Platform platform) {
+    return deviceCounts.getOrDefault(platform, 0);
+  }
+
   public Lineages lineages() {
     return lineages;
   }
 
   public Estate with(Lineages next) {
-    return new Estate(accounts, devices, byPrefix, prefixLengths, policy, next);
+    return new Estate(accounts, devices, byPrefix, prefixLengths, deviceCounts, policy, next);
   }
 
   /** Where the device is, or where it was when it was removed. */
@@ -117,6 +137,9 @@ public final class Estate {
       case Edit.RemoveDevice(String name) -> devices.get(name) != null;
       case Edit.RemoveRole(String name) -> policy.roles().containsKey(name);
       case Edit.RemoveGrant(String name) -> policy.grants().containsKey(name);
+      case Edit.PutPlatform(PlatformProfile profile) ->
+          !profile.equals(platforms().get(profile.name()));
+      case Edit.RemovePlatform(String name) -> platforms().own().containsKey(name);
       case Edit.ResealCodeSecret reseal -> !reseal.from().equals(reseal.to());
       case Edit.ResealDevice reseal -> !reseal.from().equals(reseal.to());
     };

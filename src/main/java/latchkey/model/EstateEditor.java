@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ public final class EstateEditor {
   private final Table<Prefix, Device>.Editor byPrefix;
   private final Map<String, Role> roles;
   private final Map<String, Grant> grants;
+  private final Map<String, PlatformProfile> ownPlatforms;
+  private final Map<Platform, Integer> deviceCounts;
   private final Set<Integer> lengths = new TreeSet<>(Comparator.reverseOrder());
 
   /** Devices whose address another still had when they were put. It may yet give it up. */
@@ -41,6 +44,8 @@ public final class EstateEditor {
     this.byPrefix = before.byPrefix.edit();
     this.roles = new TreeMap<>(before.policy().roles());
     this.grants = new TreeMap<>(before.policy().grants());
+    this.ownPlatforms = new TreeMap<>(before.platforms().own());
+    this.deviceCounts = new HashMap<>(before.deviceCounts);
     Arrays.stream(before.prefixLengths).forEach(lengths::add);
   }
 
@@ -56,6 +61,8 @@ public final class EstateEditor {
       case Edit.RemoveDevice(String name) -> removeDevice(name);
       case Edit.RemoveRole(String name) -> roles.remove(name);
       case Edit.RemoveGrant(String name) -> grants.remove(name);
+      case Edit.PutPlatform(PlatformProfile profile) -> ownPlatforms.put(profile.name(), profile);
+      case Edit.RemovePlatform(String name) -> ownPlatforms.remove(name);
       case Edit.ResealCodeSecret reseal -> reseal(reseal);
       case Edit.ResealDevice reseal -> reseal(reseal);
     }
@@ -101,15 +108,49 @@ public final class EstateEditor {
       }
     }
     Policy policy = before.policy();
+    Platforms platforms =
+        ownPlatforms.equals(before.platforms().own())
+            ? before.platforms()
+            : new Platforms(ownPlatforms);
+    checkUsesOf(platforms);
     return new Estate(
         accounts.done(),
         devices.done(),
         byPrefix.done(),
         lengths.stream().mapToInt(Integer::intValue).toArray(),
-        roles.equals(policy.roles()) && grants.equals(policy.grants())
+        Map.copyOf(deviceCounts),
+        roles.equals(policy.roles())
+                && grants.equals(policy.grants())
+                && platforms == policy.platforms()
             ? policy
-            : new Policy(roles, grants),
+            : new Policy(roles, grants, platforms),
         before.lineages());
+  }
+
+  /** So a device gets other rules for its lines only by being put, which hands its lines over. */
+  private void checkUsesOf(Platforms platforms) {
+    Optional<String> misfit =
+        deviceCounts.keySet().stream()
+            .filter(used -> !platforms.has(used))
+            .map(Platform::label)
+            .min(Comparator.naturalOrder());
+    if (misfit.isPresent()) {
+      throw conflict(
+          "Devices still use platform %s as it is. Give them another platform first."
+              .formatted(misfit.get()));
+    }
+    for (Role role : roles.values()) {
+      for (Role.Addition addition : role.additions()) {
+        if (platforms.get(addition.platform()) == null) {
+          throw conflict(
+              "Role "
+                  + role.name()
+                  + " still has attributes for platform "
+                  + addition.platform()
+                  + ".");
+        }
+      }
+    }
   }
 
   private void put(Principal principal) {
@@ -190,9 +231,10 @@ public final class EstateEditor {
       unplaced.add(device.name());
     }
     lengths.add(device.prefix().length());
+    deviceCounts.merge(device.platform(), 1, Integer::sum);
     // Its lines would now be looked for elsewhere, and found again if it moved back.
     if (old != null
-        && (old.platform() != device.platform() || !old.region().equals(device.region()))) {
+        && (!old.platform().equals(device.platform()) || !old.region().equals(device.region()))) {
       ended.add(Subject.device(device.name()));
     }
   }
@@ -207,6 +249,7 @@ public final class EstateEditor {
   }
 
   private void unplace(Device old) {
+    deviceCounts.computeIfPresent(old.platform(), (_, count) -> count == 1 ? null : count - 1);
     if (!unplaced.remove(old.name())) {
       old.addresses().forEach(byPrefix::remove);
     }

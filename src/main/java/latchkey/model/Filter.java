@@ -2,15 +2,29 @@ package latchkey.model;
 
 import com.google.re2j.Pattern;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A word after a pipe that only chooses what is shown.
  *
  * @param shortens whether any start of its name will do
- * @param arguments all that may follow it without naming a file; null if the rest is its pattern
+ * @param arguments an RE2 pattern of all that may follow it without naming a file; empty if the
+ *     rest is its pattern
  */
-record Filter(String name, boolean shortens, @Nullable Pattern arguments) {
+public record Filter(String name, boolean shortens, Optional<String> arguments) {
+  static final java.util.regex.Pattern WORD =
+      java.util.regex.Pattern.compile("[a-z0-9][a-z0-9_.-]{0,31}");
+  static final String WORD_RULE = "one word in lower case";
+
+  private static final int MAX_ARGUMENTS_LENGTH = 1000;
+  private static final int MAX_ARGUMENTS_STEPS = 2000;
+  private static final int MAX_COMPILED = 4096;
+
+  /** A pattern is compiled when a command first needs it, so most processes compile none. */
+  private static final Map<String, Pattern> COMPILED = new ConcurrentHashMap<>();
+
   private static final String QUOTED =
       "'([^'-][^']*)?'|\"(([^\"\\\\-]|\\\\[^\"])([^\"\\\\]|\\\\[^\"])*)?\"";
 
@@ -39,8 +53,8 @@ record Filter(String name, boolean shortens, @Nullable Pattern arguments) {
           searching("exclude"),
           searching("begin"),
           searching("section"),
-          new Filter("match", false, null),
-          new Filter("except", false, null),
+          exact("match"),
+          exact("except"),
           program("grep", GREP),
           program("egrep", GREP),
           program("fgrep", GREP),
@@ -56,20 +70,45 @@ record Filter(String name, boolean shortens, @Nullable Pattern arguments) {
           program("xml", NOTHING),
           program("no-more", NOTHING));
 
+  public Filter {
+    if (!WORD.matcher(name).matches()) {
+      throw Refused.invalid("A filter's name is " + WORD_RULE + ".");
+    }
+    arguments.ifPresent(text -> Texts.checkLine("arguments", text, 0, MAX_ARGUMENTS_LENGTH));
+  }
+
+  /** Refuses arguments that are not valid RE2, or not safe to run. */
+  public void check() {
+    if (arguments.isPresent()) {
+      CommandPattern.of(arguments.get());
+      if (PatternCost.of(arguments.get()).steps() > MAX_ARGUMENTS_STEPS) {
+        throw Refused.invalid("It is too large for a filter. Use * or +, or smaller counts.");
+      }
+    }
+  }
+
   static Filter searching(String name) {
-    return new Filter(name, true, null);
+    return new Filter(name, true, Optional.empty());
+  }
+
+  static Filter exact(String name) {
+    return new Filter(name, false, Optional.empty());
   }
 
   static Filter keyword(String name, String arguments) {
-    return new Filter(name, true, Pattern.compile(arguments));
+    return new Filter(name, true, Optional.of(arguments));
   }
 
   static Filter program(String name, String arguments) {
-    return new Filter(name, false, Pattern.compile(arguments));
+    return new Filter(name, false, Optional.of(arguments));
   }
 
   /** {@code rest} is empty or starts with a space. Its case matters: -F is harmless, -f is not. */
   boolean takes(String rest) {
-    return arguments == null || arguments.matches(rest);
+    if (COMPILED.size() >= MAX_COMPILED) {
+      COMPILED.clear();
+    }
+    return arguments.isEmpty()
+        || COMPILED.computeIfAbsent(arguments.get(), Pattern::compile).matches(rest);
   }
 }

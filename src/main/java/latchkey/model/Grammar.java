@@ -1,14 +1,6 @@
 package latchkey.model;
 
-import static latchkey.model.Filter.NEXUS_GREP;
-import static latchkey.model.Filter.NOTHING;
-import static latchkey.model.Filter.NUMBER;
-import static latchkey.model.Filter.keyword;
-import static latchkey.model.Filter.program;
-import static latchkey.model.Filter.searching;
-
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param writers words after a pipe that write, or send, what is shown
  * @param programs words after a pipe that may run something or read a file
  */
-record Grammar(
-    Set<Trait> traits, List<Filter> filters, List<String> writers, Set<String> programs) {
-  enum Trait {
+public record Grammar(
+    List<Trait> traits, List<Filter> filters, List<String> writers, List<String> programs) {
+  public enum Trait {
     /** A filter's pattern runs to the end of the line, even past a bar between spaces. */
     ENDLESS_PATTERNS,
     /** A semicolon starts another command, even in a description. */
@@ -33,77 +25,40 @@ record Grammar(
     ARGUMENT_LISTS
   }
 
-  private static final Set<String> UNIX_PROGRAMS =
-      Set.of(
-          "sh", "bash", "vsh", "python", "python3", "perl", "tclsh", "xargs", "sudo", "awk", "sed",
-          "cat", "dd", "cp", "nc", "curl", "less", "more", "grep", "egrep", "fgrep", "head", "tail",
-          "sort", "uniq", "cut", "wc", "diff");
+  private static final int MAX_WORDS = 64;
 
-  static final Grammar IOS =
-      new Grammar(
-          Set.of(Trait.ENDLESS_PATTERNS),
-          List.of(searching("count"), keyword("format", NOTHING)),
-          List.of("redirect", "append", "tee"),
-          Set.of("grep", "cat"));
+  /** With only what all platforms share. */
+  public static final Grammar NONE = new Grammar(List.of(), List.of(), List.of(), List.of());
 
-  static final Grammar IOSXR =
-      new Grammar(
-          Set.of(),
-          List.of(),
-          List.of("file", "redirect", "append", "tee"),
-          Set.of("utility", "grep"));
+  public Grammar {
+    traits = traits.stream().distinct().sorted().toList();
+    filters = List.copyOf(filters);
+    if (filters.size() > MAX_WORDS) {
+      throw Refused.invalid("'filters' has at most " + MAX_WORDS + " items.");
+    }
+    writers = Texts.checked("writers", writers, MAX_WORDS, Filter.WORD, Filter.WORD_RULE);
+    programs = Texts.checked("programs", programs, MAX_WORDS, Filter.WORD, Filter.WORD_RULE);
+    for (Filter filter : filters) {
+      if (writers.contains(filter.name())) {
+        throw Refused.invalid(filter.name() + " cannot be both a filter and a writer.");
+      }
+    }
+  }
 
-  static final Grammar NXOS =
-      new Grammar(
-          Set.of(Trait.CHAINS, Trait.REDIRECTS),
-          List.of(
-              searching("exclude"),
-              searching("section"),
-              keyword("grep", NEXUS_GREP),
-              keyword("egrep", NEXUS_GREP),
-              keyword("count", NOTHING),
-              keyword("head", NUMBER),
-              keyword("last", NUMBER),
-              keyword("no-more", NOTHING),
-              keyword("json-pretty", "( native)?"),
-              keyword("xmlout", NOTHING),
-              keyword("human", NOTHING),
-              new Filter("end", false, null)),
-          List.of("email", "sscp", "source", "redirect", "append", "tee"),
-          UNIX_PROGRAMS);
+  /** Whether a semicolon starts another command. Elsewhere it may be part of a password. */
+  public boolean chainsCommands() {
+    return has(Trait.CHAINS);
+  }
 
-  static final Grammar EOS =
-      new Grammar(
-          Set.of(Trait.CHAINS, Trait.REDIRECTS, Trait.UNIX_PIPES),
-          List.of(searching("exclude"), program("nz", NOTHING), keyword("no-more", NOTHING)),
-          List.of("redirect", "append", "tee", "email"),
-          UNIX_PROGRAMS);
+  /** Whether signs need no spaces around them, as in a Unix shell. */
+  public boolean hasUnixSigns() {
+    return has(Trait.UNIX_PIPES);
+  }
 
-  static final Grammar JUNOS =
-      new Grammar(
-          Set.of(),
-          List.of(
-              searching("match"),
-              searching("except"),
-              searching("find"),
-              keyword("count", NOTHING),
-              keyword("last", NUMBER),
-              keyword("trim", NUMBER),
-              keyword("no-more", NOTHING),
-              keyword("hold", NOTHING),
-              keyword("resolve", "( full-names)?"),
-              keyword("refresh", NUMBER),
-              keyword("display", "( [a-z-]+)+"),
-              keyword("compare", "( rollback \\d+)?")),
-          List.of("save", "append", "tee", "request"),
-          Set.of("compare"));
-
-  static final Grammar LINUX =
-      new Grammar(
-          Set.of(Trait.CHAINS, Trait.REDIRECTS, Trait.UNIX_PIPES, Trait.ARGUMENT_LISTS),
-          List.of(),
-          EOS.writers,
-          UNIX_PROGRAMS);
+  /** Whether a command that starts with a path is one program, whose arguments hold no signs. */
+  public boolean sendsArgumentLists() {
+    return has(Trait.ARGUMENT_LISTS);
+  }
 
   boolean has(Trait trait) {
     return traits.contains(trait);

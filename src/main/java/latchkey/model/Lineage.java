@@ -48,7 +48,7 @@ public record Lineage(
     Place old = other.place;
     return place.name().equals(old.name())
         && place.region().equals(old.region())
-        && place.platform() == old.platform()
+        && place.platform().equals(old.platform())
         && (old.prefix().isHost() || !place.prefix().isHost());
   }
 

@@ -16,6 +16,14 @@ import latchkey.wire.Feature;
  * @param number 0 for the plain name
  */
 public record LoginName(String principal, long number) {
+  /** How a platform's numbered names are spelt. */
+  public enum Spelling {
+    /** As in {@code alice+1}. */
+    PLUS,
+    /** As in {@code _alice.1}. */
+    DOT
+  }
+
   private static final int MAX_DIGITS = 15;
 
   /** These hold 51 bits of a hash, and fit in 28 characters with any number. */
@@ -95,13 +103,13 @@ public record LoginName(String principal, long number) {
   }
 
   private String fitting(Platform platform) {
-    String start = platform == Platform.LINUX ? "_" : "";
-    String separator = platform == Platform.LINUX ? "." : "+";
+    String start = platform.spelling() == Spelling.DOT ? "_" : "";
+    String separator = platform.spelling() == Spelling.DOT ? "." : "+";
     int room = platform.longestUserName() - (start + separator + number).length();
     return principal.length() <= room
         ? start + principal + separator + number
         : start
-            + principal.substring(0, room - TAG_LETTERS)
+            + principal.substring(0, Math.max(room - TAG_LETTERS, 1))
             + separator
             + tagOf(principal)
             + number;

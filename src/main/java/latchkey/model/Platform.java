@@ -1,91 +1,75 @@
 package latchkey.model;
 
-import java.util.Locale;
+import java.util.List;
+import latchkey.wire.Enumerated;
 
-/** A family of devices, and how its logins and commands are to be understood. */
-public enum Platform {
-  IOS(LineKind.OWN_PORT, true, Grammar.IOS),
-  IOSXR(LineKind.SHARED, false, Grammar.IOSXR),
-  NXOS(LineKind.SHARED, false, Grammar.NXOS),
-  EOS(LineKind.SHARED, false, Grammar.EOS),
-  JUNOS(LineKind.UNASKED, false, Grammar.JUNOS),
-  LINUX(LineKind.SHARED, false, Grammar.LINUX);
+/**
+ * The part of a {@link PlatformProfile} that decides how shells are counted and named.
+ *
+ * <p>Each device and each {@link Place} holds it by value. So a shell is always judged by the rules
+ * that it was opened under, and other rules under the same label are another platform, to which a
+ * device comes only by a hand-over.
+ *
+ * @param lineKind the kind of line that a login over TACACS+ opens
+ * @param looksUpBeforeLogin the exec request comes before the login, to look the user up
+ * @param checksAreAdvice it is the user's own shell that asks about commands. It can name any
+ *     remote address, or not ask at all
+ * @param longestUserName the most characters that a user name may have there, as far as is known
+ */
+@Enumerated(
+    constants = {"IOS", "IOSXR", "NXOS", "EOS", "JUNOS", "LINUX"},
+    othersSince = 3)
+public record Platform(
+    String label,
+    LineKind lineKind,
+    boolean looksUpBeforeLogin,
+    boolean checksAreAdvice,
+    int longestUserName,
+    LoginName.Spelling spelling) {
+  /** All that TACACS+ can carry. */
+  public static final int ANY_USER_NAME = 255;
 
-  private final LineKind lineKind;
-  private final boolean enforcesSessionTime;
+  /** An abbreviated name with a number of two digits fits in this. */
+  private static final int SHORTEST_USER_NAME_LIMIT = 16;
 
-  @SuppressWarnings("ImmutableEnumChecker") // its lists and patterns never change
-  private final Grammar grammar;
+  public static final Platform IOS = plain("ios", LineKind.OWN_PORT, ANY_USER_NAME);
+  public static final Platform IOSXR = plain("iosxr", LineKind.SHARED, ANY_USER_NAME);
+  public static final Platform NXOS = plain("nxos", LineKind.SHARED, 28);
+  public static final Platform EOS = plain("eos", LineKind.SHARED, ANY_USER_NAME);
+  public static final Platform JUNOS = plain("junos", LineKind.UNASKED, ANY_USER_NAME);
+  public static final Platform LINUX =
+      new Platform("linux", LineKind.SHARED, true, true, 32, LoginName.Spelling.DOT);
 
-  private final String label = name().toLowerCase(Locale.ROOT);
+  /** Those that every feature level has. */
+  public static final List<Platform> FIRST_SIX = List.of(IOS, IOSXR, NXOS, EOS, JUNOS, LINUX);
 
-  Platform(LineKind lineKind, boolean enforcesSessionTime, Grammar grammar) {
-    this.lineKind = lineKind;
-    this.enforcesSessionTime = enforcesSessionTime;
-    this.grammar = grammar;
-  }
-
-  public static Platform parse(String text) {
-    for (Platform platform : values()) {
-      if (platform.label.equals(Names.fold(text))) {
-        return platform;
-      }
+  public Platform {
+    label = Names.label("platform", label);
+    if (longestUserName < SHORTEST_USER_NAME_LIMIT || longestUserName > ANY_USER_NAME) {
+      throw Refused.invalid(
+          "'longest_user_name' is %d to %d.".formatted(SHORTEST_USER_NAME_LIMIT, ANY_USER_NAME));
     }
-    throw Refused.invalid("A platform is one of ios, iosxr, nxos, eos, junos and linux.");
+    if ((checksAreAdvice || looksUpBeforeLogin) && lineKind == LineKind.OWN_PORT) {
+      throw Refused.invalid(
+          "'checks_are_advice' and 'looks_up_before_login' do not go with 'line: own_port'. Use 'shared'.");
+    }
   }
 
-  public String label() {
-    return label;
-  }
-
-  /** The kind of line that a login over TACACS+ opens. */
-  public LineKind lineKind() {
-    return lineKind;
-  }
-
-  /** The most characters that a user name may have there, as far as is known. */
-  public int longestUserName() {
-    return switch (this) {
-      case NXOS -> 28;
-      case LINUX -> 32;
-      case IOS, IOSXR, EOS, JUNOS -> Integer.MAX_VALUE;
-    };
-  }
-
-  /** Whether the device ends a shell at the time-out in a TACACS+ exec reply. */
-  public boolean enforcesSessionTime() {
-    return enforcesSessionTime;
-  }
-
-  /** Whether the exec request comes before the login, to look the user up. */
-  public boolean looksUpBeforeLogin() {
-    return this == LINUX;
+  /** One that asks for a shell after the login, and takes a {@code +} in a name. */
+  public static Platform plain(String label, LineKind lineKind, int longestUserName) {
+    return new Platform(label, lineKind, false, false, longestUserName, LoginName.Spelling.PLUS);
   }
 
   /**
-   * Whether it is the user's own shell that asks about commands. It can name any remote address, or
-   * not ask at all.
+   * Whether the device ends a shell at the time-out in a TACACS+ exec reply. A profile with ports
+   * of its own must send one, and on other lines nothing relies on it.
    */
-  public boolean checksAreAdvice() {
-    return this == LINUX;
+  public boolean enforcesSessionTime() {
+    return lineKind == LineKind.OWN_PORT;
   }
 
-  /** Whether a semicolon starts another command. Elsewhere it may be part of a password. */
-  public boolean chainsCommands() {
-    return grammar.has(Grammar.Trait.CHAINS);
-  }
-
-  /** Whether signs need no spaces around them, as in a Unix shell. */
-  public boolean hasUnixSigns() {
-    return grammar.has(Grammar.Trait.UNIX_PIPES);
-  }
-
-  /** Whether a command that starts with a path is one program, whose arguments hold no signs. */
-  public boolean sendsArgumentLists() {
-    return grammar.has(Grammar.Trait.ARGUMENT_LISTS);
-  }
-
-  Grammar grammar() {
-    return grammar;
+  @Override
+  public String toString() {
+    return label;
   }
 }

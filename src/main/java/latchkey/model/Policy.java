@@ -10,23 +10,25 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Every role and grant. Immutable, and safe to share between threads. */
+/** Every role, grant and platform. Immutable, and safe to share between threads. */
 public final class Policy {
-  public static final Policy EMPTY = new Policy(Map.of(), Map.of());
+  public static final Policy EMPTY = new Policy(Map.of(), Map.of(), Platforms.SHIPPED);
   public static final int NO_ROLE = -1;
 
-  private record Held(Set<String> roles, Platform platform) {}
+  private record Held(Set<String> roles, String platform) {}
 
   private static final Comparator<Role> HIGHEST_FIRST =
       Comparator.comparingInt(Role::privilege).reversed().thenComparing(Role::name);
 
   private final Map<String, Role> roles;
   private final Map<String, Grant> grants;
+  private final Platforms platforms;
   private final GrantIndex index;
   private final Map<String, Rights.Compiled> compiled = new ConcurrentHashMap<>();
   private final Map<Held, Rights> rights = new ConcurrentHashMap<>();
 
-  Policy(Map<String, Role> roles, Map<String, Grant> grants) {
+  Policy(Map<String, Role> roles, Map<String, Grant> grants, Platforms platforms) {
+    this.platforms = platforms;
     this.roles = Collections.unmodifiableMap(new TreeMap<>(roles));
     this.grants = Collections.unmodifiableMap(new TreeMap<>(grants));
     index = new GrantIndex(grants.values());
@@ -38,6 +40,10 @@ public final class Policy {
 
   public Map<String, Grant> grants() {
     return grants;
+  }
+
+  public Platforms platforms() {
+    return platforms;
   }
 
   /** The highest privilege level granted, or {@link #NO_ROLE}. Compiles no pattern. */
@@ -54,7 +60,7 @@ public final class Policy {
     Set<String> held = index.roles(principal, device);
     return held.isEmpty()
         ? null
-        : rights.computeIfAbsent(new Held(held, device.platform()), this::combine);
+        : rights.computeIfAbsent(new Held(held, device.platform().label()), this::combine);
   }
 
   private Rights combine(Held held) {
@@ -64,6 +70,6 @@ public final class Policy {
             .sorted(HIGHEST_FIRST)
             .map(role -> compiled.computeIfAbsent(role.name(), _ -> Rights.Compiled.of(role)))
             .toList(),
-        held.platform());
+        requireNonNull(platforms.get(held.platform())));
   }
 }

@@ -55,10 +55,9 @@ final class Programs {
 
   private Programs() {}
 
-  static List<Part> parts(String text) {
+  static List<Part> parts(String text, Grammar grammar) {
     var parts = new ArrayList<Part>(1);
-    for (String command :
-        isOneProgram(text) ? List.of(text) : CommandLine.split(text, Grammar.LINUX)) {
+    for (String command : isOneProgram(text) ? List.of(text) : CommandLine.split(text, grammar)) {
       var programs = new Programs();
       String[] words = command.split(" ", -1);
       String plain = Names.fold(programs.read(words, 0, false, 0));

@@ -66,17 +66,17 @@ public final class Rights {
   private static final int MAX_REMEMBERED_LENGTH = 256;
 
   private final List<Compiled> roles;
-  private final Platform platform;
+  private final PlatformProfile profile;
   private final Map<String, Boolean> remembered = new ConcurrentHashMap<>();
 
-  Rights(List<Compiled> roles, Platform platform) {
+  Rights(List<Compiled> roles, PlatformProfile profile) {
     this.roles = roles;
-    this.platform = platform;
+    this.profile = profile;
   }
 
   /** What one role allows by itself. */
-  public static Rights of(Role role, Platform platform) {
-    return new Rights(List.of(Compiled.of(role)), platform);
+  public static Rights of(Role role, PlatformProfile profile) {
+    return new Rights(List.of(Compiled.of(role)), profile);
   }
 
   /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
@@ -130,8 +130,25 @@ public final class Rights {
     return roles.stream().map(Compiled::role).toList();
   }
 
+  /** That of the devices which these rights are for. */
+  public PlatformProfile profile() {
+    return profile;
+  }
+
   public int privilege() {
     return roles.getFirst().role().privilege();
+  }
+
+  /** What is added to the platform's replies: that of the first highest role that adds any. */
+  public ReplyAttributes addition() {
+    for (Compiled held : roles) {
+      for (Role.Addition addition : held.role().additions()) {
+        if (held.role().privilege() == privilege() && addition.platform().equals(profile.name())) {
+          return addition.attributes();
+        }
+      }
+    }
+    return ReplyAttributes.NONE;
   }
 
   public boolean permits(String command) {
@@ -151,7 +168,7 @@ public final class Rights {
 
   /** The permit of the first role that gives one, or else the first role's denial. */
   public Ruling explain(String command) {
-    List<Commands.Part> parts = Commands.parts(command, platform);
+    List<Commands.Part> parts = Commands.parts(command, profile.grammar());
     Ruling first = null;
     var budget = new PatternSet.Budget(MAX_COMMAND_WORK);
     for (Compiled role : roles) {

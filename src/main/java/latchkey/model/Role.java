@@ -1,12 +1,16 @@
 package latchkey.model;
 
+import java.util.Comparator;
 import java.util.List;
+import latchkey.wire.Since;
 
 /** A privilege level and ordered command rules. A command that no rule matches is denied. */
-public record Role(String name, int privilege, List<Rule> rules) {
+public record Role(
+    String name, int privilege, List<Rule> rules, @Since(3) List<Addition> additions) {
   public static final int FULL_PRIVILEGE = 15;
   public static final int MAX_RULES = 500;
   public static final int MAX_PATTERN_LENGTH = 500;
+  private static final int MAX_ADDITIONS = 32;
 
   /** An RE2 pattern, matched against a whole command without regard to case. */
   public record Rule(boolean permit, String pattern) {
@@ -17,7 +21,20 @@ public record Role(String name, int privilege, List<Rule> rules) {
     }
   }
 
+  /** What the role adds to the replies of one platform. */
+  public record Addition(String platform, ReplyAttributes attributes) {
+    public Addition {
+      platform = Names.label("platform", platform);
+    }
+  }
+
   public Role {
+    additions = additions.stream().sorted(Comparator.comparing(Addition::platform)).toList();
+    if (additions.size() > MAX_ADDITIONS
+        || additions.stream().map(Addition::platform).distinct().count() < additions.size()) {
+      throw Refused.invalid(
+          "A role has attributes for at most " + MAX_ADDITIONS + " platforms, and for each once.");
+    }
     name = Names.label("role", name);
     rules = List.copyOf(rules);
     if (privilege < 0 || privilege > FULL_PRIVILEGE) {
@@ -26,5 +43,10 @@ public record Role(String name, int privilege, List<Rule> rules) {
     if (rules.size() > MAX_RULES) {
       throw Refused.invalid("A role has at most " + MAX_RULES + " rules.");
     }
+  }
+
+  /** With no additions. */
+  public Role(String name, int privilege, List<Rule> rules) {
+    this(name, privilege, rules, List.of());
   }
 }

@@ -276,7 +276,7 @@ final class Succession {
     boolean keepsAddresses =
         old.prefix().equals(now.prefix())
             && addressesIn(after, now.name()).containsAll(addressesIn(before, old.name()));
-    return old.platform() == now.platform()
+    return old.platform().equals(now.platform())
         && old.region().equals(now.region())
         && (keepsAddresses || renumbers);
   }

@@ -72,6 +72,10 @@ public enum Feature {
 
   /** A principal can have some of an admin's rights. */
   ADMIN_RIGHTS(3),
+
+  /** An estate has platforms beyond the first six, and a role can add to a platform's replies. */
+  PLATFORM_RECORDS(3),
+
   /** A single device can have several addresses. */
   OTHER_ADDRESSES(3),
 

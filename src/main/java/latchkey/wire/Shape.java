@@ -25,7 +25,9 @@ interface Shape {
       throw new IllegalArgumentException("no encoding for " + type);
     }
     if (raw.isRecord()) {
-      return new RecordShape(raw);
+      return raw.isAnnotationPresent(Enumerated.class)
+          ? new EnumeratedShape(raw)
+          : new RecordShape(raw);
     }
     if (raw.isEnum()) {
       return new EnumShape(raw);

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import latchkey.wire.Codec;
+import latchkey.wire.Enumerated;
 import latchkey.wire.Level;
 
 /** Describes every type that is stored or sent, as it is at one feature level. */
@@ -83,11 +84,13 @@ final class Shapes {
 
   /** A new case that is not last would renumber those after it, so a list ends at the first. */
   private String shapeOf(Class<?> type) {
+    Enumerated enumerated = type.getAnnotation(Enumerated.class);
+    if (enumerated != null) {
+      String constants = " is one of (" + String.join(", ", enumerated.constants()) + ")";
+      return enumerated.othersSince() <= level ? constants + " or" + partsOf(type) : constants;
+    }
     if (type.isRecord()) {
-      return Stream.of(type.getRecordComponents())
-          .filter(this::exists)
-          .map(part -> visit(part.getGenericType()) + " " + part.getName())
-          .collect(joining(", ", " holds (", ")"));
+      return partsOf(type);
     }
     Stream<String> cases =
         type.isEnum()
@@ -97,6 +100,13 @@ final class Shapes {
                 .map(Field::getName)
             : Stream.of(type.getPermittedSubclasses()).takeWhile(this::exists).map(this::visit);
     return cases.collect(joining(", ", " is one of (", ")"));
+  }
+
+  private String partsOf(Class<?> record) {
+    return Stream.of(record.getRecordComponents())
+        .filter(this::exists)
+        .map(part -> visit(part.getGenericType()) + " " + part.getName())
+        .collect(joining(", ", " holds (", ")"));
   }
 
   private boolean exists(AnnotatedElement element) {

@@ -8,7 +8,6 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each platform's grammar, as seen through the roles that it must not let anything slip past. */
@@ -31,15 +30,25 @@ class CommandsTest {
           "include \"a",
           "inc *>");
 
-  /** Written from the vendors' manuals, and not from {@link Grammar}. */
-  private static final Map<Platform, List<String>> WRITERS =
+  /** Written from the vendors' manuals or from memory, and not from {@link Grammar}. */
+  private static final Map<String, List<String>> WRITERS =
       Map.of(
-          Platform.IOS, List.of("redirect", "append", "tee", "red", "a", "t", "tee /append"),
-          Platform.IOSXR, List.of("file", "f", "utility script", "utility xargs rm", "u sort -o"),
-          Platform.NXOS, List.of("email", "em", "sscp", "source", "vsh", "sed -f", "python"),
-          Platform.EOS, List.of("redirect", "append", "tee", "re", "cat", "sort -o", "bash"),
-          Platform.JUNOS, List.of("save", "s", "append", "tee", "request message", "compare"),
-          Platform.LINUX, List.of("tee", "sh", "dd", "uniq -", "/bin/rm"));
+          "ios",
+          List.of("redirect", "append", "tee", "red", "a", "t", "tee /append"),
+          "iosxr",
+          List.of("file", "f", "utility script", "utility xargs rm", "u sort -o"),
+          "nxos",
+          List.of("email", "em", "sscp", "source", "vsh", "sed -f", "python"),
+          "eos",
+          List.of("redirect", "append", "tee", "re", "cat", "sort -o", "bash"),
+          "junos",
+          List.of("save", "s", "append", "tee", "request message", "compare"),
+          "linux",
+          List.of("tee", "sh", "dd", "uniq -", "/bin/rm"),
+          "sros",
+          List.of("pyexec", "py"),
+          "asa",
+          List.of("redirect", "append", "tee", "r", "a", "t"));
 
   static Stream<String> harmless() {
     return """
@@ -68,6 +77,10 @@ class CommandsTest {
         eos show version | json
         junos show configuration | display set | match "a|b;" | no-more
         linux /usr/local/bin/show logging a|b
+        sros show router bgp summary | match "a|b" | count
+        vrp show interface brief | include up|down | count
+        asa show conn | grep -v 192.0.2.1
+        aoscx show interface brief | exclude down | line-number
         """
         .lines();
   }
@@ -118,9 +131,9 @@ class CommandsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void nothingThatWritesOrChainsRidesOnAShow(Platform platform) {
-    var random = new Random(platform.label().hashCode());
+  @MethodSource("latchkey.model.Shipped#names")
+  void nothingThatWritesOrChainsRidesOnAShow(String platform) {
+    var random = new Random(platform.hashCode());
     Rights rights = rights(platform, SHOW);
     for (int run = 0; run < 5000; run++) {
       var line = new StringBuilder(pick(random, List.of("show version", "do SHOW ip  route")));
@@ -130,7 +143,8 @@ class CommandsTest {
       String before = pick(random, List.of("", " ", "  "));
       String after = pick(random, List.of("", " "));
       String file = pick(random, List.of("flash:x", "/tmp/x", "tftp://192.0.2.1/x"));
-      String writer = pick(random, WRITERS.getOrDefault(platform, List.of()));
+      String writer =
+          pick(random, WRITERS.getOrDefault(platform, List.of("redirect", "append", "tee")));
       line.append(before)
           .append(
               switch (random.nextInt(4)) {
@@ -145,9 +159,9 @@ class CommandsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void noTextMakesItFail(Platform platform) {
-    var random = new Random(platform.label().hashCode());
+  @MethodSource("latchkey.model.Shipped#names")
+  void noTextMakesItFail(String platform) {
+    var random = new Random(platform.hashCode());
     List<String> pieces =
         List.of(
             " ",
@@ -175,7 +189,7 @@ class CommandsTest {
     for (int run = 0; run < 20_000; run++) {
       var line = new StringBuilder();
       random.ints(random.nextInt(9), 0, pieces.size()).forEach(i -> line.append(pieces.get(i)));
-      assertThat(Commands.parts(line.toString(), platform))
+      assertThat(Commands.parts(line.toString(), Shipped.named(platform).grammar()))
           .allSatisfy(part -> assertThat(part.text()).as("%s", line).isNotBlank());
     }
   }
@@ -241,11 +255,11 @@ class CommandsTest {
   /** The example starts with its platform. */
   private static boolean permits(String example, Role role) {
     String[] both = example.split(" ", 2);
-    return rights(Platform.parse(both[0]), role).permits(both[1]);
+    return rights(both[0], role).permits(both[1]);
   }
 
-  private static Rights rights(Platform platform, Role role) {
-    return Rights.of(role, platform);
+  private static Rights rights(String platform, Role role) {
+    return Rights.of(role, Shipped.named(platform));
   }
 
   private static Role role(String... rules) {

@@ -10,7 +10,7 @@ import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class LoginNameTest {
   /** Of every length, each the start of the next, with dots and digits where numbers have them. */
@@ -20,8 +20,9 @@ class LoginNameTest {
           .toList();
 
   @ParameterizedTest
-  @EnumSource(Platform.class)
-  void everyNumberedNameFitsItsDeviceAndIsReadBackAndIsNoPrincipals(Platform platform) {
+  @MethodSource("latchkey.model.Shipped#names")
+  void everyNumberedNameFitsItsDeviceAndIsReadBackAndIsNoPrincipals(String label) {
+    Platform platform = Shipped.named(label).platform();
     Estate estate = estateOf(PRINCIPALS);
     var abbreviations = new Abbreviations();
     for (String principal : PRINCIPALS) {
@@ -31,7 +32,10 @@ class LoginNameTest {
 
         assertThat(text.length()).isLessThanOrEqualTo(platform.longestUserName());
         assertThat(text)
-            .matches(platform == Platform.LINUX ? "[a-z_][a-z0-9_.-]*" : "[a-z0-9][a-z0-9+._-]*");
+            .matches(
+                List.of("linux", "aoscx").contains(label)
+                    ? "[a-z_][a-z0-9_.-]*"
+                    : "[a-z0-9][a-z0-9+._-]*");
         assertThat(abbreviations.read(text, estate)).isEqualTo(name);
         assertThat(abbreviations.read(name.text(), estate)).isEqualTo(name);
         assertThatThrownBy(() -> Names.principal(text)).isInstanceOf(Refused.class);

@@ -156,6 +156,7 @@ class RightsTest {
   }
 
   private static Rights rights(Platform platform, Role... roles) {
-    return new Rights(Stream.of(roles).map(Rights.Compiled::of).toList(), platform);
+    return new Rights(
+        Stream.of(roles).map(Rights.Compiled::of).toList(), Shipped.named(platform.label()));
   }
 }

@@ -53,7 +53,7 @@ record InventoryEdit(String removed, List<Place> put, Map<Prefix, Prefix> moves)
         String name = old.name();
         Prefix at = old.prefix();
         String elsewhere = TwoShards.REGIONS.get(1 - TwoShards.REGIONS.indexOf(old.region()));
-        Platform other = old.platform() == Platform.IOS ? Platform.NXOS : Platform.IOS;
+        Platform other = old.platform().equals(Platform.IOS) ? Platform.NXOS : Platform.IOS;
         Place renamed = new Place(unused, at, old.platform(), old.region());
         all.add(new InventoryEdit(name, List.of(), Map.of()));
         all.add(new InventoryEdit(name, List.of(renamed), Map.of()));

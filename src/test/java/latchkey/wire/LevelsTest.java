@@ -24,6 +24,19 @@ class LevelsTest {
 
   record Size(int width, boolean round) {}
 
+  /** What took the place of {@link Colour}'s first level. */
+  @Enumerated(
+      constants = {"RED", "BLUE"},
+      othersSince = 2)
+  public record Paint(int rgb) {
+    public static final Paint RED = new Paint(0xff0000);
+    public static final Paint BLUE = new Paint(0xff);
+  }
+
+  sealed interface Painted {
+    record Door(String name, Paint paint) implements Painted {}
+  }
+
   sealed interface Before {
     record Door(String name, Colour colour) implements Before {}
   }
@@ -59,6 +72,20 @@ class LevelsTest {
     assertThat(LABELLED.encode(FULL, 1)).isEqualTo(old);
     assertThat(AFTER.decode(old, 1)).isEqualTo(BARE);
     assertThat(LABELLED.decode(old)).isEqualTo(BARE);
+  }
+
+  @Test
+  void aRecordInThePlaceOfAnEnumKeepsItsBytesAndHasOtherValuesOnlyFromItsLevel() {
+    Codec<Painted> painted = Codec.of(Painted.class);
+    byte[] old = BEFORE.encode(new Before.Door("front", Colour.BLUE));
+    var grey = new Painted.Door("front", new Paint(0x808080));
+
+    assertThat(painted.encode(new Painted.Door("front", new Paint(0xff)), 2)).isEqualTo(old);
+    assertThat(painted.decode(old, 1)).isEqualTo(new Painted.Door("front", Paint.BLUE));
+    assertThat(painted.decode(painted.encode(grey, 2), 2)).isEqualTo(grey);
+    assertThatThrownBy(() -> painted.encode(grey, 1)).isInstanceOf(AboveLevelException.class);
+    assertThatThrownBy(() -> painted.decode(painted.encode(grey, 2), 1))
+        .isInstanceOf(MalformedException.class);
   }
 
   @Test

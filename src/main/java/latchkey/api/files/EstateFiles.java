@@ -18,6 +18,7 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
 import latchkey.api.GrantSpec;
 import latchkey.api.Json;
+import latchkey.api.PlatformSpec;
 import latchkey.api.PrincipalSpec;
 import latchkey.api.Problem.Flaw;
 import latchkey.api.RecordKind;
@@ -34,7 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
  * The server checks their meaning, and {@link #locate} turns its answer back into a line.
  */
 public final class EstateFiles {
-  private static final Pattern POINTER = Pattern.compile("(/[a-z/]+)/([0-9]+)");
+  private static final Pattern POINTER = Pattern.compile("(/[a-z/]+)/([0-9]+)([a-z0-9_/]*)");
 
   private static final int REASONS_SHOWN = 20;
 
@@ -120,11 +121,13 @@ public final class EstateFiles {
             list("/remove/principals", String.class),
             list("/remove/devices", String.class),
             list("/remove/roles", String.class),
-            list("/remove/grants", String.class)),
+            list("/remove/grants", String.class),
+            unlessEmpty(list("/remove/platforms", String.class))),
         prune,
         confirmPrune ? true : null,
         prune.isEmpty() || skippedNames.isEmpty() ? null : skippedNames,
-        newDeviceSecret);
+        newDeviceSecret,
+        unlessEmpty(list("/platforms", PlatformSpec.class)));
   }
 
   /** The flaw as {@code FILE:LINE: what is wrong}. */
@@ -132,7 +135,9 @@ public final class EstateFiles {
     return POINTER
         .matcher(flaw.pointer() + ": " + flaw.detail() + hintFor(flaw))
         .replaceAll(
-            pointer -> Matcher.quoteReplacement(originOf(pointer.group(1), pointer.group(2))));
+            pointer ->
+                Matcher.quoteReplacement(
+                    originOf(pointer.group(1), pointer.group(2), pointer.group(3))));
   }
 
   /** Only the server knows the regions, and it does not repeat what it was sent. */
@@ -148,9 +153,11 @@ public final class EstateFiles {
         : "";
   }
 
-  private String originOf(String list, String position) {
+  private String originOf(String list, String position, String part) {
     List<Origin> known = origins.get(list);
-    return known == null ? list + "/" + position : known.get(Integer.parseInt(position)).toString();
+    return known == null
+        ? list + "/" + position
+        : known.get(Integer.parseInt(position)).at(part).toString();
   }
 
   void add(RecordKind kind, JsonNode fields, Origin origin) {
@@ -164,11 +171,12 @@ public final class EstateFiles {
           case DEVICE -> DeviceSpec.class;
           case ROLE -> RoleSpec.class;
           case GRANT -> GrantSpec.class;
+          case PLATFORM -> PlatformSpec.class;
         };
     try {
       append("/" + kind.plural(), Json.bind(record, shape), origin);
     } catch (JacksonException e) {
-      error(origin, ShapeErrors.describe(e));
+      error(origin.at("/" + ShapeErrors.pathOf(e)), ShapeErrors.describe(e));
     }
   }
 
@@ -199,6 +207,10 @@ public final class EstateFiles {
   private void append(String list, Object record, Origin origin) {
     records.computeIfAbsent(list, _ -> new ArrayList<>()).add(record);
     origins.computeIfAbsent(list, _ -> new ArrayList<>()).add(origin);
+  }
+
+  private static <T> @Nullable List<T> unlessEmpty(List<T> list) {
+    return list.isEmpty() ? null : list;
   }
 
   private <T> List<T> list(String list, Class<T> shape) {

@@ -32,19 +32,20 @@ import tools.jackson.databind.node.ObjectNode;
 final class YamlEstate {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Set<String> NULLS = Set.of("", "~", "null", "Null", "NULL");
-  private static final String LISTS = "principals, devices, roles and grants";
+  private static final String LISTS = "principals, devices, roles, grants and platforms";
   private static final List<String> KNOWN_NAMES =
       List.of(
           "principals",
           "devices",
           "roles",
           "grants",
+          "platforms",
           "remove",
           "name",
           "address",
           "permit",
           "deny");
-  private static final int MAX_DEPTH = 4;
+  private static final int MAX_DEPTH = 6;
 
   /** Ends the reading of a file whose structure is wrong. */
   private static final class Misplaced extends RuntimeException {
@@ -57,6 +58,10 @@ final class YamlEstate {
   private final EstateFiles estate;
   private final Iterator<Event> events;
   private final Map<String, JsonNode> anchors = new HashMap<>();
+
+  /** Of the record that is being read, by pointer. */
+  private final Map<String, Integer> partLines = new HashMap<>();
+
   private int line = 1;
 
   private YamlEstate(Path file, InputStream in, EstateFiles estate) {
@@ -99,11 +104,14 @@ final class YamlEstate {
           value,
           (list, names) -> {
             RecordKind kind = kind(list, "");
-            items(names, (name, origin) -> estate.remove(kind, name, origin));
+            items(names, false, (name, origin) -> estate.remove(kind, name, origin));
           });
     } else {
       RecordKind kind = kind(key, ", or remove");
-      items(value, (fields, origin) -> estate.add(kind, fields, origin));
+      items(
+          value,
+          kind == RecordKind.PLATFORM || kind == RecordKind.ROLE,
+          (fields, origin) -> estate.add(kind, fields, origin));
     }
   }
 
@@ -129,7 +137,8 @@ final class YamlEstate {
     }
   }
 
-  private void items(Event start, BiConsumer<JsonNode, Origin> each) {
+  /** The lines of their parts are kept only for records that are few and long. */
+  private void items(Event start, boolean withParts, BiConsumer<JsonNode, Origin> each) {
     if (isNull(start)) {
       return;
     }
@@ -137,12 +146,15 @@ final class YamlEstate {
       throw new Misplaced("A list belongs here, with '- ' before each item.");
     }
     for (Event item = next(); item.getEventId() != Event.ID.SequenceEnd; item = next()) {
-      Origin origin = here();
-      each.accept(node(item, 1), origin);
+      int first = line;
+      partLines.clear();
+      JsonNode node = node(item, 1, "");
+      each.accept(node, new Origin(file, first, withParts ? Map.copyOf(partLines) : Map.of()));
     }
   }
 
-  private JsonNode node(Event start, int depth) {
+  private JsonNode node(Event start, int depth, String pointer) {
+    partLines.putIfAbsent(pointer, line);
     if (depth > MAX_DEPTH) {
       throw new Misplaced("Nothing in these files is nested this deeply.");
     }
@@ -160,17 +172,17 @@ final class YamlEstate {
     } else if (start.getEventId() == Event.ID.SequenceStart) {
       var list = NODES.arrayNode();
       for (Event item = next(); item.getEventId() != Event.ID.SequenceEnd; item = next()) {
-        list.add(node(item, depth + 1));
+        list.add(node(item, depth + 1, pointer + "/" + list.size()));
       }
       node = list;
     } else {
-      node = fields(depth);
+      node = fields(depth, pointer);
     }
     ((NodeEvent) start).getAnchor().ifPresent(anchor -> anchors.put(anchor.getValue(), node));
     return node;
   }
 
-  private ObjectNode fields(int depth) {
+  private ObjectNode fields(int depth, String pointer) {
     ObjectNode fields = NODES.objectNode();
     for (Event key = next(); key.getEventId() != Event.ID.MappingEnd; key = next()) {
       String name = name(key);
@@ -179,7 +191,9 @@ final class YamlEstate {
             Quotes.ifLike(name, KNOWN_NAMES, "A field")
                 + " is given twice. Is a '- ' missing before it?");
       }
-      fields.set(name, node(next(), depth + 1));
+      String part = pointer + "/" + name;
+      partLines.put(part, line);
+      fields.set(name, node(next(), depth + 1, part));
     }
     if (fields.get("<<") instanceof ObjectNode merged) {
       fields.remove("<<");

@@ -56,6 +56,7 @@ final class ChangePlan {
   private final Map<RecordKind, Map<String, String>> named = new EnumMap<>(RecordKind.class);
 
   private final Map<Prefix, String> addresses = new HashMap<>();
+  private final PlatformPlan platforms;
   private final SecretWarnings warnings;
   private final List<String> pruneWarnings = new ArrayList<>();
   private final Estate after;
@@ -64,6 +65,7 @@ final class ChangePlan {
 
   ChangePlan(ChangesRequest request, Estate before, Specs specs, LocalDate today) {
     this.before = before;
+    platforms = specs.platformsOf(before);
     warnings = new SecretWarnings(today);
     Removals removals = requireNonNullElse(request.remove(), new Removals(null, null, null, null));
     checkCount(
@@ -72,10 +74,12 @@ final class ChangePlan {
                 request.devices(),
                 request.roles(),
                 request.grants(),
+                request.platforms(),
                 removals.principals(),
                 removals.devices(),
                 removals.roles(),
-                removals.grants())
+                removals.grants(),
+                removals.platforms())
             .mapToLong(list -> list == null ? 0 : list.size())
             .sum());
     put(request, specs);
@@ -136,6 +140,18 @@ final class ChangePlan {
 
   private void put(ChangesRequest request, Specs specs) {
     flaws.each(
+        "/platforms",
+        request.platforms(),
+        (spec, at) -> {
+          claim(
+              RecordKind.PLATFORM,
+              Names.label("platform", Specs.required(spec.name(), "name")),
+              at);
+          edits.add(new Edit.PutPlatform(platforms.add(spec)));
+        });
+    // A flaw in a platform would be reported again for each of its devices.
+    flaws.rejectIfAny();
+    flaws.each(
         "/principals",
         request.principals(),
         (spec, at) -> {
@@ -151,7 +167,8 @@ final class ChangePlan {
         "/devices",
         request.devices(),
         (spec, at) -> {
-          Device device = specs.device(spec, storedSecrets(spec, given), request.newDeviceSecret());
+          Device device =
+              specs.device(spec, platforms, storedSecrets(spec, given), request.newDeviceSecret());
           put(device, at);
           warnings.note(device, spec.changeSecretBy());
         });
@@ -161,7 +178,7 @@ final class ChangePlan {
         (spec, at) -> {
           // Named first, so that a flaw in a role is not reported again for each of its grants.
           claim(RecordKind.ROLE, Names.fold(Specs.required(spec.name(), "name")), at);
-          put(Specs.role(spec));
+          put(Specs.role(spec, platforms));
         });
     flaws.each("/grants", request.grants(), (spec, at) -> put(Specs.grant(spec), at));
   }
@@ -266,6 +283,10 @@ final class ChangePlan {
         "/remove/grants",
         removals.grants(),
         (name, at) -> remove(RecordKind.GRANT, Names.label("grant", name), at));
+    flaws.each(
+        "/remove/platforms",
+        removals.platforms(),
+        (name, at) -> remove(RecordKind.PLATFORM, Names.label("platform", name), at));
   }
 
   private void remove(RecordKind kind, String name, String at) {
@@ -276,6 +297,7 @@ final class ChangePlan {
           case DEVICE -> new Edit.RemoveDevice(name);
           case ROLE -> new Edit.RemoveRole(name);
           case GRANT -> new Edit.RemoveGrant(name);
+          case PLATFORM -> new Edit.RemovePlatform(name);
         });
   }
 
@@ -285,7 +307,7 @@ final class ChangePlan {
             .orElseThrow(
                 () ->
                     Refused.invalid(
-                        "What can be pruned is principals, devices, roles and grants."));
+                        "What can be pruned is principals, devices, roles, grants and platforms."));
     if (names(kind).values().stream().allMatch(at -> at.startsWith("/remove"))) {
       throw Refused.invalid("No " + list + " are given, so pruning would remove them all.");
     }
@@ -295,6 +317,7 @@ final class ChangePlan {
           case DEVICE -> before.devices().values().map(Device::name);
           case ROLE -> before.policy().roles().keySet().stream();
           case GRANT -> before.policy().grants().keySet().stream();
+          case PLATFORM -> before.platforms().own().keySet().stream();
         };
     List<String> present = stored.sorted().toList();
     Set<String> skipped =

@@ -9,7 +9,6 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Grant;
 import latchkey.model.LineKind;
-import latchkey.model.Platform;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 import latchkey.model.Rights;
@@ -44,7 +43,7 @@ record Explanation(View view, Principal principal, Device device) {
                     flaw
                         + " Until it is replaced, it matches every command if it denies, and none if it permits."));
     boolean permit = ruling.permit();
-    if (device.platform() == Platform.JUNOS) {
+    if (rights.profile().junosPatterns()) {
       permit = permit && JunosPatterns.of(rights).lets(command);
       if (ruling.permit() && !permit) {
         notes.addFirst(
@@ -74,11 +73,14 @@ record Explanation(View view, Principal principal, Device device) {
     }
     if (device.platform().lineKind() == LineKind.UNASKED) {
       notes.add(
-          "This device never asks about a command. It applies the patterns sent at login, and the class of the role's template user.");
+          view.estate().platforms().of(device).junosPatterns()
+              ? "This device never asks about a command. It applies the patterns sent at login, and the class of the role's template user."
+              : "This device never asks about a command, so no rule binds there. It applies its own profile, which the reply at login names.");
     }
     if (device.platform().checksAreAdvice()) {
       notes.add(
-          "On Linux this is advice, which a user can get around. Only Unix permissions bind.");
+          "On %s this is advice, which a user can get around. Only the device's own permissions bind."
+              .formatted(view.estate().platforms().of(device).title()));
     }
     return notes;
   }

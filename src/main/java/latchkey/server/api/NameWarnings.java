@@ -12,6 +12,7 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.LoginName;
 import latchkey.model.Platform;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 
@@ -24,7 +25,16 @@ final class NameWarnings {
   /** Any change to the policy or the inventory may bring a principal to a new platform. */
   static List<String> in(Estate after, List<Edit> edits) {
     var warnings = new ArrayList<String>();
-    for (Platform platform : edits.isEmpty() ? List.<Platform>of() : List.of(Platform.values())) {
+    List<Platform> limited =
+        after.platforms().all().stream()
+            .map(PlatformProfile::platform)
+            .filter(
+                it ->
+                    !edits.isEmpty()
+                        && it.longestUserName() < Platform.ANY_USER_NAME
+                        && after.devicesOn(it) > 0)
+            .toList();
+    for (Platform platform : limited) {
       List<Principal> tooLong =
           after
               .accounts()
@@ -56,7 +66,7 @@ final class NameWarnings {
         estate
             .devices()
             .values()
-            .filter(device -> device.platform() == platform)
+            .filter(device -> device.platform().equals(platform))
             .collect(toMap(Device::groups, device -> device, (first, _) -> first));
     return byGroups.values();
   }

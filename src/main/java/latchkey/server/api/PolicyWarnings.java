@@ -3,7 +3,7 @@ package latchkey.server.api;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +13,7 @@ import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.Names;
 import latchkey.model.Platform;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.server.device.junos.JunosPatterns;
@@ -24,7 +25,7 @@ final class PolicyWarnings {
   /** The groups that hold anything. */
   private final Set<String> principalGroups = new HashSet<>();
 
-  private final Map<Platform, Set<String>> deviceGroups = new EnumMap<>(Platform.class);
+  private final Map<Platform, Set<String>> deviceGroups = new HashMap<>();
 
   private PolicyWarnings(Estate estate) {
     this.estate = estate;
@@ -50,26 +51,20 @@ final class PolicyWarnings {
     Set<String> granted = given.stream().map(Grant::role).collect(toSet());
 
     var warnings = new ArrayList<String>();
-    List<String> writers = new ArrayList<>();
-    for (Role role : after.policy().roles().values()) {
-      boolean named = roles.contains(role.name()) || granted.contains(role.name());
-      if (is.mayReach(role, Platform.IOS)
-          && (named || !was.mayReach(role, Platform.IOS))
-          && writesByNetconf(role)) {
-        writers.add(role.name());
-      }
-      if (named && role.privilege() == 0 && is.mayReach(role, Platform.LINUX)) {
-        warnings.add("SONiC refuses a login at privilege 0, which role " + role.name() + " has.");
-      }
-      if (is.mayReach(role, Platform.JUNOS) && (named || !was.mayReach(role, Platform.JUNOS))) {
-        unsentToJunos(role).forEach(warnings::add);
-      }
+    for (PlatformProfile profile : after.platforms().all()) {
+      Platform platform = profile.platform();
+      List<Role> concerned =
+          after.policy().roles().values().stream()
+              .filter(it -> is.mayReach(it, platform))
+              .filter(
+                  it ->
+                      roles.contains(it.name())
+                          || granted.contains(it.name())
+                          || !was.mayReach(it, platform)
+                          || !profile.equals(before.platforms().get(profile.name())))
+              .toList();
+      about(concerned, profile).forEach(warnings::add);
     }
-    SecretWarnings.warning(
-            "Roles that may not configure, but at privilege 15 can write an IOS-XE device's configuration"
-                + " over NETCONF or RESTCONF. Lower their privilege, or restrict them with NACM",
-            writers)
-        .forEach(warnings::add);
     Stream<Grant> idle =
         all.stream().filter(it -> is.isIdle(it) && (grants.contains(it.name()) || !was.isIdle(it)));
     SecretWarnings.warning(
@@ -78,10 +73,31 @@ final class PolicyWarnings {
     return warnings;
   }
 
+  private static List<String> about(List<Role> roles, PlatformProfile profile) {
+    var warnings = new ArrayList<String>();
+    for (Role role : roles) {
+      if (role.privilege() < profile.lowestPrivilege()) {
+        warnings.add(
+            "On %s a login is refused at privilege %d, which role %s has."
+                .formatted(profile.title(), role.privilege(), role.name()));
+      }
+      if (profile.junosPatterns()) {
+        unsentToJunos(role).forEach(warnings::add);
+      }
+    }
+    SecretWarnings.warning(
+            "Roles that may not configure, but at privilege 15 can write the configuration of %s over NETCONF or RESTCONF. Lower their privilege, or restrict them with NACM"
+                .formatted(profile.title()),
+            roles.stream().filter(it -> writesByNetconf(it, profile)).map(Role::name).toList())
+        .forEach(warnings::add);
+    return warnings;
+  }
+
   /** Those protocols need only a login at the highest privilege, and ask about no command. */
-  private static boolean writesByNetconf(Role role) {
-    return role.privilege() == Role.FULL_PRIVILEGE
-        && !Rights.of(role, Platform.IOS).permits("configure terminal");
+  private static boolean writesByNetconf(Role role, PlatformProfile profile) {
+    return profile.netconfAtFullPrivilege()
+        && role.privilege() == Role.FULL_PRIVILEGE
+        && !Rights.of(role, profile).permits("configure terminal");
   }
 
   private static Stream<String> unsentToJunos(Role role) {
@@ -94,13 +110,15 @@ final class PolicyWarnings {
   /** A role that has no grant yet may be meant for any device. */
   private boolean mayReach(Role role, Platform platform) {
     Set<String> groups = deviceGroups.getOrDefault(platform, Set.of());
+    if (groups.isEmpty()) {
+      return false;
+    }
     List<Grant> grants =
         estate.policy().grants().values().stream()
             .filter(it -> it.role().equals(role.name()))
             .toList();
     return grants.isEmpty()
-        ? !groups.isEmpty()
-        : grants.stream().anyMatch(it -> it.deviceGroups().stream().anyMatch(groups::contains));
+        || grants.stream().anyMatch(it -> it.deviceGroups().stream().anyMatch(groups::contains));
   }
 
   private boolean isIdle(Grant grant) {

@@ -1,9 +1,12 @@
 package latchkey.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import latchkey.api.PlatformSpec;
 import latchkey.api.RecordKind;
 import latchkey.model.Account;
 import latchkey.model.AdminRight;
@@ -11,8 +14,10 @@ import latchkey.model.Device;
 import latchkey.model.Enrolment;
 import latchkey.model.Grant;
 import latchkey.model.Names;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.model.Role;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of one kind of record, as the API names and writes them. */
 record Shape<T>(RecordKind kind, List<Field<T>> fields) {
@@ -105,7 +110,34 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
                   role ->
                       role.rules().stream()
                           .map(rule -> Map.of(rule.permit() ? "permit" : "deny", rule.pattern()))
-                          .toList())));
+                          .toList()),
+              new Shown<>(
+                  "attributes",
+                  role -> role.additions().stream().map(PlatformSpecs::of).toList(),
+                  true)));
+
+  static final Shape<PlatformProfile> PLATFORM =
+      new Shape<>(
+          RecordKind.PLATFORM,
+          List.of(
+              ofPlatform("title", PlatformSpec::title),
+              ofPlatform("known", PlatformSpec::known),
+              ofPlatform("notes", PlatformSpec::notes),
+              ofPlatform("line", PlatformSpec::line),
+              ofPlatform("looks_up_before_login", PlatformSpec::looksUpBeforeLogin),
+              ofPlatform("checks_are_advice", PlatformSpec::checksAreAdvice),
+              ofPlatform("longest_user_name", PlatformSpec::longestUserName),
+              ofPlatform("numbered_names", PlatformSpec::numberedNames),
+              ofPlatform("services", PlatformSpec::services),
+              ofPlatform("start_commands", PlatformSpec::startCommands),
+              ofPlatform("stop_commands", PlatformSpec::stopCommands),
+              ofPlatform("password_in_start", PlatformSpec::passwordInStart),
+              ofPlatform("terminal_in_records", PlatformSpec::terminalInRecords),
+              ofPlatform("grammar", PlatformSpec::grammar),
+              ofPlatform("replies", PlatformSpec::replies),
+              ofPlatform("junos_patterns", PlatformSpec::junosPatterns),
+              ofPlatform("netconf_at_full_privilege", PlatformSpec::netconfAtFullPrivilege),
+              ofPlatform("lowest_privilege", PlatformSpec::lowestPrivilege)));
 
   static final Shape<Grant> GRANT =
       new Shape<>(
@@ -114,4 +146,9 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
               new Shown<>("principal_groups", Grant::principalGroups),
               new Shown<>("device_groups", Grant::deviceGroups),
               new Shown<>("role", Grant::role)));
+
+  private static Shown<PlatformProfile> ofPlatform(
+      String name, Function<PlatformSpec, @Nullable Object> field) {
+    return new Shown<>(name, profile -> requireNonNull(field.apply(PlatformSpecs.of(profile))));
+  }
 }

@@ -29,7 +29,6 @@ import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Mark;
 import latchkey.model.Names;
-import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
@@ -158,6 +157,10 @@ final class Specs {
     return edits;
   }
 
+  PlatformPlan platformsOf(Estate estate) {
+    return new PlatformPlan(estate, level);
+  }
+
   CodeSecrets codeSecrets(Estate estate) {
     return new CodeSecrets(estate, keyring);
   }
@@ -174,7 +177,11 @@ final class Specs {
   }
 
   /** The last two are as {@link DeviceSecrets#of} takes them. */
-  Device device(DeviceSpec spec, List<Bytes> storedSecrets, @Nullable String secretForNew) {
+  Device device(
+      DeviceSpec spec,
+      PlatformPlan platforms,
+      List<Bytes> storedSecrets,
+      @Nullable String secretForNew) {
     String region = Names.fold(required(spec.region(), "region"));
     if (layout.indexOf(region) < 0) {
       throw Refused.invalid(
@@ -193,7 +200,7 @@ final class Specs {
     return new Device(
         required(spec.name(), "name"),
         prefix(required(spec.address(), "address")),
-        Platform.parse(required(spec.platform(), "platform")),
+        platforms.named(required(spec.platform(), "platform")),
         region,
         groups(spec.groups(), "groups"),
         deviceSecrets.of(spec, storedSecrets, secretForNew),
@@ -214,11 +221,12 @@ final class Specs {
     return prefix;
   }
 
-  static Role role(RoleSpec spec) {
+  static Role role(RoleSpec spec, PlatformPlan platforms) {
     return new Role(
         required(spec.name(), "name"),
         required(spec.privilege(), "privilege"),
-        listed(spec.rules(), "rules").stream().map(Specs::rule).toList());
+        listed(spec.rules(), "rules").stream().map(Specs::rule).toList(),
+        Flaws.items("attributes", spec.attributes(), platforms::addition));
   }
 
   private static Role.Rule rule(RoleSpec.Rule spec) {
@@ -240,7 +248,7 @@ final class Specs {
     return choice(kinds, word, "kind");
   }
 
-  private static <K extends Enum<K>> K choice(K[] kinds, @Nullable String word, String field) {
+  static <K extends Enum<K>> K choice(K[] kinds, @Nullable String word, String field) {
     List<String> words = Arrays.stream(kinds).map(kind -> Names.fold(kind.name())).toList();
     int at = words.indexOf(Names.fold(required(word, field)));
     if (at < 0) {

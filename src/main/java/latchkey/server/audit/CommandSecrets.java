@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import latchkey.model.Grammar;
 import latchkey.model.Names;
-import latchkey.model.Platform;
 import latchkey.server.audit.CommandWords.Command;
 
 /**
@@ -60,7 +60,7 @@ final class CommandSecrets {
   private CommandSecrets() {}
 
   /** The value of this field of a record, masked if the field can hold a command. */
-  static String mask(String field, String value, Supplier<Platform> ofDevice) {
+  static String mask(String field, String value, Supplier<Grammar> ofDevice) {
     if (!field.equals("command") && !field.equals("details") && !field.equals("attributes")) {
       return value;
     }
@@ -68,12 +68,12 @@ final class CommandSecrets {
       return value;
     }
     var hidden = new BitSet();
-    Platform platform = ofDevice.get();
+    Grammar grammar = ofDevice.get();
     List<Command> commands =
         switch (field) {
-          case "command" -> CommandWords.ofLine(value, platform);
-          case "details" -> CommandWords.ofArguments(value, platform);
-          default -> CommandWords.ofAttributes(value, platform);
+          case "command" -> CommandWords.ofLine(value, grammar);
+          case "details" -> CommandWords.ofArguments(value, grammar);
+          default -> CommandWords.ofAttributes(value, grammar);
         };
     hideIn(commands, ProgramSecrets.feedsPasswords(Names.fold(value)), hidden);
     for (Matcher found = INSIDE_A_WORD.matcher(value); found.find(); ) {

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import latchkey.model.Grammar;
 import latchkey.model.Names;
-import latchkey.model.Platform;
 
 /** Finds the commands in a field's value, and the words of each. */
 final class CommandWords {
@@ -52,7 +52,7 @@ final class CommandWords {
   private static final Pattern NAMED = Pattern.compile("[\\w-]{1,32}[=*]");
 
   private final String value;
-  private final Platform platform;
+  private final Grammar grammar;
   private final List<Command> commands = new ArrayList<>();
 
   private boolean shellWords;
@@ -60,22 +60,22 @@ final class CommandWords {
   private boolean inProgram;
   private boolean inScript;
 
-  private CommandWords(String value, Platform platform) {
+  private CommandWords(String value, Grammar grammar) {
     this.value = value;
-    this.platform = platform;
+    this.grammar = grammar;
     commands.add(new Command());
   }
 
   /** A line as it was typed. */
-  static List<Command> ofLine(String line, Platform platform) {
-    var found = new CommandWords(line, platform);
+  static List<Command> ofLine(String line, Grammar grammar) {
+    var found = new CommandWords(line, grammar);
     found.addWords(0, line.length());
     return found.commands;
   }
 
   /** TACACS+ arguments, joined by spaces. */
-  static List<Command> ofArguments(String arguments, Platform platform) {
-    var found = new CommandWords(arguments, platform);
+  static List<Command> ofArguments(String arguments, Grammar grammar) {
+    var found = new CommandWords(arguments, grammar);
     for (Matcher word = WORD.matcher(arguments); word.find(); ) {
       found.addPair(word.start(), word.end());
     }
@@ -83,8 +83,8 @@ final class CommandWords {
   }
 
   /** RADIUS attributes, as {@link latchkey.radius.Transcript} writes them. */
-  static List<Command> ofAttributes(String attributes, Platform platform) {
-    var found = new CommandWords(attributes, platform);
+  static List<Command> ofAttributes(String attributes, Grammar grammar) {
+    var found = new CommandWords(attributes, grammar);
     int open = attributes.indexOf('"');
     while (open >= 0) {
       int close = attributes.indexOf('"', open + 1);
@@ -131,7 +131,7 @@ final class CommandWords {
 
   /** A secret that was masked before ends where it did then, whatever the platform is by now. */
   private Pattern nextWord(int at) {
-    boolean unix = platform.hasUnixSigns() && !inProgram;
+    boolean unix = grammar.hasUnixSigns() && !inProgram;
     return shellWords
         ? SHELL_WORD
         : unix || value.startsWith(" " + MaskedCommand.MASK + ";", at) || isAfterMask(at)
@@ -157,14 +157,14 @@ final class CommandWords {
     Command command = commands.getLast();
     if (command.words.isEmpty()) {
       shellWords |= WITH_SHELL_WORDS.contains(text);
-      inProgram |= platform.sendsArgumentLists() && text.startsWith("/") && !inScript;
+      inProgram |= grammar.sendsArgumentLists() && text.startsWith("/") && !inScript;
       inScript |= !inProgram && !NAMED.matcher(text).lookingAt();
     }
     if (inProgram && SHELLS.contains(text.substring(text.lastIndexOf('/') + 1))) {
       inProgram = false;
       inScript = true;
     }
-    command.signsAreText = !shellWords && (inProgram || !platform.chainsCommands());
+    command.signsAreText = !shellWords && (inProgram || !grammar.chainsCommands());
     command.words.add(new Word(start, end, text, typed));
   }
 }

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Extent;
 import latchkey.audit.Ranges;
-import latchkey.model.Platform;
+import latchkey.model.Grammar;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -113,11 +113,10 @@ final class JsonLines {
         .writeStringProperty("server", server)
         .writeStringProperty("event", entry.event());
     String[] fields = entry.fields();
-    Supplier<Platform> platform = () -> platforms.of(entry.device());
+    Supplier<Grammar> grammar = () -> platforms.of(entry.device());
     for (int i = 1; i < fields.length; i += 2) {
       if (!fields[i].isEmpty()) {
-        json.writeStringProperty(
-            fields[i - 1], Redaction.field(fields[i - 1], fields[i], platform));
+        json.writeStringProperty(fields[i - 1], Redaction.field(fields[i - 1], fields[i], grammar));
       }
     }
     json.writeStringProperty("run", run).writeStringProperty("seq", Long.toString(nextSeq++));

@@ -2,7 +2,7 @@ package latchkey.server.audit;
 
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import latchkey.model.Platform;
+import latchkey.model.Grammar;
 import latchkey.model.Token;
 
 /**
@@ -20,7 +20,7 @@ public final class Redaction {
   /**
    * What may be logged of this field of a record. A value that was masked before stays as it is.
    */
-  public static String field(String name, String value, Supplier<Platform> ofDevice) {
+  public static String field(String name, String value, Supplier<Grammar> ofDevice) {
     return apply(CommandSecrets.mask(name, value, ofDevice));
   }
 

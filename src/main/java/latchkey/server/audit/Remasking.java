@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.audit.Batch;
 import latchkey.audit.Stored;
-import latchkey.model.Platform;
+import latchkey.model.Grammar;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -45,18 +45,18 @@ public final class Remasking {
 
   /** A record with nothing to mask keeps its bytes. */
   public String apply(String record) {
-    Supplier<Platform> platform = () -> platformOf(record);
+    Supplier<Grammar> grammar = () -> grammarOf(record);
     return FIELD
         .matcher(record)
-        .replaceAll(field -> Matcher.quoteReplacement(masked(field, platform)));
+        .replaceAll(field -> Matcher.quoteReplacement(masked(field, grammar)));
   }
 
-  private Platform platformOf(String record) {
+  private Grammar grammarOf(String record) {
     Matcher device = DEVICE.matcher(record);
     return device.find() ? platforms.of(device.group(1)) : Platforms.UNKNOWN;
   }
 
-  private static String masked(MatchResult field, Supplier<Platform> platform) {
+  private static String masked(MatchResult field, Supplier<Grammar> grammar) {
     String name = field.group(1);
     if (OWN.contains(name)) {
       return field.group();
@@ -64,7 +64,7 @@ public final class Remasking {
     String lead = ",\"" + name + "\":";
     try {
       String value = valueOf(field.group(2));
-      String masked = Redaction.field(name, value, platform);
+      String masked = Redaction.field(name, value, grammar);
       return masked.equals(value) ? field.group() : lead + JSON.writeValueAsString(masked);
     } catch (JacksonException damaged) {
       return lead + "\"[damaged]\"";

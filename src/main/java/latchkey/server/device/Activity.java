@@ -3,11 +3,11 @@ package latchkey.server.device;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Names;
 import latchkey.model.RadiusSession;
+import latchkey.model.Wording;
 import latchkey.radius.Attribute;
 import latchkey.radius.Packet;
 import latchkey.radius.Transcript;
@@ -45,7 +45,7 @@ record Activity(
   private static final Pattern SECONDS = Pattern.compile("[0-9]{1,10}");
 
   /** The flags alone do not tell: on IOS-XE and Junos a command's record is a STOP too. */
-  static Activity of(AccountingRequest record, Profile profile) {
+  static Activity of(AccountingRequest record, Wording wording) {
     Arguments arguments = record.arguments();
     if (record.flags() == AccountingRequest.WATCHDOG) {
       // It only says that a task still runs, so nothing is read from it (RFC 8907 §7.2).
@@ -53,17 +53,15 @@ record Activity(
           Kind.OTHER, "", "", arguments.all(), OptionalLong.empty(), DeviceTimes.NONE, "");
     }
     String command = arguments.command();
-    boolean shell = profile.mayBeShellRecord(arguments.first("service"));
+    boolean shell = wording.mayBeShellRecord(arguments.first("service"));
     Kind kind;
     if (record.flags() == AccountingRequest.START && isRestart(arguments)) {
       kind = Kind.RESTART;
     } else if (shell
         && record.flags() == AccountingRequest.START
-        && isNoneOr(profile.startCommand(), command)) {
+        && wording.startsAShell(command)) {
       kind = Kind.START;
-    } else if (shell
-        && record.flags() == AccountingRequest.STOP
-        && isNoneOr(profile.stopCommand(), command)) {
+    } else if (shell && record.flags() == AccountingRequest.STOP && wording.stopsAShell(command)) {
       kind = Kind.STOP;
     } else {
       kind = command.isEmpty() ? Kind.OTHER : Kind.COMMAND;
@@ -144,9 +142,5 @@ record Activity(
   private static long seconds(Arguments arguments, String name) {
     String text = arguments.first(name);
     return SECONDS.matcher(text).matches() ? Long.parseLong(text) : 0;
-  }
-
-  private static boolean isNoneOr(Predicate<String> expected, String command) {
-    return command.isEmpty() || expected.test(command);
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Estate;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.server.Broker;
 import latchkey.server.metrics.RequestMetrics;
@@ -22,10 +23,9 @@ abstract sealed class Inventory<D extends KnownDevice> {
       super(
           "TACACS+",
           metrics.droppedTacacs,
-          broker,
+          new Port(broker, metrics),
           balancers,
-          (device, address, keys, estate) ->
-              new TacacsDevice(broker, metrics, device, address, keys, estate));
+          TacacsDevice::new);
     }
   }
 
@@ -34,14 +34,21 @@ abstract sealed class Inventory<D extends KnownDevice> {
       super(
           "RADIUS",
           metrics.droppedRadius,
-          broker,
+          new Port(broker, metrics),
           balancers,
-          (device, address, keys, _) -> new RadiusDevice(broker, metrics, device, address, keys));
+          (port, device, profile, address, keys, _) ->
+              new RadiusDevice(port, device, profile, address, keys));
     }
   }
 
   private interface Maker<D> {
-    D make(Device device, Prefix address, List<byte[]> keys, Reference<Estate> estate);
+    D make(
+        Port port,
+        Device device,
+        PlatformProfile profile,
+        Prefix address,
+        List<byte[]> keys,
+        Reference<Estate> estate);
   }
 
   /**
@@ -56,6 +63,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
 
   private static final int MAX_FOUND = 65_536;
 
+  private final Port port;
   private final Broker broker;
   private final Predicate<InetAddress> balancers;
   private final Maker<D> maker;
@@ -66,10 +74,11 @@ abstract sealed class Inventory<D extends KnownDevice> {
   private Inventory(
       String protocol,
       CounterDataPoint dropped,
-      Broker broker,
+      Port port,
       Predicate<InetAddress> balancers,
       Maker<D> maker) {
-    this.broker = broker;
+    this.port = port;
+    this.broker = port.broker();
     this.balancers = balancers;
     this.maker = maker;
     this.dropped = dropped;
@@ -104,7 +113,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
       complaints.add(address, "this server's keyring does not open the secret of " + device.name());
       return null;
     }
-    return maker.make(device, host, keys, weakly);
+    return maker.make(port, device, estate.platforms().of(device), host, keys, weakly);
   }
 
   public boolean isBalancer(InetAddress sender) {

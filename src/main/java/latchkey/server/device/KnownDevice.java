@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.model.Device;
 import latchkey.model.LoginName;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.server.Asker;
@@ -21,19 +22,21 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   final Broker broker;
   final RequestMetrics metrics;
   final Device device;
-  final Profile profile;
+  final PlatformProfile profile;
+  final Replies replies;
   private final Prefix address;
   private final List<byte[]> keys;
   private final Intake.Share redemptions;
   private final Intake.Share shellRecords;
 
   KnownDevice(
-      Broker broker, RequestMetrics metrics, Device device, Prefix address, List<byte[]> keys) {
+      Port port, Device device, PlatformProfile profile, Prefix address, List<byte[]> keys) {
     this.address = address;
-    this.broker = broker;
-    this.metrics = metrics;
+    this.broker = port.broker();
+    this.metrics = port.metrics();
+    this.replies = port.replies();
     this.device = device;
-    this.profile = Profile.of(device.platform());
+    this.profile = profile;
     this.keys = keys;
     redemptions = broker.intake().loginsOf(device.name());
     shellRecords = broker.intake().shellRecordsOf(device.name());

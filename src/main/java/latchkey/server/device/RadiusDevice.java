@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Device;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.model.Rights;
 import latchkey.radius.Attribute;
@@ -13,8 +14,6 @@ import latchkey.radius.Client;
 import latchkey.radius.Packet;
 import latchkey.radius.Reply;
 import latchkey.server.Asker;
-import latchkey.server.Broker;
-import latchkey.server.metrics.RequestMetrics;
 import latchkey.store.Redemption;
 import latchkey.wire.Codec;
 import latchkey.wire.Level;
@@ -22,11 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one device's RADIUS requests from the broker. What is not decided gets silence. */
 final class RadiusDevice extends KnownDevice implements Client {
-  /** Values of Service-Type (RFC 2865 §5.6). */
-  private static final int ADMINISTRATIVE = 6;
-
-  private static final int NAS_PROMPT = 7;
-
   /**
    * What an Access-Accept carries. The token's receipt keeps it, so that no change of the policy or
    * the inventory changes the answer to a resend (P2).
@@ -36,8 +30,8 @@ final class RadiusDevice extends KnownDevice implements Client {
   private static final Codec<Acceptance> ACCEPTANCES = Codec.of(Acceptance.class);
 
   RadiusDevice(
-      Broker broker, RequestMetrics metrics, Device device, Prefix address, List<byte[]> keys) {
-    super(broker, metrics, device, address, keys);
+      Port port, Device device, PlatformProfile profile, Prefix address, List<byte[]> keys) {
+    super(port, device, profile, address, keys);
   }
 
   @Override
@@ -60,7 +54,7 @@ final class RadiusDevice extends KnownDevice implements Client {
     byte[] offered =
         rights == null
             ? new byte[0]
-            : ACCEPTANCES.encode(acceptance(rights.privilege(), rights), Level.FIRST);
+            : ACCEPTANCES.encode(acceptance(replies.radius(rights)), Level.FIRST);
     return redeem(asker, password, protocolId, offered)
         .thenApply(
             it ->
@@ -85,7 +79,7 @@ final class RadiusDevice extends KnownDevice implements Client {
     Acceptance acceptance =
         kept.length > 0
             ? ACCEPTANCES.decode(kept, Level.FIRST)
-            : acceptance(login.privilege(), rightsOf(asker));
+            : acceptance(replies.radius(login.privilege(), rightsOf(asker), profile));
     var attributes = new ArrayList<>(acceptance.attributes());
     if (acceptance.withClass()) {
       attributes.add(Attribute.text(Attribute.CLASS, login.tokenId()));
@@ -97,15 +91,7 @@ final class RadiusDevice extends KnownDevice implements Client {
     return broker.view().estate().rights(asker.line().user(), device.name());
   }
 
-  private Acceptance acceptance(int privilege, @Nullable Rights rights) {
-    var shell = new Shell(privilege, rights, broker.settings().loginLifetime());
-    int seconds = Math.clamp(shell.lifetime().toSeconds(), 1, Integer.MAX_VALUE);
-    var attributes = new ArrayList<Attribute>();
-    attributes.add(
-        Attribute.integer(
-            Attribute.SERVICE_TYPE, shell.hasFullPrivilege() ? ADMINISTRATIVE : NAS_PROMPT));
-    attributes.add(Attribute.integer(Attribute.SESSION_TIMEOUT, seconds));
-    attributes.addAll(profile.dialect().radius(shell));
+  private Acceptance acceptance(List<Attribute> attributes) {
     return new Acceptance(attributes, device.takesDisconnects());
   }
 

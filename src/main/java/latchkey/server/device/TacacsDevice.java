@@ -4,20 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.model.Device;
 import latchkey.model.Estate;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
+import latchkey.model.Wording;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
-import latchkey.server.Broker;
-import latchkey.server.metrics.RequestMetrics;
 import latchkey.tacacs.AccountingReply;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
@@ -38,16 +37,18 @@ final class TacacsDevice extends KnownDevice implements Client {
       new AccountingReply(
           AccountingReply.Status.ERROR, "The record may not be stored. Send it again.");
 
+  private final Wording wording;
   private final Reference<Estate> foundIn;
 
   TacacsDevice(
-      Broker broker,
-      RequestMetrics metrics,
+      Port port,
       Device device,
+      PlatformProfile profile,
       Prefix address,
       List<byte[]> keys,
       Reference<Estate> foundIn) {
-    super(broker, metrics, device, address, keys);
+    super(port, device, profile, address, keys);
+    this.wording = profile.wording();
     this.foundIn = foundIn;
   }
 
@@ -58,7 +59,7 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   @Override
   public boolean sendsPasswordInStart() {
-    return profile.passwordInStart();
+    return wording.passwordInStart();
   }
 
   @Override
@@ -89,7 +90,7 @@ final class TacacsDevice extends KnownDevice implements Client {
   @Override
   public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request) {
     Asker asker = asker(request.caller());
-    if (!profile.authorizes(request.arguments().first("service"))) {
+    if (!wording.authorizes(request.arguments().first("service"))) {
       auditUnsupported("authorize", asker, String.join(" ", request.arguments().all()));
       return completedFuture(
           AuthorizationReply.fail("Only shells and their commands are authorized."));
@@ -98,7 +99,7 @@ final class TacacsDevice extends KnownDevice implements Client {
     return command.isEmpty()
         ? reply(
             as(asker, broker.authorizer()::exec),
-            rights -> AuthorizationReply.pass(execArguments(rights)))
+            rights -> AuthorizationReply.pass(replies.tacacs(rights)))
         : reply(as(asker, it -> broker.authorizer().command(it, command)), _ -> PERMITTED);
   }
 
@@ -110,8 +111,8 @@ final class TacacsDevice extends KnownDevice implements Client {
   @Override
   public CompletableFuture<AccountingReply> account(AccountingRequest request) {
     Caller caller = request.caller();
-    String from = profile.addressInRecord(caller.remoteAddress());
-    return keep(asker(caller.user(), caller.port(), from, false), Activity.of(request, profile))
+    String from = wording.addressInRecord(caller.remoteAddress());
+    return keep(asker(caller.user(), caller.port(), from, false), Activity.of(request, wording))
         .handle((_, failure) -> failure == null ? KEPT : NOT_KEPT);
   }
 
@@ -139,15 +140,6 @@ final class TacacsDevice extends KnownDevice implements Client {
     return device.noFallback() && reason.undecided()
         ? AuthorizationReply.error(reason.message())
         : AuthorizationReply.fail(reason.message());
-  }
-
-  private Arguments execArguments(Rights rights) {
-    var shell = new Shell(rights.privilege(), rights, broker.settings().loginLifetime());
-    var arguments = new ArrayList<>(profile.dialect().tacacs(shell));
-    if (device.platform().enforcesSessionTime()) {
-      arguments.add("timeout=" + Math.max(1, shell.lifetime().toMinutes())); // 0 would mean never
-    }
-    return new Arguments(arguments);
   }
 
   private Asker asker(Caller caller) {

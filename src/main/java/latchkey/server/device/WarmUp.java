@@ -16,6 +16,7 @@ import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.Platform;
+import latchkey.model.Platforms;
 import latchkey.model.Prefix;
 import latchkey.model.Standing;
 import latchkey.model.Token;
@@ -67,11 +68,12 @@ public final class WarmUp implements Clients {
   private final SecureRandom random = new SecureRandom();
   private final byte[] key = new byte[16];
   private final Broker broker;
-  private final RequestMetrics unseen = new RequestMetrics(new PrometheusRegistry());
+  private final Port unseen;
   private final Device device;
 
   private WarmUp(Broker broker, String region) {
     this.broker = broker;
+    unseen = new Port(broker, new RequestMetrics(new PrometheusRegistry()));
     random.nextBytes(key);
     Prefix loopback = Prefix.of(InetAddress.getLoopbackAddress());
     device =
@@ -116,9 +118,9 @@ public final class WarmUp implements Clients {
   @Override
   public Client at(InetAddress address) {
     return new TacacsDevice(
-        broker,
         unseen,
         device,
+        Platforms.SHIPPED.of(device),
         device.prefix(),
         List.of(key),
         new WeakReference<>(broker.view().estate()));

@@ -104,11 +104,11 @@ class EstateFilesTest {
             device: []
             """))
         .containsExactly(
-            "a.yaml:2: 'privilege' must be a whole number.",
-            "a.yaml:4: There is no field 'rule' here. The fields are name, privilege, rules.",
+            "a.yaml:3: 'privilege' must be a whole number.",
+            "a.yaml:5: There is no field 'rule' here. The fields are attributes, name, privilege, rules.",
             "a.yaml:7: A principal is a set of named fields, such as 'name: ...'.",
             "a.yaml:8: 'groups' must be a list.",
-            "a.yaml:9: There is no list 'device'. Use principals, devices, roles and grants, or remove.");
+            "a.yaml:9: There is no list 'device'. Use principals, devices, roles, grants and platforms, or remove.");
   }
 
   @Test

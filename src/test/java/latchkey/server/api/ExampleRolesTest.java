@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.util.List;
 import latchkey.api.files.EstateFiles;
 import latchkey.api.files.Import;
-import latchkey.model.Platform;
+import latchkey.model.Estate;
 import latchkey.model.Rights;
 import latchkey.model.Role;
+import latchkey.model.Shipped;
 import latchkey.server.device.junos.JunosPatterns;
+import latchkey.wire.Level;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,20 +54,20 @@ class ExampleRolesTest {
     "LINUX, nobody,     /usr/bin/sudo /sbin/reboot",
     "LINUX, nobody,     /usr/bin/sudo -n config reload -y"
   })
-  void eachDoesWhatItsNameSays(Platform platform, String least, String command) throws IOException {
+  void eachDoesWhatItsNameSays(String platform, String least, String command) throws IOException {
     var files = EstateFiles.read(List.of(Path.of("examples/estate.yaml")), Import.PLAIN);
     List<Role> roles =
         files.request("id", true, List.of(), false, null).roles().stream()
-            .map(Specs::role)
+            .map(spec -> Specs.role(spec, new PlatformPlan(Estate.EMPTY, Level.NEWEST)))
             .toList();
     assertThat(roles).hasSize(3);
     for (Role role : roles) {
       JunosPatterns junos = JunosPatterns.of(List.of(role));
       assertThat(junos.unsentRules()).as(role.name()).isEmpty();
       assertThat(
-              platform == Platform.JUNOS
+              platform.equals("JUNOS")
                   ? junos.lets(command)
-                  : Rights.of(role, platform).permits(command))
+                  : Rights.of(role, Shipped.named(platform)).permits(command))
           .as(role.name())
           .isEqualTo(ROLES.indexOf(role.name()) >= ROLES.indexOf(least));
     }

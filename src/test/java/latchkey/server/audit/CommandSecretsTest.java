@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import latchkey.model.Platform;
+import latchkey.model.Shipped;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,7 +124,7 @@ class CommandSecretsTest {
   @ParameterizedTest
   @MethodSource("commands")
   void aSecretIsMaskedAndTheRestOfTheCommandStays(String example) {
-    for (Platform platform : Platform.values()) {
+    for (String platform : Shipped.names()) {
       check(example, platform);
     }
   }
@@ -159,31 +159,33 @@ class CommandSecretsTest {
           """)
   void aSignEndsASecretOnlyWhereItStartsAnotherCommand(String platforms, String example) {
     for (String platform : platforms.split(" ", -1)) {
-      check(example, Platform.parse(platform));
+      check(example, platform);
     }
   }
 
-  private static void check(String example, Platform platform) {
+  private static void check(String example, String platform) {
     String typed = example.replaceAll("[{}]", "");
     String logged = example.replaceAll("\\{[^}]*}", "[secret]");
-    assertThat(CommandSecrets.mask("command", typed, () -> platform))
+    assertThat(CommandSecrets.mask("command", typed, () -> Shipped.named(platform).grammar()))
         .as("on %s", platform)
         .isEqualTo(logged);
-    for (Platform later : Platform.values()) {
-      assertThat(CommandSecrets.mask("command", logged, () -> later))
+    for (String later : Shipped.names()) {
+      assertThat(CommandSecrets.mask("command", logged, () -> Shipped.named(later).grammar()))
           .as("masked again on %s", later)
           .isEqualTo(logged);
     }
     if (!typed.contains("\"")) {
       assertThat(
               CommandSecrets.mask(
-                  "attributes", "A=\"cmd=" + typed + "\" B=\"kept\" C=1", () -> platform))
+                  "attributes",
+                  "A=\"cmd=" + typed + "\" B=\"kept\" C=1",
+                  () -> Shipped.named(platform).grammar()))
           .isEqualTo("A=\"cmd=" + logged + "\" B=\"kept\" C=1");
     }
   }
 
   private static String mask(String field, String value) {
-    return CommandSecrets.mask(field, value, () -> Platform.IOS);
+    return CommandSecrets.mask(field, value, () -> Shipped.named("ios").grammar());
   }
 
   @Test
@@ -200,7 +202,7 @@ class CommandSecretsTest {
   @Test
   void noTextMakesItFail() {
     List<String> words = commands().flatMap(it -> Stream.of(it.split("[ {}]"))).toList();
-    var platforms = List.of(Platform.values());
+    var platforms = Shipped.names();
     var random = new Random(1);
     for (int i = 0; i < 3000; i++) {
       String text =
@@ -209,8 +211,10 @@ class CommandSecretsTest {
               .mapToObj(words::get)
               .collect(Collectors.joining(i % 3 == 0 ? "" : " "));
       for (String field : List.of("command", "details", "attributes")) {
-        Platform platform = platforms.get(random.nextInt(platforms.size()));
-        assertThat(CommandSecrets.mask(field, "before " + text, () -> platform))
+        String platform = platforms.get(random.nextInt(platforms.size()));
+        assertThat(
+                CommandSecrets.mask(
+                    field, "before " + text, () -> Shipped.named(platform).grammar()))
             .startsWith("before ");
       }
     }

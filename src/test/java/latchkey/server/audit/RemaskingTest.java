@@ -3,7 +3,7 @@ package latchkey.server.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import latchkey.audit.Records;
-import latchkey.model.Platform;
+import latchkey.model.Shipped;
 import org.junit.jupiter.api.Test;
 
 class RemaskingTest {
@@ -12,7 +12,8 @@ class RemaskingTest {
   @Test
   void anOldCommandIsReadByItsDevicesGrammar() {
     String old = record("enable secret abc; reload");
-    var nexus = new Remasking(device -> device.equals("d") ? Platform.NXOS : Platform.IOS);
+    var nexus =
+        new Remasking(device -> Shipped.named(device.equals("d") ? "nxos" : "ios").grammar());
 
     assertThat(nexus.apply(old)).isEqualTo(record("enable secret [secret]; reload"));
     assertThat(remasking.apply(old)).isEqualTo(record("enable secret [secret]"));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Platform;
+import latchkey.model.Shipped;
 import latchkey.radius.Attribute;
 import latchkey.radius.Secret;
 import latchkey.tacacs.AccountingRequest;
@@ -45,8 +46,9 @@ class ActivityTest {
     "LINUX, 2,  service=shell;cmd=/usr/bin/ls,           COMMAND"
   })
   void onlyAShellsOwnRecordsStartAndStopIt(
-      Platform platform, int flags, String arguments, Activity.Kind kind) {
-    assertThat(tacacs(platform, flags, arguments.split(";")).kind()).isEqualTo(kind);
+      String platform, int flags, String arguments, Activity.Kind kind) {
+    assertThat(tacacs(Shipped.named(platform).platform(), flags, arguments.split(";")).kind())
+        .isEqualTo(kind);
   }
 
   @ParameterizedTest
@@ -70,9 +72,9 @@ class ActivityTest {
 
   @Test
   void aRecordOfNxosNamesItsLoginsAddressAndThenItsTerminal() {
-    assertThat(Profile.of(Platform.NXOS).addressInRecord("2001:db8::1@pts/0"))
+    assertThat(Shipped.named("nxos").wording().addressInRecord("2001:db8::1@pts/0"))
         .isEqualTo("2001:db8::1");
-    assertThat(Profile.of(Platform.EOS).addressInRecord("a@b")).isEqualTo("a@b");
+    assertThat(Shipped.named("eos").wording().addressInRecord("a@b")).isEqualTo("a@b");
   }
 
   @Test
@@ -96,7 +98,7 @@ class ActivityTest {
 
   private static Activity tacacs(Platform platform, int flags, String... arguments) {
     var record = new AccountingRequest(flags, new Caller("alice", "", ""), Arguments.of(arguments));
-    return Activity.of(record, Profile.of(platform));
+    return Activity.of(record, Shipped.named(platform.label()).wording());
   }
 
   private static Activity radiusStop(String session, int delaySeconds) {

@@ -75,7 +75,8 @@ final class Movers {
       }
       case 3 -> {
         Platform other =
-            chance.oneOf(Terminals.PLATFORMS.stream().filter(it -> it != old.platform()).toList());
+            chance.oneOf(
+                Terminals.PLATFORMS.stream().filter(it -> !it.equals(old.platform())).toList());
         Device changed = Population.device(old.name(), old.prefix(), region, other);
         boolean alike = other.lineKind() == old.platform().lineKind();
         move(

@@ -21,6 +21,9 @@ public record JunosPatterns(
     List<String> allowConfiguration,
     List<String> denyConfiguration,
     List<Integer> unsentRules) {
+  /** Juniper's enterprise number. */
+  public static final int VENDOR = 2636;
+
   private static final Map<Rights, JunosPatterns> KNOWN =
       Collections.synchronizedMap(new WeakHashMap<>());
 

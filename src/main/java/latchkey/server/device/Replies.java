@@ -1,0 +1,120 @@
+package latchkey.server.device;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.model.PlatformProfile;
+import latchkey.model.ReplyAttributes;
+import latchkey.model.Rights;
+import latchkey.model.Role;
+import latchkey.model.Template;
+import latchkey.radius.Attribute;
+import latchkey.server.device.junos.JunosPatterns;
+import latchkey.tacacs.Arguments;
+import org.jspecify.annotations.Nullable;
+
+/** Words the attributes that grant a shell, once for each version of the policy. For any thread. */
+final class Replies {
+  /** Values of Service-Type (RFC 2865 §5.6). */
+  private static final int ADMINISTRATIVE = 6;
+
+  private static final int NAS_PROMPT = 7;
+
+  /** A receipt still answers yes after the last grant is gone. That shell may run nothing. */
+  private static final Role NO_ROLE = new Role("no-role", 0, List.of());
+
+  /** A Juniper attribute, by its TACACS+ name and its RADIUS number. */
+  private record Juniper(String name, int number, String value) {}
+
+  private final Map<Rights, Arguments> tacacs = Collections.synchronizedMap(new WeakHashMap<>());
+  private final Map<Rights, List<Attribute>> radius =
+      Collections.synchronizedMap(new WeakHashMap<>());
+  private final int seconds;
+
+  Replies(Duration loginLifetime) {
+    seconds = Math.clamp(loginLifetime.toSeconds(), 1, Integer.MAX_VALUE);
+  }
+
+  Arguments tacacs(Rights rights) {
+    Arguments known = tacacs.get(rights);
+    if (known == null) {
+      Template.Values values = values(rights.privilege(), rights);
+      Stream<String> pairs =
+          rights.profile().replyAt(rights.privilege()).tacacsWith(rights.addition()).stream()
+              .map(pair -> Template.fill(pair.template(), values));
+      Stream<String> patterns = patterns(rights).map(it -> it.name() + "=" + it.value());
+      known = new Arguments(Stream.concat(pairs, patterns).toList());
+      tacacs.put(rights, known);
+    }
+    return known;
+  }
+
+  List<Attribute> radius(Rights rights) {
+    List<Attribute> known = radius.get(rights);
+    if (known == null) {
+      known = radius(rights.privilege(), rights, rights.profile());
+      radius.put(rights, known);
+    }
+    return known;
+  }
+
+  /** For a login that was given this privilege, whatever its user's rights are by now. */
+  List<Attribute> radius(int privilege, @Nullable Rights held, PlatformProfile profile) {
+    Rights rights = held == null ? Rights.of(NO_ROLE, profile) : held;
+    Template.Values values = values(privilege, rights);
+    List<Attribute> given =
+        profile.replyAt(privilege).radiusWith(rights.addition()).stream()
+            .map(it -> attribute(it, values))
+            .toList();
+    var all = new ArrayList<Attribute>();
+    if (given.stream().noneMatch(it -> it.type() == Attribute.SERVICE_TYPE)) {
+      int service = privilege == Role.FULL_PRIVILEGE ? ADMINISTRATIVE : NAS_PROMPT;
+      all.add(Attribute.integer(Attribute.SERVICE_TYPE, service));
+    }
+    all.add(Attribute.integer(Attribute.SESSION_TIMEOUT, seconds));
+    all.addAll(given);
+    patterns(rights)
+        .map(it -> Attribute.vendor(JunosPatterns.VENDOR, Attribute.text(it.number(), it.value())))
+        .forEach(all::add);
+    return List.copyOf(all);
+  }
+
+  private Template.Values values(int privilege, Rights rights) {
+    return new Template.Values(privilege, rights.roles().getFirst().name(), seconds);
+  }
+
+  private static Attribute attribute(ReplyAttributes.Radius form, Template.Values values) {
+    String value = Template.fill(form.template(), values);
+    Attribute plain =
+        form.isNumber()
+            ? Attribute.integer(form.type(), Integer.parseUnsignedInt(value))
+            : Attribute.text(form.type(), value);
+    return form.vendor() == 0 ? plain : Attribute.vendor(form.vendor(), plain);
+  }
+
+  private static Stream<Juniper> patterns(Rights rights) {
+    if (!rights.profile().junosPatterns()) {
+      return Stream.empty();
+    }
+    JunosPatterns patterns = JunosPatterns.of(rights);
+    return Stream.of(
+            numbered("allow-commands", 2, patterns.allowCommands()),
+            numbered("deny-commands", 3, patterns.denyCommands()),
+            numbered("allow-configuration", 4, patterns.allowConfiguration()),
+            numbered("deny-configuration", 5, patterns.denyConfiguration()))
+        .flatMap(List::stream);
+  }
+
+  /** Several values of one attribute need a number each in TACACS+, and are repeated in RADIUS. */
+  private static List<Juniper> numbered(String name, int number, List<String> values) {
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            i -> new Juniper(values.size() == 1 ? name : name + (i + 1), number, values.get(i)))
+        .toList();
+  }
+}
