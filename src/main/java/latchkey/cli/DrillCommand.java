@@ -13,6 +13,7 @@ import latchkey.drill.PartRun;
 import latchkey.drill.faults.FaultLog;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.History;
+import latchkey.drill.load.plan.DevicePart;
 import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Plan;
 import latchkey.drill.report.Report;
@@ -91,6 +92,12 @@ final class DrillCommand implements Callable<Integer> {
     String part = "1/1";
 
     @Option(
+        names = "--play",
+        paramLabel = "REGION:I/N",
+        description = "Play only this part of one region's devices.")
+    @Nullable String devices;
+
+    @Option(
         names = "--start-at",
         paramLabel = "SECONDS",
         description =
@@ -151,7 +158,9 @@ final class DrillCommand implements Callable<Integer> {
     if (load == null) {
       return drillInLab(workload, workloadFile);
     }
-    var plan = new Plan(workload, LabFile.read(load.cluster), Part.parse(load.part));
+    Part part = Part.parse(load.part);
+    var devices = load.devices == null ? DevicePart.ofAll(part) : DevicePart.parse(load.devices);
+    var plan = new Plan(workload, LabFile.read(load.cluster), part, devices);
     new PartRun(plan, settings, !load.sourceAddresses)
         .run(
             load.startAt == null

@@ -33,7 +33,10 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
   /** What a part prints when it is prepared and waits to be told the start time. */
   static final String READY = "ready";
 
-  /** With forty exchanges each, this many keep a thread half busy on a slow or a full machine. */
+  /**
+   * With forty exchanges each, this many keep a thread half busy on a slow or a full machine. An
+   * exchange with another machine costs about twice as much.
+   */
   private static final double SESSIONS_PER_THREAD = 170;
 
   /** Without a start time, it prints {@code ready} once prepared and reads one from its input. */
@@ -68,9 +71,10 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
   }
 
   private int threads() {
-    double sessions = plan.workload().peakSessionsPerS() / plan.part().count();
+    double sessions = plan.workload().peakSessionsPerS() * plan.sessionShare();
+    double perThread = proxied ? SESSIONS_PER_THREAD / 2 : SESSIONS_PER_THREAD;
     int cores = Runtime.getRuntime().availableProcessors();
-    return Math.clamp((long) Math.ceil(sessions / SESSIONS_PER_THREAD), 1, cores);
+    return Math.clamp((long) Math.ceil(sessions / perThread), 1, cores);
   }
 
   /** The end of the input then ends this process, so that it cannot outlive whoever started it. */

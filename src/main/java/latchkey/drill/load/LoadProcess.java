@@ -105,7 +105,7 @@ public final class LoadProcess implements AutoCloseable {
     var building = new ArrayList<CompletableFuture<Site>>();
     for (int thread = 0; thread < threads; thread++) {
       Stage stage = stage("devices-" + thread, clock, plan.closingUs());
-      var part = plan.part().slice(thread, threads);
+      var part = plan.devices().part().slice(thread, threads);
       building.add(
           CompletableFuture.supplyAsync(
               () -> new Site(stage, part, Api.forSessions(stage, transport), accounts, proxied),

@@ -71,13 +71,17 @@ final class Traffic {
                 ? protocols.tacacsPap()
                 : protocols.tacacsAscii();
         add(group, profile.protocol, regionShare * protocolShare * profile.share, demands);
-        if (profile == Profile.IOS && !group.isEmpty() && owner.owns(group.getLast())) {
+        if (profile == Profile.IOS
+            && plan.devices().includes(name)
+            && !group.isEmpty()
+            && owner.owns(group.getLast())) {
           quiet.add(group.getLast());
         }
       }
       add(inRegion.reversed(), Protocol.RADIUS, regionShare * protocols.radius(), demands);
     }
     wholeFleet = demands.stream().mapToDouble(Demand::share).sum();
+    demands.removeIf(it -> !plan.devices().includes(fleet.get(it.position).region()));
     weights = takeOwn(demands);
     quiet.forEach(
         it -> pulses.add(new Target(requireNonNull(devices.get(it)), Profile.IOS.protocol)));

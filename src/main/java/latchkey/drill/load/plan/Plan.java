@@ -29,17 +29,24 @@ public final class Plan {
   private final Workload workload;
   private final LabFile lab;
   private final Part part;
+  private final DevicePart devices;
   private final List<String> regions;
   private final List<Run.Server> servers = new ArrayList<>();
   private final List<Servers> serversByRegion = new ArrayList<>();
   private final List<Run.Principal> principals = new ArrayList<>();
   private final List<Nearest> nearest;
   private final Weights regionWeights;
+  private final double sessionShare;
 
   public Plan(Workload workload, LabFile lab, Part part) {
+    this(workload, lab, part, DevicePart.ofAll(part));
+  }
+
+  public Plan(Workload workload, LabFile lab, Part part, DevicePart devices) {
     this.workload = workload;
     this.lab = lab;
     this.part = part;
+    this.devices = devices;
     regions = lab.regions().stream().map(LabFile.Region::name).toList();
     if (regions.size() != Workload.REGIONS
         || lab.regions().stream().anyMatch(region -> region.servers().isEmpty())
@@ -57,6 +64,12 @@ public final class Plan {
     lab.engineers().forEach(it -> principals.add(new Run.Principal(it.name(), true, it.role())));
     lab.jobs().forEach(it -> principals.add(new Run.Principal(it.name(), false, it.role())));
     regionWeights = new Weights(workload.regionShare().stream().mapToDouble(it -> it).toArray());
+    double regionsShare =
+        devices
+            .region()
+            .map(name -> workload.regionShare().get(region(name)) / regionWeights.total())
+            .orElse(1.0);
+    sessionShare = regionsShare / devices.part().count();
   }
 
   public Workload workload() {
@@ -69,6 +82,15 @@ public final class Plan {
 
   public Part part() {
     return part;
+  }
+
+  public DevicePart devices() {
+    return devices;
+  }
+
+  /** About how much of the workload's sessions falls to this process. */
+  public double sessionShare() {
+    return sessionShare;
   }
 
   /** When arrivals end. */

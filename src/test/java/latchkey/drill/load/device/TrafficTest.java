@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.drill.history.Clock;
 import latchkey.drill.load.net.Reactor;
+import latchkey.drill.load.plan.DevicePart;
 import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Recorder;
@@ -74,19 +75,36 @@ class TrafficTest {
     assertThat(tasks).doesNotHaveDuplicates();
   }
 
+  @Test
+  void thePartsOfOneRegionPlayItsShareOfTheSessionsAndNoOtherDevice() throws IOException {
+    var central = new ArrayList<>(threads(0.7, DevicePart.parse("central:1/2")));
+    central.addAll(threads(0.7, DevicePart.parse("central:2/2")));
+
+    assertThat(central.stream().mapToDouble(Traffic::share).sum()).isCloseTo(0.33, within(1e-9));
+    assertThat(central.stream().flatMap(it -> Stream.generate(it::draw).limit(100)))
+        .allMatch(target -> target.device().region == 1);
+    assertThat(central.stream().flatMap(it -> it.pulses().stream()))
+        .singleElement()
+        .matches(target -> target.device().region == 1);
+  }
+
   private List<Traffic> threads(double skew) throws IOException {
+    return threads(skew, DevicePart.ofAll(new Part(1, 1)));
+  }
+
+  private List<Traffic> threads(double skew, DevicePart devices) throws IOException {
     Path file = dir.resolve("workload.json");
     Files.writeString(
         file,
         Files.readString(Path.of("bench/peak.json"))
             .replace("\"device_skew\": 0.7", "\"device_skew\": " + skew)
             .replace("\"single_connect_share\": 0.2", "\"single_connect_share\": 0"));
-    var whole = new Part(1, 1);
-    var plan = new Plan(WorkloadFile.read(file, 1, OptionalLong.empty()), lab(), whole);
+    var plan =
+        new Plan(WorkloadFile.read(file, 1, OptionalLong.empty()), lab(), new Part(1, 1), devices);
     var stage =
         new Stage(plan, reactor, new SplittableRandom(1), new Recorder(_ -> {}), 0, Level.NEWEST);
     return IntStream.range(0, THREADS)
-        .mapToObj(thread -> new Traffic(stage, whole.slice(thread, THREADS)))
+        .mapToObj(thread -> new Traffic(stage, devices.part().slice(thread, THREADS)))
         .toList();
   }
 
