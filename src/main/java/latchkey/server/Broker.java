@@ -63,6 +63,7 @@ public final class Broker {
 
   private final Arrivals arrivals;
   private final Intake intake;
+  private final Spreading spreading;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> opening;
 
@@ -82,6 +83,7 @@ public final class Broker {
     signIns = new SignIns(core, passwords);
     mints = new Mints(core);
     intake = new Intake(core);
+    spreading = new Spreading(core.loop, portsOpen);
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
     changes = new Changes(core);
@@ -229,6 +231,10 @@ public final class Broker {
     return intake;
   }
 
+  public Spreading spreading() {
+    return spreading;
+  }
+
   public Pressure pressure() {
     return core.pressure;
   }
@@ -349,6 +355,7 @@ public final class Broker {
       arrivals.reached(core.mirror.index());
       core.lease.renew(renewal, sentAtMs);
       core.pressure.heard(renewal.backlogMs());
+      spreading.heard(renewal.overShare());
       wellness.renewed();
       // Past the ceiling no other server would do better, and a closed port refuses nothing.
       if (core.lease.standing() != Standing.UNSURE) {

@@ -8,7 +8,7 @@ import latchkey.link.Identity;
 
 /**
  * Works out from their polls how late a region's processes are, so that any server can hold back
- * mints for another's sake (P14).
+ * mints for another's sake (P14), and which of them carry more than their share.
  *
  * <p>Late servers count once they carry a fair part of the commands. One starved machine, which
  * answers few, therefore cannot stop a region's logins (P12).
@@ -17,9 +17,14 @@ final class RegionStrain {
   private static final long MEMORY_MS = 1500;
   private static final long RATE_OVER_MS = 200;
   private static final int FAIR_PART_ONE_IN = 4;
+  private static final double MOST_SHARES = 1.25;
+
+  /** Less than this is no burden to any server, however little the others have. */
+  private static final long LIGHT_PERMITS_PER_S = 500;
 
   private static final class Reporter {
     boolean server;
+    boolean serving;
     long backlogMs;
     long heardAtMs = Long.MIN_VALUE / 2;
     long permits;
@@ -29,10 +34,13 @@ final class RegionStrain {
 
   private final Map<String, Reporter> reporters = new HashMap<>();
   private long lateAtMs = Long.MIN_VALUE / 2;
+  private double sharePerS;
+  private long sharedOutAtMs = Long.MIN_VALUE / 2;
 
-  void heard(Identity caller, Strain strain, long nowMs) {
+  void heard(Identity caller, Strain strain, boolean serving, long nowMs) {
     Reporter reporter = reporters.computeIfAbsent(caller.id(), _ -> new Reporter());
     reporter.server = caller.kind() == Identity.Kind.SERVER;
+    reporter.serving = serving;
     reporter.backlogMs = strain.backlogMs();
     if (nowMs - reporter.countedAtMs >= RATE_OVER_MS) {
       long more = nowMs - reporter.heardAtMs > MEMORY_MS ? 0 : strain.permits() - reporter.permits;
@@ -42,6 +50,24 @@ final class RegionStrain {
     }
     reporter.heardAtMs = nowMs;
     lateAtMs = strain.backlogMs() > 0 ? nowMs : lateAtMs;
+  }
+
+  /** The commands are shared among the servers that could take them now. */
+  boolean isOverShare(Identity caller, long nowMs) {
+    Reporter asker = reporters.get(caller.id());
+    if (asker == null || asker.permitsPerS < LIGHT_PERMITS_PER_S) {
+      return false;
+    }
+    if (nowMs - sharedOutAtMs >= RATE_OVER_MS) {
+      sharedOutAtMs = nowMs;
+      sharePerS =
+          reporters.values().stream()
+              .filter(it -> it.server && it.serving && nowMs - it.heardAtMs <= MEMORY_MS)
+              .mapToLong(it -> it.permitsPerS)
+              .average()
+              .orElse(Double.POSITIVE_INFINITY);
+    }
+    return asker.permitsPerS > MOST_SHARES * sharePerS;
   }
 
   long backlogMs(long nowMs) {

@@ -15,6 +15,7 @@ import latchkey.wire.Since;
  * @param cut whether rounds are finishing without a majority
  * @param timeMs the witness's time when it replied
  * @param backlogMs how late the region's work is
+ * @param overShare whether the follower answers well over its share of the region's commands
  */
 public record Renewal(
     long markIndex,
@@ -23,4 +24,5 @@ public record Renewal(
     long confirmationAgeMs,
     boolean cut,
     long timeMs,
-    @Since(3) long backlogMs) {}
+    @Since(3) long backlogMs,
+    @Since(3) boolean overShare) {}

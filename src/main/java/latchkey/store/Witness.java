@@ -97,7 +97,7 @@ final class Witness {
       servers.put(
           caller.id(), new Polled(poll.standing(), poll.markIndex(), arrivedAtMs, caller.level()));
     }
-    strain.heard(caller, poll.strain(), arrivedAtMs);
+    strain.heard(caller, poll.strain(), poll.standing().serves(), arrivedAtMs);
     boolean behind = poll.markIndex() < state.mirror.index();
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
@@ -122,7 +122,8 @@ final class Witness {
                     confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
                     rounds.isCut(confirmationAgeMs()),
                     replica.nowMs(),
-                    backlogMs()));
+                    backlogMs(),
+                    strain.isOverShare(caller, loop.monotonicMs())));
   }
 
   /** Only the region's present leader can say that the region is cut, and not just itself. */

@@ -28,4 +28,10 @@ public interface Client {
   AuthorizationReply outOfTime();
 
   CompletableFuture<AccountingReply> account(AccountingRequest request);
+
+  /**
+   * Whether to hang up on this record, so that the device moves on to its next server. The record
+   * is still offered to {@link #account}, and no other exchange is on its connection.
+   */
+  boolean shouldMoveOn(AccountingRequest request);
 }

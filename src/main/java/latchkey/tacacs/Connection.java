@@ -143,7 +143,7 @@ public final class Connection {
     if (header.sequence() != 1) {
       exchanges.resume(packet, client);
     } else if (first || phase == Phase.SHARED) {
-      exchanges.open(packet, client);
+      exchanges.open(packet, client, phase != Phase.SHARED);
     } else {
       throw new MalformedPacketException("a second exchange without single-connection mode");
     }

@@ -74,14 +74,21 @@ final class Exchanges {
   /**
    * Takes the first packet of an exchange.
    *
+   * @param alone whether the connection ends with this exchange
    * @throws MalformedPacketException if no key opens it; the device has then been told
    */
-  void open(Packet packet, Client client) throws MalformedPacketException {
+  void open(Packet packet, Client client, boolean alone) throws MalformedPacketException {
     Header header = packet.header();
     if (header.type() != Header.ACCOUNTING && hasGivenUp()) {
       return;
     }
     Opened request = openWithAny(packet, client.keys());
+    if (alone
+        && request.body() instanceof AccountingRequest record
+        && client.shouldMoveOn(record)) {
+      var _ = started(() -> ask(header, request, client));
+      return;
+    }
     decide(
         header,
         request.key(),

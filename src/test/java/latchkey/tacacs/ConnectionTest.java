@@ -42,6 +42,25 @@ class ConnectionTest {
   }
 
   @Test
+  void aDeviceIsSentOnByHangingUpOnARecordWhichIsStillKept() {
+    device.movesOn = true;
+
+    assertThat(wire.feed(opening(STOP, 1, false)).replies).isEmpty();
+    assertThat(wire.closed).isTrue();
+    assertThat(device.records).hasSize(1);
+  }
+
+  @Test
+  void aConnectionThatMayCarryCommandsIsNeverHungUpOn() throws Exception {
+    device.movesOn = true;
+    device.disk.complete(KEPT);
+
+    assertThat(wire.feed(opening(STOP, 1, true)).reply()).isEqualTo(KEPT);
+    assertThat(wire.feed(opening(STOP, 2, false)).reply()).isEqualTo(KEPT);
+    assertThat(wire.closed).isFalse();
+  }
+
+  @Test
   void onlyARecordIsTakenFromADeviceThatHasGivenUp() throws Exception {
     device.disk.complete(KEPT);
     wire.waitedMs = Exchanges.LEAST_PATIENCE_MS;

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
@@ -25,10 +27,12 @@ final class FakeDevice implements Clients, Client {
 
   final List<String> complaints = new CopyOnWriteArrayList<>();
   final List<String> logins = new CopyOnWriteArrayList<>();
+  final Queue<AccountingRequest> records = new ConcurrentLinkedQueue<>();
   final CompletableFuture<AccountingReply> disk = new CompletableFuture<>();
   List<byte[]> keys = List.of(KEY);
   boolean passwordInStart;
   boolean removed;
+  boolean movesOn;
 
   Supplier<CompletableFuture<AuthorizationReply>> decision = () -> completedFuture(PERMIT);
 
@@ -89,6 +93,12 @@ final class FakeDevice implements Clients, Client {
 
   @Override
   public CompletableFuture<AccountingReply> account(AccountingRequest request) {
+    records.add(request);
     return disk;
+  }
+
+  @Override
+  public boolean shouldMoveOn(AccountingRequest request) {
+    return movesOn;
   }
 }

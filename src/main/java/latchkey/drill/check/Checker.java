@@ -85,6 +85,7 @@ public final class Checker {
             if (current == 0) {
               cluster.servers.learn(session);
               cluster.powerLosses.learn(session);
+              cluster.hangUps.learn(session);
             }
             if (session.device() % shares == current && !session.exchanges().isEmpty()) {
               lines.of(session).add(credentials.loginOf(session));

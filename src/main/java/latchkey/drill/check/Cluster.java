@@ -18,6 +18,7 @@ final class Cluster {
   final Faults faults;
   final Servers servers;
   final PowerLosses powerLosses;
+  final HangUps hangUps;
   private final List<Region> regions;
   private final long[] directoryFaultsUs;
 
@@ -26,6 +27,7 @@ final class Cluster {
     faults = Faults.of(run, spans);
     servers = new Servers(faults);
     powerLosses = new PowerLosses(faults);
+    hangUps = new HangUps(faults, servers);
     regions =
         IntStream.range(0, run.regions().size())
             .mapToObj(region -> new Region(region, faults))
@@ -104,7 +106,9 @@ final class Cluster {
   /** Whether a fault can have left this request with neither a yes nor a no. */
   boolean explainsSilence(Request request) {
     var when = Span.of(request.timed());
-    if (servers.mayBeAway(request.timed().server(), when) || powerLosses.explain(request)) {
+    if (servers.mayBeAway(request.timed().server(), when)
+        || powerLosses.explain(request)
+        || hangUps.explain(request)) {
       return true;
     }
     if (!Answers.mayHaveArrived(request.timed())) {

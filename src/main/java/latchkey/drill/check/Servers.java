@@ -133,6 +133,14 @@ final class Servers {
     return new Span(fault.beginUs(), fault.undoneUs() + Times.TO_HEAL).overlaps(when);
   }
 
+  /** When it was last launched before this time, or 0 if that was before the run. */
+  long launchedUs(int server, long beforeUs) {
+    return absences.get(server).stream()
+        .filter(absence -> absence.isRestart() && absence.fault.undoUs() <= beforeUs)
+        .mapToLong(absence -> absence.fault.undoUs())
+        .reduce(0, Math::max);
+  }
+
   /** Whether the server's process ended within this time. */
   boolean restartedDuring(int server, Span when) {
     for (var absence : absences.get(server)) {

@@ -41,6 +41,9 @@ final class Times {
   /** From a server's launch until it must answer. */
   static final long SERVER_START = 60 * SECOND;
 
+  /** How long after its ports open a server may send devices on. */
+  static final long TO_SPREAD = 300 * SECOND;
+
   /** How long a server that has just come back may take over its backlog. */
   static final long BACKLOG = 2 * SECOND;
 

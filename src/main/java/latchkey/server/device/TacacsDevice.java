@@ -116,6 +116,14 @@ final class TacacsDevice extends KnownDevice implements Client {
         .handle((_, failure) -> failure == null ? KEPT : NOT_KEPT);
   }
 
+  /** No user waits for a command's record, and no count of shells depends on it. */
+  @Override
+  public boolean shouldMoveOn(AccountingRequest request) {
+    return broker
+        .spreading()
+        .sendsOn(device, () -> Activity.of(request, wording).kind() == Activity.Kind.COMMAND);
+  }
+
   private CompletableFuture<AuthorizationReply> reply(
       CompletableFuture<Authorization> decision, Function<Rights, AuthorizationReply> permit) {
     return decision.isDone() && !decision.isCompletedExceptionally()

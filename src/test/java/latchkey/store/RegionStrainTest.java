@@ -1,0 +1,49 @@
+package latchkey.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.link.Identity;
+import org.junit.jupiter.api.Test;
+
+class RegionStrainTest {
+  private static final int STARTING = -1;
+
+  @Test
+  void aServerIsOverItsShareAtAQuarterAboveTheMean() {
+    assertThat(overShare(9000, 0, 0)).containsExactly(0);
+    assertThat(overShare(4000, 4000, 1000)).containsExactly(0, 1);
+    assertThat(overShare(3700, 3000, 2300)).isEmpty();
+  }
+
+  @Test
+  void aServerThatCannotServeHasNoShare() {
+    assertThat(overShare(9000, STARTING, STARTING)).isEmpty();
+    assertThat(overShare(9000, 0, STARTING)).containsExactly(0);
+  }
+
+  @Test
+  void aLightLoadMayBeAsUnevenAsItLikes() {
+    assertThat(overShare(400, 0, 0)).isEmpty();
+  }
+
+  /** Which servers are over their share, after a second at these rates. */
+  private static List<Integer> overShare(int... permitsPerS) {
+    var region = new RegionStrain();
+    for (int second = 0; second <= 1; second++) {
+      for (int i = 0; i < permitsPerS.length; i++) {
+        var strain = new Strain(0, (long) second * Math.max(0, permitsPerS[i]));
+        region.heard(server(i), strain, permitsPerS[i] != STARTING, second * 1000L);
+      }
+    }
+    return IntStream.range(0, permitsPerS.length)
+        .filter(i -> region.isOverShare(server(i), 1000))
+        .boxed()
+        .toList();
+  }
+
+  private static Identity server(int number) {
+    return new Identity("west-server-" + number, Identity.Kind.SERVER, "west");
+  }
+}
