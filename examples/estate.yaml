@@ -4,19 +4,27 @@ roles:
   - name: viewer
     privilege: 1
     rules:
-      - deny: show (run|start|conf|derived|tech|archive|file|system rollback).*
+      - deny: show (run|start|conf|derived|tech|archive|file|checkpoint|system rollback).*
+      - deny: display (current|saved|conf|this|diag).*
       - &look
-        permit: (show|ping|traceroute|exit|quit|logout)( .*)?
+        permit: (show|display|ping|traceroute|tracert|exit|quit|logout)( .*)?
       - &terminal
-        permit: terminal (length|width|monitor|no monitor|dont-ask|exec prompt)( .*)?
+        permit: terminal (length|width|pager|monitor|no monitor|dont-ask|exec prompt)( .*)?
       - &junos-terminal
         permit: set cli (screen-length|screen-width|complete-on-space) .*
+      - &no-paging
+        permit: screen-length 0 temporary|environment no more|environment more false|no page
       # Linux asks about each program of a pipeline. These take a pattern or a count, and no file.
       - permit: 'grep( -[iv]+)* [^ -][^ ]*|(head|tail)( -n)?( -?[0-9]+)?|wc( -l)?'
   # Reads configurations too. At privilege 15 it could write them over NETCONF on IOS-XE.
   - name: backup
     privilege: 5
-    rules: [*look, *terminal, *junos-terminal]
+    rules:
+      - *look
+      - *terminal
+      - *junos-terminal
+      - *no-paging
+      - permit: admin (display-config|show configuration)( .*)?
   # Does anything but restart or wipe a device.
   - name: maintainer
     privilege: 15
@@ -25,6 +33,8 @@ roles:
       - deny: request (system|vmhost) (reboot|halt|power-off|zeroize)( .*)?
       - deny: ((fast|warm|soft)-)?reboot( .*)?|(systemctl )?(halt|poweroff|reboot)( .*)?
       - deny: (sudo shutdown|shutdown now|config reload|reset-factory)( .*)?|shutdown -.*
+      - deny: (admin|schedule) reboot( .*)?|boot system( primary| secondary)?
+      - deny: (reset (saved|factory)-configuration|configure factory-default|clear configure all)( .*)?
       - permit: .*
 
 grants:

@@ -43,6 +43,7 @@ NEEDS = {
     "UserCommandsIT": Need(8, 75),
     "InteropIT": Need(8, 60),
     "SshIT": Need(8, 60),
+    "PlatformsIT": Need(8, 60),
     "AuditIT": Need(8, 55),
     "PowerLossIT": Need(8, 55),
     "ExportIT": Need(8, 45),

@@ -64,10 +64,15 @@ public record Grammar(
     return traits.contains(trait);
   }
 
-  /** An abbreviation that fits a writer too is an error on the device, and so is harmless. */
+  /**
+   * An abbreviation that fits a writer too is an error on the device, and so is harmless. The whole
+   * name of a writer or a program is no abbreviation.
+   */
   @Nullable Filter filter(String word) {
     Filter own = among(filters, word);
-    return own != null || writer(word) != null ? own : among(Filter.COMMON, word);
+    Filter found = own != null || writer(word) != null ? own : among(Filter.COMMON, word);
+    boolean isTaken = writers.contains(word) || programs.contains(word);
+    return found != null && isTaken && !found.name().equals(word) ? null : found;
   }
 
   private static @Nullable Filter among(List<Filter> filters, String word) {

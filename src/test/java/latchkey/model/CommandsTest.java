@@ -2,6 +2,8 @@ package latchkey.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -133,9 +135,48 @@ class CommandsTest {
   @ParameterizedTest
   @MethodSource("latchkey.model.Shipped#names")
   void nothingThatWritesOrChainsRidesOnAShow(String platform) {
-    var random = new Random(platform.hashCode());
-    Rights rights = rights(platform, SHOW);
-    for (int run = 0; run < 5000; run++) {
+    assertNothingRides(
+        new Random(platform.hashCode()),
+        rights(platform, SHOW),
+        WRITERS.getOrDefault(platform, List.of("redirect", "append", "tee")),
+        5000);
+  }
+
+  /** Its words are drawn so that one is often the start of another. */
+  @Test
+  void norDoesItUnderAnyGrammarThatAnOperatorMayWrite() {
+    var random = new Random(14);
+    PlatformProfile like = Shipped.named("eos");
+    for (int run = 0; run < 300; run++) {
+      var words =
+          new ArrayList<>(
+              List.of("k", "keep", "keeping", "inc", "includes", "sec", "out", "outline"));
+      Collections.shuffle(words, random);
+      var grammar =
+          new Grammar(
+              Stream.of(Grammar.Trait.values()).filter(_ -> random.nextBoolean()).toList(),
+              words.subList(0, 3).stream().map(Filter::searching).toList(),
+              words.subList(3, 6),
+              words.subList(6, 8));
+      var profile =
+          new PlatformProfile(
+              like.platform(),
+              "a",
+              like.known(),
+              "",
+              like.wording(),
+              grammar,
+              List.of(),
+              false,
+              false,
+              0);
+      assertNothingRides(random, Rights.of(SHOW, profile), words.subList(3, 8), 100);
+    }
+  }
+
+  private static void assertNothingRides(
+      Random random, Rights rights, List<String> writers, int runs) {
+    for (int run = 0; run < runs; run++) {
       var line = new StringBuilder(pick(random, List.of("show version", "do SHOW ip  route")));
       for (int filters = random.nextInt(3); filters > 0; filters--) {
         line.append(" | ").append(pick(random, FILTERS));
@@ -143,8 +184,7 @@ class CommandsTest {
       String before = pick(random, List.of("", " ", "  "));
       String after = pick(random, List.of("", " "));
       String file = pick(random, List.of("flash:x", "/tmp/x", "tftp://192.0.2.1/x"));
-      String writer =
-          pick(random, WRITERS.getOrDefault(platform, List.of("redirect", "append", "tee")));
+      String writer = pick(random, writers);
       line.append(before)
           .append(
               switch (random.nextInt(4)) {

@@ -14,7 +14,14 @@ final class PlatformNames {
   /** The first that matches counts, so IOS XR comes before IOS. A version may touch a name. */
   private static final List<Known> KNOWN =
       List.of(
-          known("", "apple|iphone|ipad|android|screenos|asa|aireos"),
+          known("", "apple|iphone|ipad|android|screenos|aireos|srl|sr linux"),
+          known("asa", "asav?"),
+          known("sros", "sr ?os|timos"),
+          known("vrp", "vrpv?|huawei$"),
+          known("aoscx", "(aos|arubaos|aruba) ?cx"),
+          known("fortios", "fortios|fortigate|fortinet$"),
+          known("panos", "pan ?os|palo ?alto$"),
+          known("bigip", "big ?ip|tmos|f5 (ltm|tmsh)"),
           known("iosxr", "(ios ?)?xrv?"),
           known("nxos", "nx ?osv?|nexus"),
           known("ios", "ios( ?xe|v)?|xe|catalyst"),

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
+import latchkey.model.LineKind;
 import latchkey.model.Names;
 import latchkey.model.Platform;
 import latchkey.model.PlatformProfile;
@@ -90,6 +91,13 @@ final class PolicyWarnings {
                 .formatted(profile.title()),
             roles.stream().filter(it -> writesByNetconf(it, profile)).map(Role::name).toList())
         .forEach(warnings::add);
+    if (profile.platform().lineKind() == LineKind.UNASKED && !profile.junosPatterns()) {
+      SecretWarnings.warning(
+              "Roles whose rules do not bind on %s, which never asks about a command. Give each a profile on the device"
+                  .formatted(profile.title()),
+              roles.stream().map(Role::name).toList())
+          .forEach(warnings::add);
+    }
     return warnings;
   }
 

@@ -216,7 +216,7 @@ class EstateFilesTest {
         panel-2,Active,Hall A,—,West,—
         ,Active,Hall A,,West,
         r2,Planned,Hall A,Junos OS,West,192.0.2.2/24
-        fw1,Active,Hall A,PAN-OS,West,192.0.2.3/24
+        fw1,Active,Hall A,Acme OS,West,192.0.2.3/24
         """;
 
     ChangesRequest request = request("a.csv", export);
@@ -228,9 +228,9 @@ class EstateFilesTest {
             "Skipped 2 rows with no address.",
             "Skipped 1 row with no name.",
             "Skipped 1 row whose status is planned (see --status).",
-            "Skipped 1 row of the unknown platform pan-os (see --platform).");
+            "Skipped 1 row of the unknown platform acme-os (see --platform).");
 
-    how = new Import(Map.of(), Map.of("pan-os", "linux"), Set.of("Active", "Planned"), _ -> {});
+    how = new Import(Map.of(), Map.of("acme-os", "linux"), Set.of("Active", "Planned"), _ -> {});
     assertThat(request("a.csv", export).devices())
         .extracting(DeviceSpec::platform)
         .containsExactly("ios", "junos", "linux");
@@ -252,7 +252,16 @@ class EstateFilesTest {
     "Ubuntu Linux 20.04, linux",
     "Enterprise SONiC, linux",
     "SonicWall SonicOS,",
-    "FortiOS,",
+    "Nokia SR OS 22.7, sros",
+    "nokia_sros, sros",
+    "Nokia SR Linux,",
+    "huawei_vrpv8, vrp",
+    "Huawei VRP 8, vrp",
+    "cisco.asa.asa, asa",
+    "ArubaOS-CX, aoscx",
+    "FortiOS, fortios",
+    "paloalto_panos, panos",
+    "F5 BIG-IP 17, bigip",
     "Apple iOS,",
     "Juniper ScreenOS,"
   })

@@ -52,7 +52,28 @@ class ExampleRolesTest {
     "LINUX, maintainer, /usr/bin/grep a /etc/passwd",
     "LINUX, maintainer, /usr/bin/sudo config save",
     "LINUX, nobody,     /usr/bin/sudo /sbin/reboot",
-    "LINUX, nobody,     /usr/bin/sudo -n config reload -y"
+    "LINUX, nobody,     /usr/bin/sudo -n config reload -y",
+    "SROS,  viewer,     show router bgp summary | match Established",
+    "SROS,  viewer,     environment no more",
+    "SROS,  backup,     admin display-config",
+    "SROS,  maintainer, admin display-config > cf3:x",
+    "SROS,  nobody,     admin reboot now",
+    "VRP,   viewer,     display interface brief | include up",
+    "VRP,   viewer,     screen-length 0 temporary",
+    "VRP,   backup,     display current-configuration",
+    "VRP,   maintainer, system-view",
+    "VRP,   nobody,     reset saved-configuration",
+    "VRP,   nobody,     reboot fast",
+    "ASA,   viewer,     terminal pager 0",
+    "ASA,   backup,     show running-config",
+    "ASA,   maintainer, configure terminal",
+    "ASA,   nobody,     clear configure all",
+    "AOSCX, viewer,     no page",
+    "AOSCX, backup,     show checkpoint before-upgrade",
+    "AOSCX, maintainer, copy running-config startup-config",
+    "AOSCX, nobody,     boot system primary",
+    "AOSCX, nobody,     erase all zeroize",
+    "IOS,   maintainer, boot system flash:next.bin"
   })
   void eachDoesWhatItsNameSays(String platform, String least, String command) throws IOException {
     var files = EstateFiles.read(List.of(Path.of("examples/estate.yaml")), Import.PLAIN);
