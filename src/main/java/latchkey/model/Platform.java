@@ -68,6 +68,14 @@ public record Platform(
     return lineKind == LineKind.OWN_PORT;
   }
 
+  /**
+   * An unasked line has no bars, so if such a device does ask, a new login would revive a revoked
+   * shell. Junos is known not to, and every release has judged a command in its name.
+   */
+  public boolean mayAskAboutCommands() {
+    return lineKind != LineKind.UNASKED || equals(JUNOS);
+  }
+
   @Override
   public String toString() {
     return label;

@@ -87,6 +87,8 @@ class PlatformsIT {
     String elsewhere = example.replace("platform: acme-os, region", "platform: eos, region");
     change("apply", file(elsewhere));
     change("apply", file(example.replace("line: shared", "line: unasked")));
+    assertThat(scapy(job, "pap", mint(job, "acme-1").token())).isEqualTo("pass");
+    assertThat(scapy(job, "authorize", LIST)).isEqualTo("fail");
     change("apply", file(elsewhere.replace("line: shared", "line: unasked")));
     change("apply", EXAMPLE);
     assertBarredBesideANewLogin(job);

@@ -91,16 +91,22 @@ final class TacacsDevice extends KnownDevice implements Client {
   public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request) {
     Asker asker = asker(request.caller());
     if (!wording.authorizes(request.arguments().first("service"))) {
-      auditUnsupported("authorize", asker, String.join(" ", request.arguments().all()));
-      return completedFuture(
-          AuthorizationReply.fail("Only shells and their commands are authorized."));
+      return unsupported(asker, request, "Only shells and their commands are authorized.");
     }
     String command = request.arguments().command();
+    if (!command.isEmpty() && !device.platform().mayAskAboutCommands()) {
+      return unsupported(asker, request, "This device's platform has 'line: unasked', but it asks about commands.");
+    }
     return command.isEmpty()
         ? reply(
             as(asker, broker.authorizer()::exec),
             rights -> AuthorizationReply.pass(replies.tacacs(rights)))
         : reply(as(asker, it -> broker.authorizer().command(it, command)), _ -> PERMITTED);
+  }
+
+  private CompletableFuture<AuthorizationReply> unsupported(Asker asker, AuthorizationRequest request, String reason) {
+    auditUnsupported("authorize", asker, String.join(" ", request.arguments().all()));
+    return completedFuture(AuthorizationReply.fail(reason));
   }
 
   @Override
