@@ -10,9 +10,10 @@ final class ConfigurationSecrets {
   /** May stand between a keyword and its secret. */
   private static final Pattern QUALIFIER =
       Pattern.compile(
-          "[0-9]{1,3}|8a|md5|sha-?[0-9]*|[hc]mac-.*|aes-?[0-9]*|3?des(?:56)?|clear|(?:un)?encrypted|text|"
+          "[0-9]{1,3}|8a|md5|sha-?[0-9]*|sha2-[0-9]+|[hc]mac-.*|aes-?[0-9]*|3?des(?:56)?|clear|(?:un)?encrypted|text|"
               + "ascii(?:-text)?|hex(?:adecimal)?|local|remote|level|type|value|password6?|key|"
-              + "config-key|password-encrypt(?:ion)?");
+              + "config-key|password-encrypt(?:ion)?|simple|"
+              + "(?:cipher|plain)(?:text)?|(?:auth|priv)-pass");
 
   private static final Pattern CIPHER =
       Pattern.compile("md5|sha-?[0-9]*|aes(?:-cbc|-?[0-9]+(?:-cbc)?)?|3?des(?:-cbc)?");
@@ -41,11 +42,16 @@ final class ConfigurationSecrets {
   private static final Set<String> BEFORE_COMMUNITY =
       setOf(
           "community community-map community-name trap-group readonly-community"
-              + " readonly-community-v6 community-password");
+              + " readonly-community-v6 community-password snmp-community-string securityname");
   private static final Set<String> SNMP_HOST_OPTIONS =
       setOf("traps informs auth noauth priv clear encrypted 0 7");
   private static final Set<String> SNMP_HOST_OPTIONS_WITH_VALUE =
       setOf("version vrf use-vrf filter-vrf source-interface udp-port");
+
+  /** On VRP one of these is followed by a method, and then by its key. */
+  private static final Set<String> MODES =
+      setOf("authentication-mode area-authentication-mode domain-authentication-mode privacy-mode");
+
   private static final Set<String> FIRST_HOP = setOf("standby vrrp hsrp glbp nhrp");
 
   private final MaskedCommand command;
@@ -101,6 +107,11 @@ final class ConfigurationSecrets {
     } else if ((ipsec && (word.equals("cipher") || word.equals("authenticator")))
         || (word.equals("trap") && command.word(0).equals("rmon"))) {
       return command.hide(at + 1);
+    } else if (MODES.contains(word)
+        && QUALIFIER.matcher(next).matches()
+        && at + 2 < command.size()
+        && !next.equals("password")) {
+      return command.hide(pastQualifiers(at + 1));
     } else if (word.equals("authentication")
         && (next.equals("text")
             || (firstHop && !next.endsWith("md5") && !next.startsWith("key")))) {
@@ -131,10 +142,12 @@ final class ConfigurationSecrets {
         : command.hidePhrase(at, AFTER_SECRET);
   }
 
-  /** SONiC puts a verb first, and names two to replace one. */
+  /** SONiC and VRP put a verb first, and SONiC names two to replace one. */
   private int hideCommunities(int at) {
     return switch (command.word(at)) {
       case "add", "del" -> at + 1 < command.size() ? command.hide(at + 1) : command.hide(at);
+      case "read", "write" ->
+          command.hide(pastQualifiers(command.word(0).equals("snmp-agent") ? at + 1 : at));
       case "replace" -> command.hide(command.hide(at + 1));
       default -> command.hide(pastQualifiers(at));
     };

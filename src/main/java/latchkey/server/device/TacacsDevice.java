@@ -95,7 +95,10 @@ final class TacacsDevice extends KnownDevice implements Client {
     }
     String command = request.arguments().command();
     if (!command.isEmpty() && !device.platform().mayAskAboutCommands()) {
-      return unsupported(asker, request, "This device's platform has 'line: unasked', but it asks about commands.");
+      return unsupported(
+          asker,
+          request,
+          "This device's platform has 'line: unasked', but it asks about commands.");
     }
     return command.isEmpty()
         ? reply(
@@ -104,7 +107,8 @@ final class TacacsDevice extends KnownDevice implements Client {
         : reply(as(asker, it -> broker.authorizer().command(it, command)), _ -> PERMITTED);
   }
 
-  private CompletableFuture<AuthorizationReply> unsupported(Asker asker, AuthorizationRequest request, String reason) {
+  private CompletableFuture<AuthorizationReply> unsupported(
+      Asker asker, AuthorizationRequest request, String reason) {
     auditUnsupported("authorize", asker, String.join(" ", request.arguments().all()));
     return completedFuture(AuthorizationReply.fail(reason));
   }
