@@ -22,7 +22,7 @@ paths:
   /v1/invitations:
     post:
       operationId: invite
-      summary: Make a one-time invitation for an engineer. For admins. It changes nothing until it is used.
+      summary: Make a one-time invitation for an engineer. For admins, and the right invite. It changes nothing until it is used.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/InvitationRequest"}}}
@@ -71,7 +71,7 @@ paths:
   /v1/marks:
     post:
       operationId: mark
-      summary: Revoke, lock or unlock, all or nothing. For admins, but anyone may revoke their own sign-in, and an expired sign-in may revoke itself.
+      summary: Revoke, lock or unlock, all or nothing. For admins, and the rights revoke and unlock, but anyone may revoke their own sign-in, and an expired sign-in may revoke itself.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MarksRequest"}}}
@@ -83,7 +83,7 @@ paths:
   /v1/changes:
     post:
       operationId: apply
-      summary: Add, replace and remove principals, devices, roles, grants and platforms, all or nothing. For admins.
+      summary: Add, replace and remove principals, devices, roles, grants and platforms, all or nothing. For admins, and for devices the right inventory.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ChangesRequest"}}}
@@ -119,7 +119,7 @@ paths:
   /v1/locks:
     get:
       operationId: locks
-      summary: The locks that stand on one subject. For admins. Give exactly one parameter.
+      summary: The locks that stand on one subject. For admins, and the rights read and unlock. Give exactly one parameter.
       parameters:
         - {name: principal, in: query, schema: {type: string}}
         - {name: device, in: query, schema: {type: string}}
@@ -129,10 +129,119 @@ paths:
           description: The standing locks, if any.
           content: {application/json: {schema: {$ref: "#/components/schemas/LocksReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/principals:
+    get:
+      operationId: principals
+      summary: One page of the principals, with no secrets. For admins, and the right read.
+      parameters:
+        - {$ref: "#/components/parameters/Name"}
+        - {$ref: "#/components/parameters/Group"}
+        - {name: only, in: query, description: "Those with any admin right, or with nothing to sign in with.", schema: {type: string, enum: [admins, unenrolled]}}
+        - {$ref: "#/components/parameters/Snapshot"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PrincipalPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/devices:
+    get:
+      operationId: devices
+      summary: One page of the devices, with no secrets. For admins, and the rights read and inventory.
+      parameters:
+        - {$ref: "#/components/parameters/Name"}
+        - {$ref: "#/components/parameters/Group"}
+        - {$ref: "#/components/parameters/Snapshot"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DevicePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/roles:
+    get:
+      operationId: roles
+      summary: One page of the roles. For admins, and the right read.
+      parameters:
+        - {$ref: "#/components/parameters/Name"}
+        - {$ref: "#/components/parameters/Snapshot"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RolePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/grants:
+    get:
+      operationId: grants
+      summary: One page of the grants. For admins, and the right read.
+      parameters:
+        - {$ref: "#/components/parameters/Name"}
+        - {$ref: "#/components/parameters/Snapshot"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GrantPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/platforms:
+    get:
+      operationId: platforms
+      summary: One page of the platforms, shipped ones included. For admins, and the right read.
+      parameters:
+        - {$ref: "#/components/parameters/Name"}
+        - {name: only, in: query, description: Leaves out the shipped ones., schema: {type: string, enum: [own]}}
+        - {$ref: "#/components/parameters/Snapshot"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PlatformPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/locked:
+    get:
+      operationId: locked
+      summary: One page of the subjects that are locked. For admins, and the rights read and unlock.
+      parameters:
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LockedPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/access:
+    get:
+      operationId: access
+      summary: One page of the devices that a principal's grants reach, or of the principals who have one for a device. With neither parameter it is about the caller, which anyone may ask. The rest is for admins, and the right read.
+      parameters:
+        - {name: principal, in: query, schema: {type: string}}
+        - {name: device, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AccessPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/whoami:
+    get:
+      operationId: whoami
+      summary: The caller, its sign-in and its rights.
+      responses:
+        "200":
+          description: The caller.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WhoamiReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/logins:
     get:
       operationId: logins
-      summary: One page of the logins of every region that answers. For admins.
+      summary: One page of the logins of every region that answers. For admins, and the right read.
       parameters:
         - {name: principal, in: query, schema: {type: string}}
         - {name: device, in: query, schema: {type: string}}
@@ -160,7 +269,7 @@ paths:
   /v1/audit:
     get:
       operationId: audit
-      summary: One page of the audit records of every region that answers, in time order. For admins.
+      summary: One page of the audit records of every region that answers, in time order. For admins, and the right read.
       parameters:
         - {name: user, in: query, schema: {type: string}}
         - {name: device, in: query, schema: {type: string}}
@@ -177,7 +286,7 @@ paths:
   /v1/explanations:
     post:
       operationId: explain
-      summary: The grants, role and rule that decide a command. For admins.
+      summary: The grants, role and rule that decide a command. For admins, and the right read.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ExplainRequest"}}}
@@ -227,6 +336,18 @@ paths:
       responses:
         "200": {description: The metrics., content: {text/plain: {}}}
 components:
+  parameters:
+    Name: {name: name, in: query, description: Only this record. An unknown name is a 404., schema: {type: string}}
+    Group: {name: group, in: query, description: Only this group's members., schema: {type: string}}
+    Snapshot:
+      name: snapshot
+      in: query
+      description: >-
+        With new, the server holds its present estate, and the reply names it. With that name, a page of any list is
+        from the same estate. Another server answers 409, and so does this one once it has let the snapshot go.
+      schema: {type: string}
+    After: {name: after, in: query, description: The next of the page before., schema: {type: string}}
+    Limit: {name: limit, in: query, description: A page also ends after about 400 KiB., schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
   securitySchemes:
     signIn: {type: http, scheme: bearer, description: The credential of a sign-in.}
     invitation: {type: http, scheme: bearer, description: An invitation.}
@@ -551,6 +672,95 @@ components:
       properties:
         index: {type: integer, description: "What an unlock names. For a wrong-code lock it is a number above every mark index."}
         cause: {type: string, enum: [operator, wrong-codes]}
+    ListReply:
+      type: object
+      required: [records, index, state]
+      properties:
+        records: {type: array, description: In order of name., items: {type: object}}
+        next: {type: string, description: Present if there are more.}
+        index: {type: integer, description: The mark index of the server that answers.}
+        state: {type: string, enum: [current, cut, unsure, stale], description: "Unless it is current, later changes may be missing."}
+        snapshot: {type: string, description: Present if one was asked for.}
+        total: {type: integer, description: "On the first page of access, the rows of all its pages."}
+        missing: {type: string, description: "For people. Present if the page lacks the locks for wrong codes, which need a directory majority and feature level 3."}
+    PrincipalPage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/ListedPrincipal"}}}
+    DevicePage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/ListedDevice"}}}
+    RolePage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/RoleSpec"}}}
+    GrantPage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/GrantSpec"}}}
+    PlatformPage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/ListedPlatform"}}}
+    LockedPage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/Locked"}}}
+    AccessPage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/Access"}}}
+    ListedPrincipal:
+      allOf:
+        - {$ref: "#/components/schemas/PrincipalSpec"}
+        - properties: {status: {$ref: "#/components/schemas/Status"}}
+    ListedDevice:
+      allOf:
+        - {$ref: "#/components/schemas/DeviceSpec"}
+        - properties: {status: {$ref: "#/components/schemas/Status"}}
+    ListedPlatform:
+      allOf:
+        - {$ref: "#/components/schemas/PlatformSpec"}
+        - properties: {status: {$ref: "#/components/schemas/Status"}}
+    Status:
+      type: object
+      description: The one field of a listed record that a change does not take.
+      properties:
+        locked: {type: boolean, description: By an operator. Only /v1/locked and /v1/locks show a lock for wrong codes.}
+        enrolled: {type: boolean, description: "Whether an engineer has a password and a code secret, or a job has been given a key."}
+        keys: {type: array, items: {type: string}, description: The ids of a job's keys that are not revoked.}
+        rotating: {type: boolean, description: Whether a device has a second secret.}
+        shipped: {type: boolean, description: Whether a platform comes with the release.}
+    Locked:
+      type: object
+      required: [name, locks]
+      properties:
+        name: {type: string, description: "The subject's id, such as principal:alice."}
+        locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
+    Access:
+      type: object
+      required: [name, privilege, roles, grants, status]
+      properties:
+        name: {type: string, description: "A device's, or if a device was asked about, a principal's."}
+        privilege: {type: integer}
+        roles: {type: array, items: {type: string}}
+        grants: {type: array, items: {type: string}}
+        status: {$ref: "#/components/schemas/Status"}
+    WhoamiReply:
+      type: object
+      required: [name, kind, groups, admin, admin_rights, invite_groups, sign_in, expires_at, grants]
+      properties:
+        name: {type: string}
+        kind: {type: string, enum: [engineer, job]}
+        groups: {type: array, items: {type: string}}
+        admin: {type: boolean}
+        admin_rights: {type: array, items: {type: string}}
+        invite_groups: {type: array, items: {type: string}}
+        sign_in: {type: string, description: An id.}
+        key: {type: string, description: "For a job, the id of the key that it signed in with."}
+        expires_at: {type: string, format: date-time}
+        grants: {type: array, description: Those that cover the caller., items: {$ref: "#/components/schemas/GrantSpec"}}
     LoginsReply:
       type: object
       required: [logins, bars, unanswered]

@@ -44,6 +44,7 @@ NEEDS = {
     "InteropIT": Need(8, 60),
     "SshIT": Need(8, 60),
     "PlatformsIT": Need(8, 60),
+    "RightsAndReadsIT": Need(8, 65),
     "AuditIT": Need(8, 55),
     "PowerLossIT": Need(8, 55),
     "ExportIT": Need(8, 45),

@@ -33,6 +33,7 @@ public record AuditQuery(
           "list_logins",
           "mark",
           "mint",
+          "read_estate",
           "redeem",
           "search_audit",
           "sign_in",

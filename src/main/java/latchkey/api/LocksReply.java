@@ -4,6 +4,9 @@ import java.util.List;
 
 /** {@code GET /v1/locks}: the locks that stand on one subject. */
 public record LocksReply(List<Lock> locks) {
+  public static final String BY_OPERATOR = "operator";
+  public static final String BY_WRONG_CODES = "wrong-codes";
+
   /**
    * A standing lock.
    *

@@ -1,9 +1,6 @@
 package latchkey.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -22,9 +19,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
@@ -75,14 +70,12 @@ final class AuditCommand implements Callable<Integer> {
   @Option(names = "--until", paramLabel = "T", converter = Time.class, description = "Before then.")
   private @Nullable Instant until;
 
-  @Spec private @Nullable CommandSpec command;
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     var ascii = JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
-    PrintWriter out = requireNonNull(command).commandLine().getOut();
     var query = new AuditQuery(user, device, event, since, until);
     var unanswered = new TreeSet<String>();
     boolean any = false;
@@ -99,10 +92,9 @@ final class AuditCommand implements Callable<Integer> {
           text.append('\n');
           any = true;
         }
-        out.print(text);
         unanswered.addAll(page.unanswered());
-        next = page.next();
-      } while (!out.checkError() && !System.out.checkError() && next != null);
+        next = output.print(text) ? page.next() : null;
+      } while (next != null);
     }
     if (!any && !output.isJson()) {
       output.warn("No records found.");

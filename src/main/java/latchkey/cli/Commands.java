@@ -65,6 +65,8 @@ final class Commands {
     all.put("logout", () -> new LogoutCommand());
     all.put("token", () -> new TokenCommand());
     all.put("ssh", () -> new SshCommand());
+    all.put("whoami", () -> new WhoamiCommand());
+    all.put("access", () -> new AccessCommand());
 
     // For operators.
     all.put("init", () -> new InitCommand());
@@ -78,6 +80,8 @@ final class Commands {
     all.put("lock", () -> new MarkCommand.Lock());
     all.put("unlock", () -> new MarkCommand.Unlock());
     all.put("apply", () -> new ApplyCommand());
+    all.put("get", () -> new GetCommand());
+    all.put("export", () -> new ExportCommand());
     all.put("new", () -> new NewCommand());
     all.put("invite", () -> new InviteCommand());
     all.put("reseal", () -> new ResealCommand());

@@ -26,7 +26,7 @@ final class LoginTable {
       rows.add(row(login, state, opened.toString(), login.token()));
     }
     unnamed.forEach(it -> rows.add(row(it, it.state(), "-", "-")));
-    var lines = new ArrayList<>(aligned(rows));
+    var lines = new ArrayList<>(new Aligner().lines(rows));
     if (rows.stream().anyMatch(row -> row.get(HEADINGS.indexOf("STATE")).endsWith("*"))) {
       lines.add(
           "* The device is sent a Disconnect-Request. The login goes once the shell has ended.");
@@ -73,17 +73,5 @@ final class LoginTable {
   /** A device sends any text that it likes, and none of it may steer the terminal. */
   private static String printable(@Nullable String text) {
     return requireNonNullElse(text, "-").replaceAll("[^ -~]", "?");
-  }
-
-  private static List<String> aligned(List<List<String>> rows) {
-    var format = new StringBuilder();
-    for (int i = 0; i < HEADINGS.size(); i++) {
-      int column = i;
-      int width = rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow();
-      format.append("%-").append(width + 2).append('s');
-    }
-    return rows.stream()
-        .map(row -> String.format(format.toString(), row.toArray()).stripTrailing())
-        .toList();
   }
 }

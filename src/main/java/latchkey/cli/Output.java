@@ -2,6 +2,7 @@ package latchkey.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.PrintWriter;
 import latchkey.api.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,6 +23,15 @@ final class Output {
 
   void report(Object value, String text) {
     requireNonNull(command).commandLine().getOut().println(json ? Json.pretty(value) : text);
+  }
+
+  /**
+   * For output that comes in parts. Returns false once nobody reads it, or it cannot be written.
+   */
+  boolean print(CharSequence part) {
+    PrintWriter out = requireNonNull(command).commandLine().getOut();
+    out.append(part);
+    return !out.checkError() && !System.out.checkError();
   }
 
   void warn(String text) {

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ import latchkey.api.InvitationRequest;
 import latchkey.api.Json;
 import latchkey.api.LevelReply;
 import latchkey.api.LineSpec;
+import latchkey.api.ListReply;
 import latchkey.api.LocksReply;
 import latchkey.api.LoginsQuery;
 import latchkey.api.LoginsReply;
@@ -46,6 +48,7 @@ import latchkey.api.SubjectKind;
 import latchkey.api.TokenReply;
 import latchkey.api.TokenRequest;
 import latchkey.api.UpgradeRequest;
+import latchkey.api.WhoamiReply;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +150,28 @@ public final class Client {
             + parameter("until", query.until())
             + parameter("after", after);
     return call(new Request(path, credential, null, timeout.plus(SEARCH_WAITS)), AuditReply.class);
+  }
+
+  /**
+   * One page of {@code principals}, {@code devices} or another list of records, of {@code locked}
+   * or of {@code access}.
+   *
+   * @param query the parameters that {@code docs/openapi.yaml} gives for the list
+   * @param after null, or the {@code next} of the page before
+   */
+  public CompletableFuture<ListReply> list(
+      String credential,
+      String list,
+      Map<String, String> query,
+      @Nullable String after,
+      int limit) {
+    var path = new StringBuilder("/v1/" + list + "?limit=" + limit + parameter("after", after));
+    query.forEach((name, value) -> path.append(parameter(name, value)));
+    return call(get(path.toString(), credential), ListReply.class);
+  }
+
+  public CompletableFuture<WhoamiReply> whoami(String credential) {
+    return call(get("/v1/whoami", credential), WhoamiReply.class);
   }
 
   public CompletableFuture<LineSpec> closeLine(String credential, CloseRequest request) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import latchkey.model.Totp;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
@@ -108,6 +109,14 @@ public final class CodeSteps {
   long lockOn(String principal, long nowMs) {
     Ledger ledger = of(principal);
     return nowMs < ledger.lockedUntilMs() ? ledger.lockIndex() : 0;
+  }
+
+  /** Those that stand, in order of name. */
+  Stream<CodeLocks.Lock> locks(long nowMs) {
+    return ledgers.keySet().stream()
+        .filter(principal -> lockOn(principal, nowMs) != 0)
+        .sorted()
+        .map(principal -> new CodeLocks.Lock(principal, lockOn(principal, nowMs)));
   }
 
   FrozenPart freeze() {

@@ -137,6 +137,14 @@ public final class DirectoryClient {
     return read(new DirectoryRequest.ReadLocks(subject), Locks.class);
   }
 
+  /** See {@link DirectoryRequest.ListCodeLocks}. */
+  public CompletableFuture<CodeLocks> codeLocksAfter(String subjectId, int most) {
+    return Feature.CODE_LOCK_LIST.isOnAt(level.get())
+        ? read(new DirectoryRequest.ListCodeLocks(subjectId, most), CodeLocks.class)
+        : failedFuture(
+            new Refused(Refusal.CONFLICT, "That needs feature level 3. Run: latchkey upgrade"));
+  }
+
   /** The decision, or {@link Refusal#UNKNOWN_OUTCOME}: an earlier attempt may have got through. */
   public <T> CompletableFuture<T> propose(Proposal proposal, Class<T> reply) {
     Lane lane = proposal instanceof Proposal.Stage ? Lane.BULK : Lane.LIVE;

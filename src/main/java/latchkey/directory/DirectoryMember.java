@@ -118,6 +118,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.CheckMajority _,
           DirectoryRequest.CheckReach _,
           DirectoryRequest.CommitMarks _,
+          DirectoryRequest.ListCodeLocks _,
           DirectoryRequest.Propose _,
           DirectoryRequest.Raise _,
           DirectoryRequest.ReadLocks _ ->
@@ -145,6 +146,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.CommitMarks(Proposal.WriteMarks marks) -> commit(caller, marks);
       case DirectoryRequest.ReadLocks(Subject subject) ->
           replica.barrier().thenApply(_ -> state.locksOn(subject));
+      case DirectoryRequest.ListCodeLocks(String after, int most) ->
+          replica.barrier().thenApply(_ -> state.codeLocksAfter(after, most));
       case DirectoryRequest.Raise raise -> replica.barrier().thenCompose(_ -> raise(raise));
       case DirectoryRequest.Propose(Proposal proposal) ->
           replica

@@ -69,4 +69,8 @@ sealed interface DirectoryRequest {
    * the one of the caller's region, and no other is known to have applied it.
    */
   record Committed(long index, boolean saved) {}
+
+  /** Gives {@link CodeLocks}: the first {@code most} of those whose subject's id is after this. */
+  @Since(3)
+  record ListCodeLocks(String after, int most) implements DirectoryRequest {}
 }

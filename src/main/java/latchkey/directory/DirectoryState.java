@@ -65,6 +65,15 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         view().marks().lockOn(subject), engineer ? codes.lockOn(subject.principal(), nowMs) : 0);
   }
 
+  CodeLocks codeLocksAfter(String subjectId, int most) {
+    return new CodeLocks(
+        codes
+            .locks(nowMs)
+            .filter(lock -> Subject.principal(lock.principal()).id().compareTo(subjectId) > 0)
+            .limit(most)
+            .toList());
+  }
+
   @Override
   public void advance(long nowMs) {
     this.nowMs = nowMs;

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.consensus.Done;
+import latchkey.directory.CodeLocks;
 import latchkey.directory.Locks;
 import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
@@ -208,6 +209,11 @@ public final class Changes {
   /** The locks that stand now, from a directory majority. */
   public CompletableFuture<Locks> locksOn(Subject subject) {
     return core.loop.call(() -> core.directory.locksOn(subject));
+  }
+
+  /** The first wrong-code locks on subjects after this id, from a directory majority. */
+  public CompletableFuture<CodeLocks> codeLocksAfter(String subjectId, int most) {
+    return core.loop.call(() -> core.directory.codeLocksAfter(subjectId, most));
   }
 
   /**

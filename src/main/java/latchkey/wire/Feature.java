@@ -76,6 +76,9 @@ public enum Feature {
   /** An estate has platforms beyond the first six, and a role can add to a platform's replies. */
   PLATFORM_RECORDS(3),
 
+  /** The directory lists its wrong-code locks. */
+  CODE_LOCK_LIST(3),
+
   /** A single device can have several addresses. */
   OTHER_ADDRESSES(3),
 

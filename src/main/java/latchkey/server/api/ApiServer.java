@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** A server's HTTPS API. {@code docs/openapi.yaml} describes it. */
 public final class ApiServer implements AutoCloseable {
   private final ChangeEndpoints changes;
+  private final ReadEndpoints reads;
   private final HttpsListener listener;
 
-  private ApiServer(ChangeEndpoints changes, HttpsListener listener) {
+  private ApiServer(ChangeEndpoints changes, ReadEndpoints reads, HttpsListener listener) {
     this.changes = changes;
+    this.reads = reads;
     this.listener = listener;
   }
 
@@ -35,7 +37,9 @@ public final class ApiServer implements AutoCloseable {
       RequestMetrics requests)
       throws IOException {
     var changes = new ChangeEndpoints(broker);
+    var reads = new ReadEndpoints(broker);
     var endpoints = new ArrayList<Endpoint>(changes.all());
+    endpoints.addAll(reads.all());
     endpoints.addAll(new EnrolmentEndpoints(broker).all());
     endpoints.addAll(new CredentialEndpoints(broker).all());
     endpoints.addAll(new LoginEndpoints(broker).all());
@@ -47,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.replaceAll(each -> timed(each, waits.get(each.path())));
     return new ApiServer(
         changes,
+        reads,
         new HttpsListener(
             address, certificate, endpoints, Limits.DEFAULT, broker.pressure()::throttle, metrics));
   }
@@ -65,5 +70,6 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     listener.close();
     changes.close();
+    reads.close();
   }
 }

@@ -283,8 +283,8 @@ final class ChangeEndpoints implements AutoCloseable {
   private static Reply reply(Locks locks) {
     var both =
         Stream.of(
-            new LocksReply.Lock(locks.byOperator(), "operator"),
-            new LocksReply.Lock(locks.byWrongCodes(), "wrong-codes"));
+            new LocksReply.Lock(locks.byOperator(), LocksReply.BY_OPERATOR),
+            new LocksReply.Lock(locks.byWrongCodes(), LocksReply.BY_WRONG_CODES));
     return Bodies.reply(new LocksReply(both.filter(lock -> lock.index() != 0).toList()));
   }
 

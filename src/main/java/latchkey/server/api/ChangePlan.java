@@ -196,7 +196,11 @@ final class ChangePlan {
         : List.of();
   }
 
+  /** A stored role is taken as it is, though an earlier release may have had looser limits. */
   private void put(Role role) {
+    if (role.equals(before.policy().roles().get(role.name()))) {
+      return;
+    }
     givenSteps += Rights.steps(role);
     if (givenSteps > MAX_POLICY_STEPS) {
       throw policyTooLarge();

@@ -3,11 +3,8 @@ package latchkey.server.api;
 import java.util.List;
 import latchkey.api.ExplainRequest;
 import latchkey.feed.View;
-import latchkey.model.Account;
-import latchkey.model.Names;
 import latchkey.model.Need;
-import latchkey.model.Refusal;
-import latchkey.model.Refused;
+import latchkey.model.Principal;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
@@ -36,13 +33,8 @@ record PolicyEndpoints(Broker broker) {
   private Reply explain(Call call) {
     ExplainRequest request = Bodies.read(call.body(), ExplainRequest.class);
     View view = broker.view();
-    String user = Names.principal(Specs.required(request.user(), "user"));
-    Account account = view.estate().accounts().get(user);
-    if (account == null) {
-      throw new Refused(Refusal.UNKNOWN_SUBJECT, "There is no principal " + user + ".");
-    }
-    var explanation =
-        new Explanation(view, account.principal(), Specs.knownDevice(view, request.device()));
+    Principal user = Specs.knownPrincipal(view, Specs.required(request.user(), "user"));
+    var explanation = new Explanation(view, user, Specs.knownDevice(view, request.device()));
     return Bodies.reply(explanation.of(Specs.required(request.command(), "command")));
   }
 }

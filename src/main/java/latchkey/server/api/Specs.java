@@ -8,11 +8,13 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import latchkey.api.DeviceSpec;
 import latchkey.api.GrantSpec;
 import latchkey.api.MarkSpec;
 import latchkey.api.PrincipalSpec;
+import latchkey.api.RecordKind;
 import latchkey.api.RoleSpec;
 import latchkey.api.Slugs;
 import latchkey.api.SubjectKind;
@@ -112,11 +114,20 @@ final class Specs {
 
   static Device knownDevice(View view, @Nullable String name) {
     String folded = Names.device(required(name, "device"));
-    Device device = view.estate().devices().get(folded);
-    if (device == null) {
-      throw new Refused(Refusal.UNKNOWN_SUBJECT, "There is no device " + folded + ".");
+    return known(RecordKind.DEVICE, folded, view.estate().devices()::get);
+  }
+
+  static Principal knownPrincipal(View view, String name) {
+    return known(RecordKind.PRINCIPAL, Names.principal(name), view.estate().accounts()::get)
+        .principal();
+  }
+
+  static <T> T known(RecordKind kind, String name, Function<String, @Nullable T> records) {
+    T record = records.apply(name);
+    if (record == null) {
+      throw new Refused(Refusal.UNKNOWN_SUBJECT, "There is no " + kind.word() + " " + name + ".");
     }
-    return device;
+    return record;
   }
 
   static Subject subject(SubjectKind kind, String name) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import latchkey.api.LocksReply;
+import latchkey.api.RecordKind;
 import latchkey.api.SubjectKind;
 import latchkey.client.Client;
 import latchkey.config.Endpoint;
@@ -106,6 +107,12 @@ class ApiIT {
     String question = "{'user': 'job-0', 'device': '" + device() + "', 'command': 'reload'}";
     assertThat(call(200, "/v1/explanations", admin, question).get("rule").asInt()).isEqualTo(1);
     call(200, "/v1/upgrades", admin, "{'dry_run': true}");
+    for (RecordKind kind : RecordKind.values()) {
+      assertThat(call(200, "/v1/" + kind.plural(), admin, null).get("records")).isNotEmpty();
+    }
+    assertThat(call(200, "/v1/locked", admin, null).get("records")).isNotEmpty();
+    assertThat(call(200, "/v1/access", job, null).get("records")).isNotEmpty();
+    assertThat(call(200, "/v1/whoami", job, null).get("name").asString()).isEqualTo("job-0");
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
       call(200, path, null, null);
     }

@@ -27,6 +27,7 @@ import latchkey.api.Problem.Flaw;
 import latchkey.api.RecordKind;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Keyring;
@@ -34,6 +35,7 @@ import latchkey.model.Layout;
 import latchkey.model.Marks;
 import latchkey.model.Passwords;
 import latchkey.model.Prefix;
+import latchkey.model.Role;
 import latchkey.server.api.http.Rejection;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
@@ -113,6 +115,18 @@ class ChangePlanTest {
 
     assertThatThrownBy(() -> apply("'roles': [" + role + "]", 5))
         .hasMessageContaining("all roles together");
+  }
+
+  @Test
+  void aStoredRoleThatWouldNowBeRefusedCanBeAppliedAsItIs() {
+    String huge = "(a{1000}){900}";
+    var editor = new EstateEditor(estate);
+    editor.apply(new Edit.PutRole(new Role("old", 1, List.of(new Role.Rule(true, huge)))));
+    estate = editor.done();
+    String role = "'roles': [{'name': 'old', 'privilege': %d, 'rules': [{'permit': '%s'}]}]";
+
+    assertThat(apply(role, 1, huge).unchanged()).isOne();
+    assertThatExceptionOfType(Rejection.class).isThrownBy(() -> apply(role, 2, huge));
   }
 
   @Test

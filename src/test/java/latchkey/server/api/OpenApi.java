@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** {@code docs/openapi.yaml}, and as much of JSON Schema as it uses. */
@@ -73,6 +75,20 @@ final class OpenApi {
   }
 
   private static JsonNode resolve(JsonNode node) {
-    return node.has("$ref") ? DOCUMENT.at(node.get("$ref").asString().substring(1)) : node;
+    if (node.has("allOf")) {
+      return merged(node.get("allOf"));
+    }
+    return node.has("$ref") ? resolve(DOCUMENT.at(node.get("$ref").asString().substring(1))) : node;
+  }
+
+  /** Of objects. Where two describe one field, the later is the narrower. */
+  private static JsonNode merged(JsonNode parts) {
+    ObjectNode whole = JsonNodeFactory.instance.objectNode().put("type", "object");
+    for (JsonNode each : parts) {
+      JsonNode part = resolve(each);
+      whole.withObjectProperty("properties").setAll((ObjectNode) part.get("properties"));
+      part.path("required").forEach(whole.withArrayProperty("required")::add);
+    }
+    return whole;
   }
 }

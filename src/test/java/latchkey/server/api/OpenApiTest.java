@@ -16,6 +16,7 @@ import latchkey.api.ExplainReply;
 import latchkey.api.ExplainRequest;
 import latchkey.api.InvitationReply;
 import latchkey.api.InvitationRequest;
+import latchkey.api.ListReply;
 import latchkey.api.LocksReply;
 import latchkey.api.LoginsReply;
 import latchkey.api.MarksRequest;
@@ -27,10 +28,19 @@ import latchkey.api.StatusReply;
 import latchkey.api.TokenReply;
 import latchkey.api.TokenRequest;
 import latchkey.api.UpgradeRequest;
+import latchkey.api.WhoamiReply;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenApiTest {
+  @Test
+  void everyPathSaysWhoMayCallIt() {
+    assertThat(CallTable.paths())
+        .as("the paths in CallTable")
+        .containsExactlyInAnyOrderElementsOf(OpenApi.paths());
+  }
+
   @ParameterizedTest
   @ValueSource(
       classes = {
@@ -52,6 +62,8 @@ class OpenApiTest {
         ExplainRequest.class,
         ExplainReply.class,
         AuditReply.class,
+        ListReply.class,
+        WhoamiReply.class,
         StatusReply.class,
         ClusterReply.class,
         Problem.class

@@ -45,7 +45,7 @@ public final class Call {
             : HttpUtil.getContentLength(head, 0L);
   }
 
-  String path() {
+  public String path() {
     return target.rawPath();
   }
 

@@ -35,6 +35,8 @@ final class Router {
     requests =
         Series.counter(
             metrics, "latchkey_api_requests_total", "HTTPS requests answered.", "path", "status");
+    // A series that starts at 0 shows its first increase too.
+    endpoints.forEach(endpoint -> requests.initLabelValues(endpoint.path(), "200"));
   }
 
   Endpoint find(HttpMethod method, Call call) {

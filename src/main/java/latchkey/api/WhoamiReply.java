@@ -1,0 +1,24 @@
+package latchkey.api;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code GET /v1/whoami}: the caller.
+ *
+ * @param signIn an id
+ * @param key for a job, the id of the key that it signed in with
+ * @param grants those that cover the caller
+ */
+public record WhoamiReply(
+    String name,
+    String kind,
+    List<String> groups,
+    boolean admin,
+    List<String> adminRights,
+    List<String> inviteGroups,
+    String signIn,
+    @Nullable String key,
+    Instant expiresAt,
+    List<GrantSpec> grants) {}

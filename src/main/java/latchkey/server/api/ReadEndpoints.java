@@ -1,0 +1,304 @@
+package latchkey.server.api;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import latchkey.api.GrantSpec;
+import latchkey.api.ListReply;
+import latchkey.api.RecordKind;
+import latchkey.api.Slugs;
+import latchkey.api.WhoamiReply;
+import latchkey.directory.CodeLocks;
+import latchkey.feed.View;
+import latchkey.linux.Priority;
+import latchkey.model.AdminRight;
+import latchkey.model.Estate;
+import latchkey.model.Names;
+import latchkey.model.Need;
+import latchkey.model.Principal;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.runtime.Throttle;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Reply;
+
+/**
+ * Reads the estate back from this server's mirror, so it works in a cut. One thread of low priority
+ * makes every page, and callers take turns at it.
+ */
+final class ReadEndpoints implements AutoCloseable {
+  private static final String EVENT = "read_estate";
+  private static final Throttle.Limits PAGES = new Throttle.Limits(1, 256, 2, 5000, 3000);
+
+  /** A caller who was judged, and the view of that moment. */
+  private record Reader(SignIn by, View view, String state) {
+    Map<String, Object> about() {
+      return new LinkedHashMap<>(Map.of("index", view.index(), "state", state));
+    }
+  }
+
+  private final Broker broker;
+  private final Throttle turns;
+  private final Rows rows = new Rows();
+  private final HeldEstates snapshots = new HeldEstates();
+  private final ScheduledExecutorService worker =
+      Executors.newSingleThreadScheduledExecutor(
+          Priority.lowered(Thread.ofPlatform().daemon().name("api-reads").factory()));
+
+  ReadEndpoints(Broker broker) {
+    this.broker = broker;
+    turns = broker.pressure().throttle(PAGES);
+  }
+
+  List<Endpoint> all() {
+    var all = new ArrayList<Endpoint>();
+    for (RecordKind kind : RecordKind.values()) {
+      all.add(Endpoint.get("/v1/" + kind.plural(), call -> records(kind, call)));
+    }
+    all.add(Endpoint.get("/v1/locked", this::locked));
+    all.add(Endpoint.get("/v1/access", this::access));
+    all.add(Endpoint.get("/v1/whoami", this::whoami));
+    return all;
+  }
+
+  private CompletableFuture<Reply> records(RecordKind kind, Call call) {
+    return judge(call, kind == RecordKind.DEVICE ? Need.READ_DEVICES : Need.READ)
+        .thenCompose(reader -> audited(reader, call, () -> records(kind, reader, call)));
+  }
+
+  private Reply records(RecordKind kind, Reader reader, Call call) {
+    Parameters given =
+        switch (kind) {
+          case PRINCIPAL ->
+              Parameters.of(call, "name", "group", "only", "snapshot", "after", "limit");
+          case DEVICE -> Parameters.of(call, "name", "group", "snapshot", "after", "limit");
+          case PLATFORM -> Parameters.of(call, "name", "only", "snapshot", "after", "limit");
+          default -> Parameters.of(call, "name", "snapshot", "after", "limit");
+        };
+    var choice =
+        new Rows.Choice(
+            given.find("name").map(name -> checked(kind, name)).orElse(null),
+            given.find("group").map(name -> Names.label("group", Slugs.group(name))).orElse(null),
+            given.find("only").map(word -> only(kind, word)).orElse(null));
+    Paging paging = Paging.of(given);
+    Map<String, Object> about = reader.about();
+    Optional<String> snapshot =
+        given
+            .find("snapshot")
+            .map(name -> name.equals(ListReply.NEW_SNAPSHOT) ? hold(reader.view()) : name);
+    snapshot.ifPresent(name -> about.put("snapshot", name));
+    Estate estate =
+        snapshot.map(name -> snapshots.get(name, nowMs())).orElse(reader.view().estate());
+    return paging.reply(
+        rows.records(kind, estate, reader.view().marks(), choice, paging.after()), about);
+  }
+
+  private String hold(View view) {
+    if (snapshots.isEmpty()) {
+      dropIdleSnapshotsLater();
+    }
+    return snapshots.hold(view, nowMs());
+  }
+
+  private void dropIdleSnapshotsLater() {
+    worker.schedule(
+        () -> {
+          snapshots.dropIdle(nowMs());
+          if (!snapshots.isEmpty()) {
+            dropIdleSnapshotsLater();
+          }
+        },
+        HeldEstates.IDLE_MS,
+        MILLISECONDS);
+  }
+
+  private static Rows.Only only(RecordKind kind, String word) {
+    Rows.Only[] choices =
+        kind == RecordKind.PLATFORM
+            ? new Rows.Only[] {Rows.Only.OWN}
+            : new Rows.Only[] {Rows.Only.ADMINS, Rows.Only.UNENROLLED};
+    return Specs.choice(choices, word, "only");
+  }
+
+  /** Only the directory knows the wrong-code locks. Without it, the others are still listed. */
+  private CompletableFuture<Reply> locked(Call call) {
+    return judge(call, Need.READ_LOCKS)
+        .thenCompose(
+            reader -> {
+              Paging paging = Paging.of(Parameters.of(call, "after", "limit"));
+              int most = paging.limit() + 1;
+              Map<String, Object> about = reader.about();
+              return broker
+                  .changes()
+                  .codeLocksAfter(paging.after(), most)
+                  .exceptionally(
+                      failure -> {
+                        Refused refused = Refused.in(failure);
+                        about.put(
+                            "missing",
+                            "Locks for wrong codes are not listed. "
+                                + (refused == null ? "" : refused.getMessage()));
+                        return new CodeLocks(List.of());
+                      })
+                  .thenCompose(
+                      byCodes ->
+                          audited(
+                              reader,
+                              call,
+                              () ->
+                                  paging.reply(
+                                      rows.locks(
+                                          reader.view().marks(), byCodes, paging.after(), most),
+                                      about)));
+            });
+  }
+
+  /** Anyone may ask about themselves. */
+  private CompletableFuture<Reply> access(Call call) {
+    List<String> named = call.query().getOrDefault("principal", List.of());
+    boolean own =
+        !call.query().containsKey("device")
+            && SignIn.verify(call.bearer(), broker.keyring())
+                .filter(by -> named.stream().map(Names::fold).allMatch(by.principal()::equals))
+                .isPresent();
+    return (own ? judge(call) : judge(call, Need.READ))
+        .thenCompose(reader -> audited(reader, call, () -> access(reader, call)));
+  }
+
+  private Reply access(Reader reader, Call call) {
+    var given = Parameters.of(call, "principal", "device", "after", "limit");
+    Optional<String> device = given.find("device");
+    if (device.isPresent() && given.find("principal").isPresent()) {
+      throw Refused.invalid("Give a principal or a device, not both.");
+    }
+    Paging paging = Paging.of(given);
+    View view = reader.view();
+    Rows.Access access =
+        device.isPresent()
+            ? rows.to(
+                Specs.knownDevice(view, device.get()), view.estate(), view.marks(), paging.after())
+            : rows.of(
+                Specs.knownPrincipal(view, given.find("principal").orElse(reader.by().principal())),
+                view.estate(),
+                view.marks(),
+                paging.after());
+    Map<String, Object> about = reader.about();
+    if (paging.after().isEmpty()) {
+      about.put("total", access.total().getAsLong());
+    }
+    return paging.reply(access.rows(), about);
+  }
+
+  private CompletableFuture<Reply> whoami(Call call) {
+    return judge(call).thenCompose(reader -> inTurn(reader, () -> whoami(reader)));
+  }
+
+  private static Reply whoami(Reader reader) {
+    SignIn by = reader.by();
+    Principal self = Specs.knownPrincipal(reader.view(), by.principal());
+    return Bodies.reply(
+        new WhoamiReply(
+            self.name(),
+            Names.fold(self.kind().name()),
+            self.groups(),
+            self.admin(),
+            self.adminRights().stream().map(AdminRight::word).toList(),
+            self.inviteGroups(),
+            by.subject().id(),
+            by.keySerial() == 0 ? null : Subject.key(self.name(), by.keySerial()).id(),
+            Instant.ofEpochMilli(by.expiresAtMs()),
+            Rows.grants(reader.view().estate(), grant -> grant.covers(self)).stream()
+                .map(
+                    it ->
+                        new GrantSpec(
+                            it.name(), it.principalGroups(), it.deviceGroups(), it.role()))
+                .toList()));
+  }
+
+  private CompletableFuture<Reader> judge(Call call, Need need) {
+    return broker
+        .signIns()
+        .judge(call.bearer(), need, EVENT, call.source())
+        .thenApply(this::reader);
+  }
+
+  private CompletableFuture<Reader> judge(Call call) {
+    return broker.signIns().judge(call.bearer()).thenApply(this::reader);
+  }
+
+  private Reader reader(SignIn by) {
+    return new Reader(by, broker.view(), broker.status().standing().label());
+  }
+
+  private CompletableFuture<Reply> audited(Reader reader, Call call, Supplier<Reply> page) {
+    return inTurn(
+        reader,
+        () -> {
+          Reply reply = page.get();
+          var given = new Parameters(call.query());
+          List<String> filters =
+              Stream.of("name", "group", "only", "principal", "device")
+                  .flatMap(name -> given.find(name).map(it -> name + "=" + it).stream())
+                  .toList();
+          broker
+              .audit()
+              .note(
+                  EVENT,
+                  "outcome",
+                  "ok",
+                  "sign_in",
+                  reader.by().subject().id(),
+                  "list",
+                  call.path().substring("/v1/".length()),
+                  "filters",
+                  String.join(" ", filters),
+                  "source",
+                  call.source());
+          return reply;
+        });
+  }
+
+  private CompletableFuture<Reply> inTurn(Reader reader, Supplier<Reply> work) {
+    return turns
+        .enter(reader.by().principal())
+        .thenCompose(
+            admitted ->
+                admitted
+                    ? supplyAsync(work, worker).whenComplete((_, _) -> turns.leave())
+                    : failedFuture(new Refused(Refusal.OVERLOADED)));
+  }
+
+  private static String checked(RecordKind kind, String name) {
+    return switch (kind) {
+      case PRINCIPAL -> Names.principal(name);
+      case DEVICE -> Names.device(name);
+      default -> Names.label(kind.word(), name);
+    };
+  }
+
+  private static long nowMs() {
+    return NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public void close() {
+    worker.shutdownNow();
+  }
+}

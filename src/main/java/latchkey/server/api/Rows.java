@@ -1,0 +1,253 @@
+package latchkey.server.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.api.ListReply;
+import latchkey.api.LocksReply;
+import latchkey.api.RecordKind;
+import latchkey.directory.CodeLocks;
+import latchkey.model.Account;
+import latchkey.model.Device;
+import latchkey.model.Estate;
+import latchkey.model.Grant;
+import latchkey.model.Marks;
+import latchkey.model.Names;
+import latchkey.model.Platforms;
+import latchkey.model.Principal;
+import latchkey.model.Subject;
+import latchkey.model.Table;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of each list, in order of name. None holds a secret. For one thread. */
+final class Rows {
+  /**
+   * Which records are wanted.
+   *
+   * @param name only the one of this name, which must exist
+   * @param group only this group's principals or devices
+   */
+  record Choice(@Nullable String name, @Nullable String group, @Nullable Only only) {
+    boolean takes(Account account) {
+      return takes(account.principal().groups())
+          && (only != Only.ADMINS || account.principal().isPrivileged())
+          && (only != Only.UNENROLLED || !isEnrolled(account));
+    }
+
+    boolean takes(List<String> groups) {
+      return group == null || groups.contains(group);
+    }
+  }
+
+  /** The first two are for principals, and the last is for platforms. */
+  enum Only {
+    ADMINS,
+    UNENROLLED,
+    OWN
+  }
+
+  /** Who or what one subject shares a grant with, and how many there are on all pages. */
+  record Access(Stream<Map<String, Object>> rows, LongSupplier total) {}
+
+  private final NameOrder<Account> accounts = new NameOrder<>(Rows::nameOf);
+  private final NameOrder<Device> devices = new NameOrder<>(Device::name);
+  private final NameOrder<Marks.Standing> standings = new NameOrder<>(Marks.Standing::subjectId);
+
+  /** Each record as {@code apply} takes it, and then its status. */
+  Stream<Map<String, Object>> records(
+      RecordKind kind, Estate estate, Marks marks, Choice choice, String after) {
+    return switch (kind) {
+      case PRINCIPAL ->
+          chosen(kind, estate.accounts(), accounts, choice, after, choice::takes)
+              .map(it -> with(status(it, marks), Shape.PRINCIPAL.shown(nameOf(it), it)));
+      case DEVICE ->
+          chosen(kind, estate.devices(), devices, choice, after, it -> choice.takes(it.groups()))
+              .map(it -> with(status(it, marks), Shape.DEVICE.shown(it.name(), it)));
+      case ROLE -> chosen(Shape.ROLE, estate.policy().roles(), choice, after);
+      case GRANT -> chosen(Shape.GRANT, estate.policy().grants(), choice, after);
+      case PLATFORM -> platforms(estate.platforms(), choice, after);
+    };
+  }
+
+  /** The devices on which a grant gives the principal a role. */
+  Access of(Principal principal, Estate estate, Marks marks, String after) {
+    List<Grant> grants = grants(estate, grant -> grant.covers(principal));
+    Predicate<List<String>> reached = inAnyOf(grants, Grant::deviceGroups);
+    Predicate<Device> wanted = device -> reached.test(device.groups());
+    return new Access(
+        devices
+            .after(after, estate.devices(), wanted)
+            .map(
+                device ->
+                    with(
+                        Map.of("locked", isLocked(Subject.device(device.name()), marks)),
+                        access(device.name(), estate, grants, grant -> grant.covers(device)))),
+        () -> estate.devices().values().filter(wanted).count());
+  }
+
+  /** The principals to whom a grant gives a role on the device. */
+  Access to(Device device, Estate estate, Marks marks, String after) {
+    List<Grant> grants = grants(estate, grant -> grant.covers(device));
+    Predicate<List<String>> reached = inAnyOf(grants, Grant::principalGroups);
+    Predicate<Account> wanted =
+        it -> it.principal().takesGrants() && reached.test(it.principal().groups());
+    return new Access(
+        accounts
+            .after(after, estate.accounts(), wanted)
+            .map(
+                it ->
+                    with(
+                        status(it, marks),
+                        access(nameOf(it), estate, grants, grant -> grant.covers(it.principal())))),
+        () -> estate.accounts().values().filter(wanted).count());
+  }
+
+  /**
+   * The first {@code most} subjects that are locked, named by their ids.
+   *
+   * @param byWrongCodes the first as many of those after the last page
+   */
+  Stream<Map<String, Object>> locks(Marks marks, CodeLocks byWrongCodes, String after, int most) {
+    var locks = new TreeMap<String, List<LocksReply.Lock>>();
+    standings
+        .after(after, marks.standings(), standing -> standing.lockedAt() != 0)
+        .limit(most)
+        .forEach(it -> add(locks, it.subjectId(), it.lockedAt(), LocksReply.BY_OPERATOR));
+    for (CodeLocks.Lock lock : byWrongCodes.locks()) {
+      add(
+          locks,
+          Subject.principal(lock.principal()).id(),
+          lock.number(),
+          LocksReply.BY_WRONG_CODES);
+    }
+    return locks.entrySet().stream()
+        .limit(most)
+        .map(
+            each -> {
+              Map<String, Object> row = named(each.getKey());
+              row.put("locks", each.getValue());
+              return row;
+            });
+  }
+
+  static List<Grant> grants(Estate estate, Predicate<Grant> wanted) {
+    return estate.policy().grants().values().stream().filter(wanted).toList();
+  }
+
+  private static boolean isEnrolled(Account account) {
+    return account.enrolment().isPresent() || !account.keys().isEmpty();
+  }
+
+  private static void add(
+      Map<String, List<LocksReply.Lock>> locks, String subject, long index, String cause) {
+    locks.computeIfAbsent(subject, _ -> new ArrayList<>()).add(new LocksReply.Lock(index, cause));
+  }
+
+  private static <T> Stream<T> chosen(
+      RecordKind kind,
+      Table<String, T> table,
+      NameOrder<T> order,
+      Choice choice,
+      String after,
+      Predicate<T> wanted) {
+    return choice.name() == null
+        ? order.after(after, table, wanted)
+        : Stream.of(Specs.known(kind, choice.name(), table::get)).filter(wanted);
+  }
+
+  /** {@code records} is in order of name. */
+  private static <T> Stream<Map<String, Object>> chosen(
+      Shape<T> shape, Map<String, T> records, Choice choice, String after) {
+    Stream<String> names =
+        choice.name() == null
+            ? records.keySet().stream().filter(name -> name.compareTo(after) > 0)
+            : Stream.of(choice.name());
+    return names.map(name -> shape.shown(name, Specs.known(shape.kind(), name, records::get)));
+  }
+
+  private static Stream<Map<String, Object>> platforms(
+      Platforms platforms, Choice choice, String after) {
+    var wanted = new TreeMap<>(platforms.own());
+    if (choice.only() != Only.OWN) {
+      platforms.all().forEach(profile -> wanted.put(profile.name(), profile));
+    }
+    return chosen(Shape.PLATFORM, wanted, choice, after)
+        .map(row -> with(Map.of("shipped", !platforms.own().containsKey(row.get("name"))), row));
+  }
+
+  /** Whether a record with some groups is covered, at a cost that more grants do not add to. */
+  private static Predicate<List<String>> inAnyOf(
+      List<Grant> grants, Function<Grant, List<String>> side) {
+    Set<String> granted = grants.stream().map(side).flatMap(List::stream).collect(toSet());
+    return granted.contains(Names.EVERYTHING)
+        ? _ -> true
+        : groups -> !Collections.disjoint(granted, groups);
+  }
+
+  private static Map<String, Object> access(
+      String name, Estate estate, List<Grant> candidates, Predicate<Grant> covers) {
+    List<Grant> grants = candidates.stream().filter(covers).toList();
+    List<String> roles = grants.stream().map(Grant::role).distinct().sorted().toList();
+    Map<String, Object> row = named(name);
+    row.put(
+        "privilege",
+        roles.stream()
+            .mapToInt(role -> requireNonNull(estate.policy().roles().get(role)).privilege())
+            .max()
+            .orElseThrow());
+    row.put("roles", roles);
+    row.put("grants", grants.stream().map(Grant::name).toList());
+    return row;
+  }
+
+  private static Map<String, Object> status(Account account, Marks marks) {
+    var status = new LinkedHashMap<String, Object>();
+    status.put("locked", isLocked(Subject.principal(nameOf(account)), marks));
+    status.put("enrolled", isEnrolled(account));
+    if (account.principal().kind() == Principal.Kind.JOB) {
+      status.put(
+          "keys",
+          account.keys().stream()
+              .map(key -> Subject.key(nameOf(account), key.serial()))
+              .filter(key -> !marks.isRevokedForGood(key))
+              .map(Subject::id)
+              .toList());
+    }
+    return status;
+  }
+
+  private static Map<String, Object> status(Device device, Marks marks) {
+    var status = new LinkedHashMap<String, Object>();
+    status.put("locked", isLocked(Subject.device(device.name()), marks));
+    status.put("rotating", device.sealedSecrets().size() > 1);
+    return status;
+  }
+
+  private static boolean isLocked(Subject subject, Marks marks) {
+    return marks.lockOn(subject) != 0;
+  }
+
+  private static Map<String, Object> named(String name) {
+    return new LinkedHashMap<>(Map.of("name", name));
+  }
+
+  private static Map<String, Object> with(Map<String, Object> status, Map<String, Object> row) {
+    row.put(ListReply.STATUS, status);
+    return row;
+  }
+
+  private static String nameOf(Account account) {
+    return account.principal().name();
+  }
+}
