@@ -16,6 +16,7 @@
     <jackson.version>3.3.0</jackson.version>
     <prometheus.version>1.10.0</prometheus.version>
     <kafka.version>4.4.0</kafka.version>
+    <bouncycastle.version>1.87</bouncycastle.version>
     <lane>all</lane>
     <!-- Read by both test plugins. -->
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xss4m</argLine>
@@ -111,7 +112,7 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
+      <version>${bouncycastle.version}</version>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>
@@ -276,7 +277,37 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeGroupIds>org.bouncycastle</excludeGroupIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- Copies the signed jars without their signatures. The JVM would check them at each start,
+           though it trusts a jar that has none just as much, and would cache none of their classes. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <macrodef name="unsigned">
+                  <attribute name="name"/>
+                  <sequential>
+                    <jar destfile="${project.build.directory}/lib/@{name}-${bouncycastle.version}.jar">
+                      <zipfileset src="${org.bouncycastle:@{name}:jar}" excludes="META-INF/*.SF META-INF/*.DSA META-INF/*.RSA"/>
+                    </jar>
+                  </sequential>
+                </macrodef>
+                <unsigned name="bcpkix-jdk18on"/>
+                <unsigned name="bcprov-jdk18on"/>
+                <unsigned name="bcutil-jdk18on"/>
+              </target>
             </configuration>
           </execution>
         </executions>

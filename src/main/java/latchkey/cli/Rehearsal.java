@@ -19,9 +19,11 @@ import latchkey.drill.load.plan.Plan;
 import latchkey.drill.workload.Workload;
 import latchkey.drill.workload.WorkloadFile;
 import latchkey.lab.JavaCommand;
+import latchkey.lab.JavaCommand.Cache;
 import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
 import latchkey.lab.OneJvmLab;
+import latchkey.lab.RecordedServer;
 import latchkey.lab.demo.Demo;
 import latchkey.model.Settings;
 
@@ -36,15 +38,32 @@ public final class Rehearsal {
   /** A smaller machine gets less load, or it would record how an overload behaves. */
   private static final double CPUS_FOR_FULL_LOAD = 16;
 
+  /** Most of the workload's sessions are in its region, where it is the only server. */
+  private static final String BUSIEST_SERVER = "central-server-0";
+
+  /** Runs a command that ends with the rehearsal, however that ends. */
+  public static final class WhileInputLasts {
+    private WhileInputLasts() {}
+
+    public static void main(String[] args) throws IOException {
+      Thread.ofPlatform().start(() -> Main.main(args));
+      System.in.readAllBytes();
+      System.exit(0);
+    }
+  }
+
   private Rehearsal() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
     // A rehearsal that hangs must not hang the build. What it has run so far is still recorded.
     CompletableFuture.delayedExecutor(LIMIT_SECONDS, SECONDS).execute(() -> System.exit(1));
     Workload workload = workload();
-    var options = new LabOptions().set("snapshot_interval", "1s").fleet(LabDrill.fleetOf(workload));
-    try (Lab lab = OneJvmLab.up(Path.of(args[0]), options)) {
+    var options = new LabOptions().servers(2, 1, 1).set("snapshot_interval", "1s");
+    var server = new RecordedServer(Path.of(args[0]), BUSIEST_SERVER, WhileInputLasts.class);
+    options.fleet(LabDrill.fleetOf(workload));
+    try (Lab lab = OneJvmLab.up(Path.of(args[0]), options, server)) {
       Demo.rehearse(lab);
+      server.restartRecording(lab.file());
       new PartRun(
               new Plan(workload, lab.file(), new Part(1, 1)),
               Settings.parse(options.settings()),
@@ -54,7 +73,7 @@ public final class Rehearsal {
       String device = lab.file().devices().getFirst().name();
       run("token", "--lab", args[0], device);
       run("lab", "--help");
-      // A JVM loads all of its cache before it starts, so an engineer's commands get a small one.
+      server.stop();
       runApart(
           JavaCommand.forRole("command"),
           args[0],
@@ -62,7 +81,8 @@ public final class Rehearsal {
           lab.file().jobs().getFirst().name(),
           "--lab",
           args[0]);
-      runApart(JavaCommand.recording("latchkey-token.aot"), args[0], "token", device);
+      runApart(JavaCommand.recording("command", Cache.TOKEN), args[0], "token", device);
+      server.awaitEnd();
     }
     System.exit(0);
   }

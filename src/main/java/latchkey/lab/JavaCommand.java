@@ -16,20 +16,40 @@ import java.util.stream.Stream;
 
 /** The command for another JVM that runs this same code, with the flags that the launcher gives. */
 public final class JavaCommand {
+  /** The ahead-of-time caches beside the jar. A JVM loads all of its cache before it starts. */
+  public enum Cache {
+    GENERAL("latchkey.aot"),
+    SERVER("latchkey-server.aot"),
+    TOKEN("latchkey-token.aot");
+
+    private final String file;
+
+    Cache(String file) {
+      this.file = file;
+    }
+
+    private Path path() {
+      return jar().resolveSibling(file);
+    }
+  }
+
   private JavaCommand() {}
 
   /** All of the command that comes before the main class. The role names a file under jvm/. */
   public static List<String> forRole(String role) throws IOException {
+    return forRole(role, Cache.GENERAL);
+  }
+
+  static List<String> forRole(String role, Cache cache) throws IOException {
     List<String> command = withFlags(role);
-    command.addAll(classes());
+    command.addAll(classes(cache));
     return command;
   }
 
-  /** The same for a command that leaves what it has loaded in a cache of this name, by the jar. */
-  public static List<String> recording(String cacheName) throws IOException {
-    List<String> command = withFlags("command");
-    command.addAll(
-        List.of("-XX:AOTCacheOutput=" + jar().resolveSibling(cacheName), "-cp", jar().toString()));
+  /** The same for a JVM that writes this cache when it exits. */
+  public static List<String> recording(String role, Cache cache) throws IOException {
+    List<String> command = withFlags(role);
+    command.addAll(List.of("-XX:AOTCacheOutput=" + cache.path(), "-cp", jar().toString()));
     return command;
   }
 
@@ -44,10 +64,10 @@ public final class JavaCommand {
   }
 
   /** The jar names its libraries itself, and the cache beside it fits no other class path. */
-  private static List<String> classes() {
+  private static List<String> classes(Cache cache) {
     Path jar = jar();
     if (Files.isRegularFile(jar)) {
-      return List.of("-XX:AOTCache=" + jar.resolveSibling("latchkey.aot"), "-cp", jar.toString());
+      return List.of("-XX:AOTCache=" + cache.path(), "-cp", jar.toString());
     }
     return List.of(
         "-cp",

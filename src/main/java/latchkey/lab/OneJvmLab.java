@@ -9,12 +9,12 @@ import latchkey.link.Identity;
 import latchkey.node.MemberNode;
 import latchkey.node.ServerNode;
 
-/** A lab whose processes are all threads of this JVM, and end with it. It takes no faults. */
+/** A lab whose processes, but for one server, are threads of this JVM. It takes no faults. */
 public final class OneJvmLab {
   private OneJvmLab() {}
 
   /** Returns once it serves. */
-  public static Lab up(Path dir, LabOptions options) throws IOException {
+  public static Lab up(Path dir, LabOptions options, RecordedServer apart) throws IOException {
     var folder = new LabFolder(dir);
     try (var ports = new Ports()) {
       Planner.prepare(folder, options, ports, null);
@@ -23,9 +23,13 @@ public final class OneJvmLab {
         wan.open(route);
       }
       for (Identity process : Topology.read(folder.topology()).processes()) {
-        Thread.ofPlatform()
-            .daemon()
-            .start(() -> run(process, folder.cluster().config(process.id())));
+        if (process.id().equals(apart.id())) {
+          apart.start();
+        } else {
+          Thread.ofPlatform()
+              .daemon()
+              .start(() -> run(process, folder.cluster().config(process.id())));
+        }
       }
       Filler.fill(folder.topology(), folder.dir(), options.fleetSize(), () -> {});
       return Lab.open(dir);

@@ -12,6 +12,7 @@ import latchkey.config.Init;
 import latchkey.config.ProcessConfig;
 import latchkey.config.StoreConfig;
 import latchkey.config.Topology;
+import latchkey.lab.JavaCommand.Cache;
 import latchkey.link.Identity;
 import latchkey.link.Identity.Kind;
 import latchkey.model.Settings;
@@ -47,7 +48,7 @@ final class Planner {
         command(
             options.pins(),
             Keeper.ID,
-            "keeper",
+            JavaCommand.forRole("keeper"),
             cpusEach(cluster.size()),
             List.of(Keeper.class.getName(), lab.dir().toString()));
     processes.put(Keeper.ID, new Plan.Launch(keeper, null));
@@ -73,23 +74,23 @@ final class Planner {
     String server = processes > CROWD ? "crowded" : "server";
     String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
+    Cache cache = process.kind() == Kind.SERVER ? Cache.SERVER : Cache.GENERAL;
     String role = ProcessConfig.role(process.kind());
     var arguments = new ArrayList<>(InLab.flags(lab, process.id()));
     arguments.addAll(List.of("latchkey.cli.Main", role, "--config", config.toString()));
     return new Plan.Launch(
-        command(options.pins(), process.id(), flags, cpusEach(processes), arguments),
+        command(options.pins(), process.id(), JavaCommand.forRole(flags, cache), cpusEach(processes), arguments),
         process.kind() == Kind.STORE ? StoreConfig.read(config).runDir().toString() : null);
   }
 
   private static List<String> command(
-      Map<String, String> pins, String id, String flags, int cpusEach, List<String> arguments)
-      throws IOException {
+      Map<String, String> pins, String id, List<String> java, int cpusEach, List<String> arguments) {
     var command = new ArrayList<String>();
     String cpus = pins.get(id);
     if (cpus != null) {
       command.addAll(List.of("taskset", "--cpu-list", cpus));
     }
-    command.addAll(JavaCommand.forRole(flags));
+    command.addAll(java);
     if (cpus == null) {
       command.add("-XX:ActiveProcessorCount=" + cpusEach);
     }
