@@ -3,6 +3,7 @@ package latchkey.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import latchkey.link.Tls;
 import latchkey.node.MemberNode;
 import latchkey.node.ServerNode;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class ProcessCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      Tls.preload();
       run();
       return 0;
     }

@@ -225,8 +225,9 @@ public final class EstateEditor {
     if (old != null) {
       unplace(old);
     }
-    if (device.addresses().stream().allMatch(address -> byPrefix.get(address) == null)) {
-      device.addresses().forEach(address -> byPrefix.put(address, device));
+    List<Prefix> addresses = device.addresses();
+    if (areFree(addresses)) {
+      addresses.forEach(address -> byPrefix.put(address, device));
     } else {
       unplaced.add(device.name());
     }
@@ -237,6 +238,16 @@ public final class EstateEditor {
         && (!old.platform().equals(device.platform()) || !old.region().equals(device.region()))) {
       ended.add(Subject.device(device.name()));
     }
+  }
+
+  /** No stream, since a start runs this for every device before it has been compiled. */
+  private boolean areFree(List<Prefix> addresses) {
+    for (Prefix address : addresses) {
+      if (byPrefix.get(address) != null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void removeDevice(String name) {

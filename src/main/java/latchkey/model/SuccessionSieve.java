@@ -31,17 +31,23 @@ final class SuccessionSieve {
           .forEach(left -> vacatedLengths.set(left.from().place().prefix().length()));
     }
     Device old = before.devices().get(device.name());
-    return old != null
-        ? Succession.hasMoved(old, device)
-        : before.lineages().of(device.name()) != null
-            || device.addresses().stream().anyMatch(this::mayHaveHadBoxes);
+    if (old != null) {
+      return Succession.hasMoved(old, device);
+    }
+    for (Prefix address : device.addresses()) {
+      if (mayHaveHadBoxes(address)) {
+        return true;
+      }
+    }
+    return before.lineages().of(device.name()) != null;
   }
 
   private boolean mayHaveHadBoxes(Prefix address) {
     return !address.isHost()
         || before.deviceAt(address) != null
-        || vacatedLengths.stream()
-            .anyMatch(
-                length -> before.lineages().vacated().get(address.shortenedTo(length)) != null);
+        || (!vacatedLengths.isEmpty()
+            && vacatedLengths.stream()
+                .anyMatch(
+                    length -> before.lineages().vacated().get(address.shortenedTo(length)) != null));
   }
 }

@@ -50,11 +50,11 @@ public final class Table<K, V> {
 
   /** Makes one edited copy. */
   final class Editor {
-    private final Map<Integer, Map<K, V>> touched = new HashMap<>();
+    /** The table's own list, and then its own buckets, until an edit needs a copy. */
+    private List<Map<K, V>> edited = buckets;
 
     @Nullable V get(K key) {
-      int bucket = bucketOf(key);
-      return touched.getOrDefault(bucket, buckets.get(bucket)).get(key);
+      return edited.get(bucketOf(key)).get(key);
     }
 
     @Nullable V put(K key, V value) {
@@ -65,17 +65,21 @@ public final class Table<K, V> {
       return own(key).remove(key);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     Table<K, V> done() {
-      if (touched.isEmpty()) {
-        return Table.this;
-      }
-      var copy = new ArrayList<>(buckets);
-      touched.forEach(copy::set);
-      return new Table<>(copy);
+      return edited == buckets ? Table.this : new Table<>(new ArrayList<>(edited));
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private Map<K, V> own(K key) {
-      return touched.computeIfAbsent(bucketOf(key), bucket -> new HashMap<>(buckets.get(bucket)));
+      int bucket = bucketOf(key);
+      if (edited == buckets) {
+        edited = new ArrayList<>(buckets);
+      }
+      if (edited.get(bucket) == buckets.get(bucket)) {
+        edited.set(bucket, new HashMap<>(buckets.get(bucket)));
+      }
+      return edited.get(bucket);
     }
   }
 }

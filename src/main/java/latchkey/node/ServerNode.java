@@ -16,7 +16,6 @@ import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
-import latchkey.link.Tls;
 import latchkey.linux.Priority;
 import latchkey.linux.Sodium;
 import latchkey.model.Keyring;
@@ -68,7 +67,6 @@ public final class ServerNode {
   }
 
   public static void run(Path configFile) throws IOException, InterruptedException {
-    Tls.preload();
     new ServerNode(ServerConfig.read(configFile)).run();
   }
 
