@@ -79,12 +79,21 @@ final class Planner {
     var arguments = new ArrayList<>(InLab.flags(lab, process.id()));
     arguments.addAll(List.of("latchkey.cli.Main", role, "--config", config.toString()));
     return new Plan.Launch(
-        command(options.pins(), process.id(), JavaCommand.forRole(flags, cache), cpusEach(processes), arguments),
+        command(
+            options.pins(),
+            process.id(),
+            JavaCommand.forRole(flags, cache),
+            cpusEach(processes),
+            arguments),
         process.kind() == Kind.STORE ? StoreConfig.read(config).runDir().toString() : null);
   }
 
   private static List<String> command(
-      Map<String, String> pins, String id, List<String> java, int cpusEach, List<String> arguments) {
+      Map<String, String> pins,
+      String id,
+      List<String> java,
+      int cpusEach,
+      List<String> arguments) {
     var command = new ArrayList<String>();
     String cpus = pins.get(id);
     if (cpus != null) {

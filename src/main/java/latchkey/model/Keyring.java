@@ -19,6 +19,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import latchkey.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's secret keys. The first one seals and signs, and any of them opens and verifies,
@@ -32,6 +33,15 @@ public final class Keyring {
     SIGN_IN,
     INVITATION,
     SNAPSHOT
+  }
+
+  /** A quicker way to open AES-256-GCM. */
+  public interface Engine {
+    /**
+     * @param box the nonce, the ciphertext and the tag, from {@code start} to its end
+     * @return null if the box is not genuine, or if it cannot run here
+     */
+    byte @Nullable [] open(byte[] key, byte[] context, byte[] box, int start);
   }
 
   /** Setting up a keyed hash costs more than signing a credential, so each thread keeps one. */
@@ -50,10 +60,16 @@ public final class Keyring {
   private static final int HEADER_BYTES = 1 + NONCE_BYTES;
 
   private final List<byte[]> roots;
+  private final Engine engine;
   private final Map<Purpose, List<Keys>> derived = new EnumMap<>(Purpose.class);
 
   private Keyring(List<byte[]> roots) {
+    this(roots, (_, _, _, _) -> null);
+  }
+
+  private Keyring(List<byte[]> roots, Engine engine) {
     this.roots = roots;
+    this.engine = engine;
     for (Purpose purpose : Purpose.values()) {
       derived.put(
           purpose,
@@ -77,6 +93,11 @@ public final class Keyring {
     }
     return new Keyring(
         lines.stream().map(line -> HexFormat.of().parseHex(line.substring(3))).toList());
+  }
+
+  /** The same keys. The JDK still tries whatever the engine does not open. */
+  public Keyring openingWith(Engine quicker) {
+    return new Keyring(roots, quicker);
   }
 
   /** The text that {@link #parse} reads. It is the secret itself. */
@@ -118,6 +139,12 @@ public final class Keyring {
     byte[] bytes = sealed.array();
     if (bytes.length < HEADER_BYTES + TAG_BYTES || bytes[0] != FORMAT_VERSION) {
       return Optional.empty();
+    }
+    for (Keys keys : keys(purpose)) {
+      byte[] plain = engine.open(keys.cipher().getEncoded(), context.getBytes(UTF_8), bytes, 1);
+      if (plain != null) {
+        return Optional.of(plain);
+      }
     }
     for (Keys keys : keys(purpose)) {
       try {

@@ -48,6 +48,7 @@ final class SuccessionSieve {
         || (!vacatedLengths.isEmpty()
             && vacatedLengths.stream()
                 .anyMatch(
-                    length -> before.lineages().vacated().get(address.shortenedTo(length)) != null));
+                    length ->
+                        before.lineages().vacated().get(address.shortenedTo(length)) != null));
   }
 }

@@ -92,10 +92,14 @@ final class ServerAudit implements Trail, Retention {
   void start(Supplier<View> view, BooleanSupplier serves) {
     this.view = view;
     levelIsCurrent = serves;
-    shelf.start(this);
     copies.start();
     exporters.start();
     writer.reportStrangers(lane.loop());
+  }
+
+  /** Searches, repairs and exports need this. Keeping new records does not. */
+  void readOldFiles() {
+    shelf.start(this);
   }
 
   /** For any thread. */

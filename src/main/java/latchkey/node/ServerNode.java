@@ -59,7 +59,7 @@ public final class ServerNode {
   private ServerNode(ServerConfig config) throws IOException {
     this.config = config;
     ProcessConfig process = config.process();
-    keyring = process.keys().keyring();
+    keyring = process.keys().keyring().openingWith(Sodium::openAesGcm);
     var seal = new Seal(keyring, process.cluster(), process.identity().region());
     snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
     restored = supplyAsync(snapshots::restore, Thread.ofPlatform().daemon().name("restore")::start);
@@ -87,6 +87,7 @@ public final class ServerNode {
       warmUp(log, broker, region);
     }
     broker.whenOpen().join();
+    log.readOldFiles();
     // A closed port sends a client on to its next server at once, where a slow one would hold it.
     node.own(
         ApiServer.start(

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Base64;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import latchkey.model.Keyring;
+import latchkey.model.Keyring.Purpose;
 import latchkey.model.Passwords;
+import latchkey.wire.Bytes;
 import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
 import org.bouncycastle.crypto.params.Argon2Parameters;
 import org.junit.jupiter.api.Test;
@@ -54,5 +58,36 @@ class SodiumTest {
       assertThat(Passwords.matches(password, phc, Sodium::argon2id)).as(phc).isTrue();
       assertThat(Passwords.matches(password + "y", phc, Sodium::argon2id)).as(phc).isFalse();
     }
+  }
+
+  @Test
+  void opensWhatTheJdkSealedAndNothingElse() {
+    var random = new Random(7);
+    var opened = new AtomicInteger();
+    Keyring old = Keyring.generate(random);
+    Keyring keyring =
+        Keyring.parse(Keyring.generate(random).format() + old.format())
+            .openingWith(
+                (key, context, box, start) -> {
+                  byte[] plain = Sodium.openAesGcm(key, context, box, start);
+                  opened.addAndGet(plain == null ? 0 : 1);
+                  return plain;
+                });
+
+    int[] lengths = {0, 1, 15, 16, 17, 223, 224, 225, 1000, 300_001};
+    for (int length : lengths) {
+      var plain = new byte[length];
+      random.nextBytes(plain);
+      String context = "é".repeat(length % 40);
+      Bytes sealed = old.seal(Purpose.SNAPSHOT, context, plain);
+      byte[] damaged = sealed.array().clone();
+      damaged[random.nextInt(damaged.length)] ^= 1;
+
+      assertThat(keyring.open(Purpose.SNAPSHOT, context, sealed)).contains(plain);
+      assertThat(keyring.open(Purpose.SNAPSHOT, context + "x", sealed)).isEmpty();
+      assertThat(keyring.open(Purpose.SIGN_IN, context, sealed)).isEmpty();
+      assertThat(keyring.open(Purpose.SNAPSHOT, context, new Bytes(damaged))).isEmpty();
+    }
+    assertThat(opened).hasValue(lengths.length);
   }
 }
