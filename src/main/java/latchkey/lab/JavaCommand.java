@@ -28,7 +28,7 @@ public final class JavaCommand {
       this.file = file;
     }
 
-    private Path path() {
+    Path path() {
       return jar().resolveSibling(file);
     }
   }
@@ -67,7 +67,8 @@ public final class JavaCommand {
   private static List<String> classes(Cache cache) {
     Path jar = jar();
     if (Files.isRegularFile(jar)) {
-      return List.of("-XX:AOTCache=" + cache.path(), "-cp", jar.toString());
+      Cache present = Files.exists(cache.path()) ? cache : Cache.GENERAL;
+      return List.of("-XX:AOTCache=" + present.path(), "-cp", jar.toString());
     }
     return List.of(
         "-cp",

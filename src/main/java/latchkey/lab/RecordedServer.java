@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,9 @@ public final class RecordedServer {
   }
 
   void start() throws IOException {
-    launch(JavaCommand.forRole("command", Cache.SERVER));
+    // If no new cache comes of this, servers use the general one, and not one that no longer fits.
+    Files.deleteIfExists(Cache.SERVER.path());
+    launch(JavaCommand.forRole("command"));
   }
 
   /** Returns once it serves again. */

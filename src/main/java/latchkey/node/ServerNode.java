@@ -14,11 +14,13 @@ import latchkey.config.Endpoint;
 import latchkey.config.ProcessConfig;
 import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
+import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.linux.Priority;
 import latchkey.linux.Sodium;
 import latchkey.model.Keyring;
+import latchkey.model.Layout;
 import latchkey.model.Prefix;
 import latchkey.server.Broker;
 import latchkey.server.Hashing;
@@ -71,6 +73,7 @@ public final class ServerNode {
   }
 
   private void run() throws IOException, InterruptedException {
+    node.loop.execute(this::dialWitness);
     Priority.lowerOptimizingCompiler();
     var log = new ServerAudit(node, config.options(), metrics);
     var audit = new CountingAudit(log.writer, metrics);
@@ -104,6 +107,13 @@ public final class ServerNode {
     node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
+  }
+
+  /** A process's first handshakes are slow, and need not wait for the snapshots. */
+  private void dialWitness() {
+    Layout layout = node.around.layout();
+    var client = new DirectoryClient(node.around);
+    layout.members(layout.witnessOf(node.config.identity().region())).forEach(client::describe);
   }
 
   /** A server that cannot finish this still serves, if slowly at first. */

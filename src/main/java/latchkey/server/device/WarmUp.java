@@ -3,6 +3,7 @@ package latchkey.server.device;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
@@ -52,7 +53,7 @@ public final class WarmUp implements Clients {
   private static final int ROUNDS = 200;
 
   /** A session mostly waits for the store, so several are played at once. */
-  private static final int ROUNDS_AT_ONCE = 10;
+  private static final int ROUNDS_AT_ONCE = 40;
 
   /** From the lease. By then devices could be served, so more would keep them waiting. */
   private static final int SESSIONS_LIMIT_MS = 3000;
@@ -70,6 +71,7 @@ public final class WarmUp implements Clients {
   private final Broker broker;
   private final Port unseen;
   private final Device device;
+  private int sessionId;
 
   private WarmUp(Broker broker, String region) {
     this.broker = broker;
@@ -143,9 +145,10 @@ public final class WarmUp implements Clients {
       exchange(
           port,
           List.of(
-              AuthenticationStart.pap(NOBODY, "no token"),
-              new AuthorizationRequest(NOBODY, Arguments.of("service=none")),
-              new AccountingRequest(AccountingRequest.STOP, NOBODY, COMMAND)),
+              List.of(AuthenticationStart.pap(NOBODY, "no token")),
+              List.of(
+                  new AuthorizationRequest(NOBODY, Arguments.of("service=none")),
+                  new AccountingRequest(AccountingRequest.STOP, NOBODY, COMMAND))),
           inMs(REPLY_LIMIT_MS));
     }
     return done;
@@ -155,11 +158,11 @@ public final class WarmUp implements Clients {
     long endNs = inMs(SESSIONS_LIMIT_MS);
     int done = 0;
     while (done < ROUNDS && leftMs(endNs) > 1 && hasLease()) {
-      var requests = new ArrayList<Body>();
+      var connections = new ArrayList<List<Body>>();
       for (int i = 0; i < ROUNDS_AT_ONCE; i++) {
-        requests.addAll(session(done++));
+        connections.addAll(session(done++));
       }
-      exchange(port, requests, endNs);
+      exchange(port, connections, endNs);
     }
     return done;
   }
@@ -182,31 +185,40 @@ public final class WarmUp implements Clients {
     return broker.status().standing() != Standing.UNSURE;
   }
 
-  private List<Body> session(int number) {
+  /** The login has a connection to itself, and the rest share one, which costs less. */
+  private List<List<Body>> session(int number) {
     String task = "task_id=" + number;
     Token token = Token.generate(broker.layout().homeOf(device), random);
     var shell = Arguments.of(task, "service=shell");
 
     return List.of(
-        AuthenticationStart.pap(NOBODY, token.text()),
-        new AuthorizationRequest(NOBODY, Arguments.of("service=shell", "cmd=")),
-        new AccountingRequest(AccountingRequest.START, NOBODY, shell),
-        new AuthorizationRequest(NOBODY, COMMAND),
-        new AccountingRequest(AccountingRequest.STOP, NOBODY, COMMAND),
-        new AccountingRequest(AccountingRequest.STOP, NOBODY, shell));
+        List.of(AuthenticationStart.pap(NOBODY, token.text())),
+        List.of(
+            new AuthorizationRequest(NOBODY, Arguments.of("service=shell", "cmd=")),
+            new AccountingRequest(AccountingRequest.START, NOBODY, shell),
+            new AuthorizationRequest(NOBODY, COMMAND),
+            new AccountingRequest(AccountingRequest.STOP, NOBODY, COMMAND),
+            new AccountingRequest(AccountingRequest.STOP, NOBODY, shell)));
   }
 
-  /** Sends them all, each on a connection of its own, and then waits for the answers. */
-  private void exchange(InetSocketAddress port, List<Body> requests, long endNs)
+  /** Sends the requests of each connection, and then waits for the answers. */
+  private void exchange(InetSocketAddress port, List<List<Body>> connections, long endNs)
       throws IOException {
     var sockets = new ArrayList<Socket>();
     try {
-      for (Body request : requests) {
+      for (List<Body> requests : connections) {
         var socket = new Socket(Proxy.NO_PROXY);
         sockets.add(socket);
         socket.connect(port, leftMs(endNs));
-        Header header = Header.opening(request, random.nextInt(), false);
-        socket.getOutputStream().write(Packet.seal(header, request, key).toBytes());
+        var packets = new ByteArrayOutputStream();
+        for (Body request : requests) {
+          Header header = Header.opening(request, ++sessionId, requests.size() > 1);
+          packets.writeBytes(Packet.seal(header, request, key).toBytes());
+        }
+        packets.writeTo(socket.getOutputStream());
+        if (requests.size() > 1) {
+          socket.shutdownOutput();
+        }
       }
       for (Socket socket : sockets) {
         socket.setSoTimeout(leftMs(endNs));
