@@ -116,6 +116,29 @@ paths:
           description: Every process supports the level. Unless this was a dry run, it is committed.
           content: {application/json: {schema: {$ref: "#/components/schemas/LevelReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backups:
+    post:
+      operationId: beginBackup
+      summary: Begin a backup, which this server holds until no piece has been asked for in a minute. For admins.
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {}}}}
+      responses:
+        "200":
+          description: The backup is ready to be fetched.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup-pieces:
+    get:
+      operationId: backupPiece
+      summary: One piece of a backup. The file is the pieces in order, and then their SHA-256. A conflict means that this server does not hold the backup. For admins.
+      parameters:
+        - {name: backup, in: query, required: true, schema: {type: string}}
+        - {name: piece, in: query, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The piece, which is sealed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupPiece"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/locks:
     get:
       operationId: locks
@@ -456,6 +479,19 @@ components:
       properties:
         committed: {type: integer}
         supported: {type: integer, description: The newest feature level of the server that answers.}
+    BackupReply:
+      type: object
+      required: [id, index, time, pieces]
+      properties:
+        id: {type: string}
+        index: {type: integer}
+        time: {type: string, format: date-time, description: The backup has every change that was saved before this.}
+        pieces: {type: integer, description: They are numbered from 0.}
+    BackupPiece:
+      type: object
+      required: [bytes]
+      properties:
+        bytes: {type: string, description: In Base64.}
     ChangesRequest:
       type: object
       required: [request_id]

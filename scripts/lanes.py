@@ -41,6 +41,7 @@ NEEDS = {
     "MaintenanceIT": Need(16, 210),
     "OperatorCommandsIT": Need(8, 90),
     "UserCommandsIT": Need(8, 75),
+    "RestoreIT": Need(8, 75),
     "InteropIT": Need(8, 60),
     "SshIT": Need(8, 60),
     "PlatformsIT": Need(8, 60),

@@ -48,6 +48,7 @@ class ArchitectureTest {
           "server.api",
           "client",
           "server.snapshot",
+          "restore",
           "config",
           "export",
           "node",

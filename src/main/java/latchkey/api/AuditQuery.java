@@ -23,6 +23,7 @@ public record AuditQuery(
       List.of(
           "account",
           "authorize",
+          "backup",
           "change",
           "close_line",
           "disconnect",
@@ -35,6 +36,7 @@ public record AuditQuery(
           "mint",
           "read_estate",
           "redeem",
+          "restore",
           "search_audit",
           "sign_in",
           "suppressed",

@@ -86,6 +86,8 @@ final class Commands {
     all.put("invite", () -> new InviteCommand());
     all.put("reseal", () -> new ResealCommand());
     all.put("upgrade", () -> new UpgradeCommand());
+    all.put("backup", () -> new BackupCommand());
+    all.put("restore", () -> new RestoreCommand());
     all.put("logins", () -> new LoginsCommand());
     all.put("audit", () -> new AuditCommand());
     all.put("policy", () -> new PolicyCommand());

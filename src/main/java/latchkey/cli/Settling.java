@@ -34,15 +34,18 @@ final class Settling {
   }
 
   private Optional<ClusterReply> look() {
+    // A server that is cut off may not know the key yet, such as that of a restore's admin.
+    boolean mayLackKey = false;
     try {
       if (credential == null) {
+        mayLackKey = !Connection.await(connection.client().status()).state().equals("current");
         credential = connection.credential();
       }
       ClusterReply cluster = Connection.await(connection.client().cluster(credential));
       obstacle = String.join(", ", obstacles(cluster));
       return obstacle.isEmpty() ? Optional.of(cluster) : Optional.empty();
     } catch (NoAnswerException | ProblemException e) {
-      if (!Client.anotherServerMayDo(e)) {
+      if (!Client.anotherServerMayDo(e) && !mayLackKey) {
         throw e;
       }
       obstacle = StatusCommand.whyUnseen(e);

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import latchkey.api.AuditQuery;
 import latchkey.api.AuditReply;
+import latchkey.api.BackupReply;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.CloseRequest;
@@ -203,6 +204,16 @@ public final class Client {
     return call(
         new Request("/v1/upgrades", credential, Json.write(request), BULK_TIMEOUT),
         LevelReply.class);
+  }
+
+  /** The server that answers holds it until no piece has been asked for in a minute. */
+  public CompletableFuture<BackupReply> beginBackup(String credential) {
+    return call(post("/v1/backups", credential, Map.of()), BackupReply.class);
+  }
+
+  public CompletableFuture<BackupReply.Piece> backupPiece(String credential, String id, int piece) {
+    String path = "/v1/backup-pieces?piece=" + piece + parameter("backup", id);
+    return call(get(path, credential), BackupReply.Piece.class);
   }
 
   private Request get(String path, @Nullable String credential) {

@@ -253,8 +253,12 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   @Override
   public ReplicatedLog.Frozen freeze() {
-    Position position = applied;
-    long frozenAtMs = timeMs;
+    return freeze(machine, applied, timeMs);
+  }
+
+  /** The snapshot of a member whose machine is in this state, at this position and time. */
+  public static ReplicatedLog.Frozen freeze(
+      StateMachine<?> machine, Position position, long frozenAtMs) {
     int level = machine.level();
     FrozenPart state = machine.freeze();
     return stream -> {

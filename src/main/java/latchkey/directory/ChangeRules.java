@@ -46,14 +46,16 @@ public final class ChangeRules {
   }
 
   /** An id is taken on trust, since what it names may be inside a cut region. A name is not. */
+  public static boolean isKnown(Subject subject, Estate estate) {
+    return switch (subject.kind()) {
+      case PRINCIPAL -> estate.accounts().get(subject.principal()) != null;
+      case DEVICE -> estate.devices().get(subject.device()) != null;
+      case KEY, SIGN_IN, TOKEN -> true;
+    };
+  }
+
   static void checkKnown(Subject subject, Estate estate) {
-    boolean unknown =
-        switch (subject.kind()) {
-          case PRINCIPAL -> estate.accounts().get(subject.principal()) == null;
-          case DEVICE -> estate.devices().get(subject.device()) == null;
-          case KEY, SIGN_IN, TOKEN -> false;
-        };
-    if (unknown) {
+    if (!isKnown(subject, estate)) {
       throw new Refused(Refusal.UNKNOWN_SUBJECT, "The directory has no " + subject.id() + ".");
     }
   }

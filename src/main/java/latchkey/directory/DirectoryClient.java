@@ -11,6 +11,7 @@ import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Fetched;
 import latchkey.feed.Page;
+import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
 import latchkey.model.Layout;
@@ -26,6 +27,7 @@ public final class DirectoryClient {
   private static final long MAJORITY_TIMEOUT_MS = 3000;
 
   private static final long DECISION_TIMEOUT_MS = 5000;
+  private static final long DENIALS_TIMEOUT_MS = 30_000;
   private static final long ANSWER_TIMEOUT_MS = 1500;
   private static final long PAGE_TIMEOUT_MS = 5000;
 
@@ -158,6 +160,29 @@ public final class DirectoryClient {
     return Refused.ifUndecided(
         group.call(new DirectoryRequest.Raise(by, level), Saved.class, DECISION_TIMEOUT_MS),
         Refusal.UNKNOWN_OUTCOME);
+  }
+
+  /**
+   * Has a restored directory deny all that this view of an earlier era does. Gives an index from
+   * which on it has done so. May be repeated.
+   */
+  public CompletableFuture<Long> handOver(View earlier) {
+    var find = new DirectoryRequest.FindRestore(earlier.index());
+    return group
+        .call(() -> find, DirectoryRequest.FoundRestore.class, Lane.BULK, DECISION_TIMEOUT_MS)
+        .thenCompose(
+            found ->
+                found
+                    .restore()
+                    .map(restore -> deny(restore.denialsIn(earlier)))
+                    .orElse(CompletableFuture.completedFuture(found.index())));
+  }
+
+  private CompletableFuture<Long> deny(LateDenials late) {
+    var request = new DirectoryRequest.Deny(late);
+    return group
+        .call(() -> request, Saved.class, Lane.BULK, DENIALS_TIMEOUT_MS)
+        .thenApply(Saved::index);
   }
 
   private <T> CompletableFuture<T> read(DirectoryRequest request, Class<T> reply) {

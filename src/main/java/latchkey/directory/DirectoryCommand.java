@@ -22,4 +22,8 @@ sealed interface DirectoryCommand {
    */
   @Since(2)
   record Raise(int level) implements DirectoryCommand {}
+
+  /** Adds to a restore what a witness that it could not reach denies. */
+  @Since(3)
+  record Deny(LateDenials late) implements DirectoryCommand {}
 }

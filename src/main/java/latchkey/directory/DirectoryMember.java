@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.GroupService;
 import latchkey.consensus.Replica;
@@ -24,7 +25,6 @@ import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
-import latchkey.wire.Level;
 
 /** One of the directory's three members. Everything here runs on the loop. */
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
@@ -48,13 +48,19 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final DirectoryCommand.Found founding;
   private final Layout layout;
   private final String region;
+  private final BiConsumer<String, List<String>> audit;
 
   /** In memory only. The other regions' members keep theirs while one region is restored. */
   private final Map<Layout.Shard, Long> shardNotesMs = new HashMap<>();
 
   private long foundingReign = -1;
 
-  private DirectoryMember(Surroundings around, ReplicatedLog log, DirectoryCommand.Found founding) {
+  private DirectoryMember(
+      Surroundings around,
+      ReplicatedLog log,
+      DirectoryCommand.Found founding,
+      BiConsumer<String, List<String>> audit) {
+    this.audit = audit;
     this.loop = around.loop();
     layout = around.layout();
     region = around.self().region();
@@ -73,16 +79,17 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
    * Starts a member, and returns what answers its links. Call it from any thread.
    *
    * @param firstAdmin used only while the directory has no principal at all
+   * @param firstLevel that of a new directory. A test may found one as an older release did
+   * @param audit is told which witness added what to a restore. It must not block
    */
-  public static Service start(Surroundings around, ReplicatedLog log, Account firstAdmin) {
-    return start(around, log, firstAdmin, Level.NEWEST);
-  }
-
-  /** The same, but a new directory starts at this level, as one that an older release founded. */
   public static Service start(
-      Surroundings around, ReplicatedLog log, Account firstAdmin, int firstLevel) {
+      Surroundings around,
+      ReplicatedLog log,
+      Account firstAdmin,
+      int firstLevel,
+      BiConsumer<String, List<String>> audit) {
     var member =
-        new DirectoryMember(around, log, new DirectoryCommand.Found(firstAdmin, firstLevel));
+        new DirectoryMember(around, log, new DirectoryCommand.Found(firstAdmin, firstLevel), audit);
     around.loop().execute(() -> member.join(around));
     return member.service;
   }
@@ -112,6 +119,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER || isNear(caller);
       case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _ ->
           caller.kind() == Identity.Kind.STORE;
+      case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ ->
+          layout.members(layout.witnessOf(caller.region())).contains(caller.id());
       case DirectoryRequest.NoteShard note ->
           layout.shards().contains(note.shard())
               && layout.members(note.shard()).contains(caller.id());
@@ -148,6 +157,14 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           replica.barrier().thenApply(_ -> state.locksOn(subject));
       case DirectoryRequest.ListCodeLocks(String after, int most) ->
           replica.barrier().thenApply(_ -> state.codeLocksAfter(after, most));
+      case DirectoryRequest.FindRestore(long index) ->
+          replica
+              .barrier()
+              .thenApply(
+                  _ ->
+                      new DirectoryRequest.FoundRestore(
+                          state.lastRestore().lacking(index), markIndex()));
+      case DirectoryRequest.Deny(LateDenials late) -> deny(caller, late);
       case DirectoryRequest.Raise raise -> replica.barrier().thenCompose(_ -> raise(raise));
       case DirectoryRequest.Propose(Proposal proposal) ->
           replica
@@ -200,6 +217,19 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     return replica
         .submit(new DirectoryCommand.Raise(raise.level()), raise.level())
         .thenCompose(saved -> appliedByAPeer((Saved) saved));
+  }
+
+  private CompletableFuture<Object> deny(Identity caller, LateDenials late) {
+    return replica
+        .submit(new DirectoryCommand.Deny(late))
+        .thenCompose(
+            result -> {
+              var taken = (LastRestore.Taken) result;
+              if (!taken.lines().isEmpty()) {
+                audit.accept(caller.id(), taken.lines());
+              }
+              return appliedByAPeer(new Saved(taken.index()));
+            });
   }
 
   private DirectoryRequest.ShardNote noteShard(DirectoryRequest.NoteShard note) {

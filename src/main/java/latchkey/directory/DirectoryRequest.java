@@ -1,5 +1,6 @@
 package latchkey.directory;
 
+import java.util.Optional;
 import latchkey.feed.Want;
 import latchkey.model.Layout;
 import latchkey.model.SignIn;
@@ -73,4 +74,17 @@ sealed interface DirectoryRequest {
   /** Gives {@link CodeLocks}: the first {@code most} of those whose subject's id is after this. */
   @Since(3)
   record ListCodeLocks(String after, int most) implements DirectoryRequest {}
+
+  /** Gives {@link FoundRestore}, for a witness at this index that has met a later era. */
+  @Since(3)
+  record FindRestore(long index) implements DirectoryRequest {}
+
+  /**
+   * @param restore empty if, by this index, the directory had all that the witness denies
+   */
+  record FoundRestore(Optional<Restore> restore, long index) {}
+
+  /** Gives {@link Saved}. */
+  @Since(3)
+  record Deny(LateDenials late) implements DirectoryRequest {}
 }

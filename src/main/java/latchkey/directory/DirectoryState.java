@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
 import latchkey.feed.Delta;
+import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
@@ -43,9 +44,6 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   /** Among the answers, this stands for the last plan that edited the estate. No request has it. */
   private static final Digest LAST_PLAN = Digest.of("plan");
 
-  /** Indexes that one era may use before it reaches those of the next. */
-  private static final int ERA_INDEX_BITS = 30;
-
   private final Mirror mirror = new Mirror();
   private final CodeSteps codes = new CodeSteps();
   private final SecretSteps secrets = new SecretSteps();
@@ -53,10 +51,15 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private final Answers signIns = new Answers(Duration.ofMinutes(2));
   private final Deque<Dated> pastIndexes = new ArrayDeque<>();
   private final Map<Long, Dated> bulks = new TreeMap<>();
+  private final LastRestore lastRestore = new LastRestore();
   private long nowMs;
 
   Mirror mirror() {
     return mirror;
+  }
+
+  LastRestore lastRestore() {
+    return lastRestore;
   }
 
   Locks locksOn(Subject subject) {
@@ -94,6 +97,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
           isFounded() ? Done.DONE : found(admin, level);
       case DirectoryCommand.Raise(int level) -> raise(level);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
+      // These hold even if they shut out the last admin, whom another restore can replace.
+      case DirectoryCommand.Deny(LateDenials late) -> lastRestore.take(late, mirror);
     };
   }
 
@@ -103,9 +108,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
    */
   @Override
   public void enterEra(long era) {
-    long index = Math.max(view().index() + 1, era << ERA_INDEX_BITS);
-    mirror.jumpTo(
-        new View(index, level(), view().estate(), view().marks().withHorizon(index), Map.of()));
+    mirror.jumpTo(view().renumbered(Math.max(view().index() + 1, Eras.firstIndexOf(era))));
     bulks.clear();
     codes.spendAll(nowMs);
   }
@@ -374,7 +377,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         signIns.freeze(),
         FrozenPart.of(DATED, pastIndexes),
         FrozenPart.of(DATED, bulks.values()),
-        secrets.freeze());
+        secrets.freeze(),
+        lastRestore.freeze());
   }
 
   @Override
@@ -388,5 +392,6 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     bulks.clear();
     DATED.readAll(in).forEach(bulk -> bulks.put(bulk.number(), bulk));
     secrets.restore(in, version);
+    lastRestore.restore(in, version);
   }
 }

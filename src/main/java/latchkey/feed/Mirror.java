@@ -94,6 +94,12 @@ public final class Mirror {
     return view.after(delta, drafts);
   }
 
+  /** Moves by a delta of this process's own making. Throws as {@link #next} does. */
+  public void step(Delta delta) {
+    View.Step step = next(delta);
+    take(step, Delta.CODEC.encode(delta, step.view().level()));
+  }
+
   /** Moves by the step that {@link #next} has just given for this delta. */
   public void take(View.Step step, byte[] delta) {
     View next = step.view().withChain(Chain.after(view.chain(), delta));

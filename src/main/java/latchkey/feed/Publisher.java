@@ -72,7 +72,8 @@ public final class Publisher implements Mirror.Listener {
     Offer newest = offers.peekLast();
     if (newest == null
         || newest.bytesSince > IMAGE_LAG_BYTES
-        || newest.image.index() <= want.after()) {
+        || newest.image.index() <= want.after()
+        || newest.image.index() < Math.min(want.image(), mirror.index())) {
       newest = new Offer(mirror.view());
       offers.addLast(newest);
       if (offers.size() > MAX_IMAGES) {

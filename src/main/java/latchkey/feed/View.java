@@ -43,6 +43,14 @@ public record View(
     this(index, level, estate, marks, staged, Chain.UNKNOWN);
   }
 
+  /**
+   * The same state as the start of another history, in which no bulk change is under way. Marks up
+   * to this index are forgotten, so every credential from before it is dead.
+   */
+  public View renumbered(long newIndex) {
+    return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of());
+  }
+
   View withChain(long newChain) {
     return new View(index, level, estate, marks, staged, newChain);
   }

@@ -32,7 +32,8 @@ public final class Keyring {
     CODE_SECRET,
     SIGN_IN,
     INVITATION,
-    SNAPSHOT
+    SNAPSHOT,
+    BACKUP
   }
 
   /** A quicker way to open AES-256-GCM. */

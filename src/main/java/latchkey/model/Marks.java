@@ -55,6 +55,14 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
         .map(standing -> new Lock(Subject.ofId(standing.subjectId()), standing.lockedAt()));
   }
 
+  /** Every key that is revoked for good, in no order. */
+  public Stream<Subject> revokedKeys() {
+    return standings
+        .values()
+        .filter(standing -> standing.revokedAt() == FOR_GOOD)
+        .map(standing -> Subject.ofId(standing.subjectId()));
+  }
+
   /** Why this sign-in cannot be used now, or null. Its logins outlive its expiry, not its marks. */
   public @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
     return nowMs >= signIn.expiresAtMs() ? Refusal.SIGN_IN_EXPIRED : against(signIn);

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -47,11 +48,18 @@ final class MemberAudit {
 
   /** Returns once the record is on disk. A step that cannot be audited does not happen. */
   void record(String event, String operator, String what) {
+    record(event, operator, List.of(what));
+  }
+
+  /** The same, with one record for each detail. */
+  void record(String event, String operator, List<String> details) {
     Own log = own();
     try (var writer =
         new AuditWriter(
             node.id(), Platforms.NONE, log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
-      writer.recordVital(event, "operator", operator, "detail", what).join();
+      for (String what : details) {
+        writer.recordVital(event, "operator", operator, "detail", what).join();
+      }
     } catch (IOException | CompletionException e) {
       String why =
           "cannot write the audit log in " + node.config.auditDir() + ": " + e.getMessage();

@@ -1,10 +1,12 @@
 package latchkey.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import latchkey.config.DirectoryConfig;
 import latchkey.config.Endpoint;
 import latchkey.config.Init;
@@ -23,6 +25,7 @@ import latchkey.model.Account;
 import latchkey.model.Principal;
 import latchkey.store.PromiseInWitness;
 import latchkey.store.StoreMember;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +42,7 @@ public final class MemberNode {
   public static void runDirectory(Path configFile, @Nullable String overrideReason)
       throws IOException, InterruptedException {
     DirectoryConfig config = DirectoryConfig.read(configFile);
-    var node = new Node(config.process());
+    var node = Node.forProcess(config.process());
     List<String> members = node.config.layout().directoryMembers();
     var admin = new Principal(Init.FIRST_ADMIN, Principal.Kind.JOB, List.of(), true);
     var account = new Account(admin, Optional.empty(), List.of(config.firstAdminKey()));
@@ -49,14 +52,49 @@ public final class MemberNode {
         new MemberOptions(
             node.config.cluster(), members, config.dataDir(), Timing.WAN, overrideReason),
         new PromiseInWitness(node.around),
-        log -> DirectoryMember.start(node.around, log, account));
+        (log, audit) -> {
+          recordRestore(config.dataDir(), audit);
+          return DirectoryMember.start(
+              node.around,
+              log,
+              account,
+              Level.NEWEST,
+              (witness, lines) -> recordLate(witness, lines, audit));
+        });
+  }
+
+  /** A restore runs elsewhere, and leaves its record for each member to keep at its first start. */
+  private static void recordRestore(Path dataDir, MemberAudit audit) {
+    Path note = dataDir.resolve(Restoring.NOTE_FILE);
+    try {
+      if (Files.exists(note)) {
+        List<String> lines = Files.readAllLines(note);
+        audit.record("restore", lines.getFirst(), lines.getLast());
+        Files.delete(note);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** They are in force already, so a log that cannot keep them must not stop the member. */
+  private static void recordLate(String witness, List<String> lines, MemberAudit audit) {
+    LOG.warn(
+        "{} knew more than the restore did, and added {} locks and removals",
+        witness,
+        lines.size());
+    Thread.ofPlatform()
+        .daemon()
+        .name("audit-restore")
+        .uncaughtExceptionHandler((_, failure) -> LOG.warn("They were not audited", failure))
+        .start(() -> audit.record("restore", witness, lines));
   }
 
   public static void runStore(Path configFile, @Nullable String overrideReason)
       throws IOException, InterruptedException {
     StoreConfig config = StoreConfig.read(configFile);
     RunFolder.prepare(config.runDir());
-    var node = new Node(config.process());
+    var node = Node.forProcess(config.process());
     List<String> members = node.config.layout().members(config.shard());
     run(
         node,
@@ -64,7 +102,7 @@ public final class MemberNode {
         new MemberOptions(
             node.config.cluster(), members, config.dataDir(), Timing.REGION, overrideReason),
         new MemoryRecord(config.runDir(), node.config.cluster(), node.id()),
-        log ->
+        (log, _) ->
             StoreMember.start(node.around, config.shard(), log, Runtime.getRuntime().maxMemory()));
   }
 
@@ -73,7 +111,7 @@ public final class MemberNode {
       Endpoint listen,
       MemberOptions options,
       PromiseRecord record,
-      Function<ReplicatedLog, Service> logic)
+      BiFunction<ReplicatedLog, MemberAudit, Service> logic)
       throws IOException, InterruptedException {
     var audit = new MemberAudit(node);
     // The listener outlasts the log, which needs it to hand over a leadership.
@@ -93,7 +131,7 @@ public final class MemberNode {
       audit.holdCopies(listener, () -> node.id().equals(log.leader()));
     }
     listener.bind(listen.resolve());
-    listener.serve(node.loop, logic.apply(log));
+    listener.serve(node.loop, logic.apply(log, audit));
     node.loop.every(WAIT_REPORT_MS, () -> reportWait(node, log));
     node.runUntilStopped("link " + listen);
   }

@@ -32,8 +32,7 @@ final class Node {
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
-  Node(ProcessConfig config) throws IOException {
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
+  private Node(ProcessConfig config) throws IOException {
     this.config = config;
     credentials = config.keys().credentials(config.identity());
     addresses =
@@ -44,7 +43,19 @@ final class Node {
     around =
         new Surroundings(
             config.identity(), config.layout(), config.settings(), loop, link, new SecureRandom());
-    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+  }
+
+  /** For a process that runs until it is told to stop. */
+  static Node forProcess(ProcessConfig config) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
+    var node = new Node(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
+    return node;
+  }
+
+  /** For a command that borrows a process's identity, and closes the parts itself. */
+  static Node forCommand(ProcessConfig config) throws IOException {
+    return new Node(config);
   }
 
   String id() {
@@ -72,7 +83,7 @@ final class Node {
     LOG.info("{} has stopped", id());
   }
 
-  private synchronized void closeParts() {
+  synchronized void closeParts() {
     while (!parts.isEmpty()) {
       try {
         parts.pop().close();

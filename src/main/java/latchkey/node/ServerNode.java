@@ -65,7 +65,7 @@ public final class ServerNode {
     var seal = new Seal(keyring, process.cluster(), process.identity().region());
     snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
     restored = supplyAsync(snapshots::restore, Thread.ofPlatform().daemon().name("restore")::start);
-    node = new Node(process);
+    node = Node.forProcess(process);
   }
 
   public static void run(Path configFile) throws IOException, InterruptedException {
@@ -98,6 +98,7 @@ public final class ServerNode {
             node.config.keys().api(),
             broker,
             log.search,
+            node.config.cluster(),
             node.id(),
             metrics,
             requests));

@@ -60,6 +60,7 @@ public final class Broker {
   private final Changes changes;
   private final Enrolments enrolments;
   private final Roster roster;
+  private final Backups backups;
 
   private final Arrivals arrivals;
   private final Intake intake;
@@ -87,6 +88,7 @@ public final class Broker {
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
     changes = new Changes(core);
+    backups = new Backups(core, changes);
     enrolments = new Enrolments(core, signIns, changes);
     roster = new Roster(core, signIns, cache);
   }
@@ -150,6 +152,10 @@ public final class Broker {
 
   public Roster roster() {
     return roster;
+  }
+
+  public Backups backups() {
+    return backups;
   }
 
   public Upgrades upgrades() {

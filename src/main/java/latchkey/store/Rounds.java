@@ -131,7 +131,10 @@ final class Rounds {
     download =
         new Download(
             mirror,
-            (source, want) -> requireNonNull(sources.get(source)).page(source, want),
+            new EraCrossing(
+                mirror,
+                directory,
+                (source, want) -> requireNonNull(sources.get(source)).page(source, want)),
             page -> replica.submit(new StoreCommand.Accept(page)),
             localMember);
   }

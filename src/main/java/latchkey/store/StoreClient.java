@@ -103,7 +103,8 @@ public final class StoreClient {
     return group.call(poll, Renewal.class, Lane.LIVE, POLL_TIMEOUT_MS);
   }
 
-  CompletableFuture<Page> fetch(String member, Want want) {
+  /** Of a witness. */
+  public CompletableFuture<Page> fetch(String member, Want want) {
     return group
         .ask(member, new StoreRequest.Fetch(want), Fetched.class, Lane.BULK, PAGE_TIMEOUT_MS)
         .thenApply(Fetched::page);

@@ -121,8 +121,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           server;
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
-      case StoreRequest.Fetch _ ->
-          (ownWitness && server) || (shard.isWitness() && caller.kind() == Identity.Kind.STORE);
+      case StoreRequest.Fetch _ -> shard.isWitness() && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Report _ -> shard.isWitness() && server;
       case StoreRequest.CountGuess _, StoreRequest.Tell _ -> ownWitness && server;
       case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;

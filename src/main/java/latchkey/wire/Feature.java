@@ -83,7 +83,9 @@ public enum Feature {
   OTHER_ADDRESSES(3),
 
   /** A mark or a code from another region than the leader's takes three round trips. */
-  SHORT_WAY_TO_THE_LEADER(3);
+  SHORT_WAY_TO_THE_LEADER(3),
+  /** The directory can be backed up and restored, and a late witness adds what it denies. */
+  BACKUPS(3);
 
   private final int level;
 

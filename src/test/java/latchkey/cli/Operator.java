@@ -3,6 +3,7 @@ package latchkey.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +80,24 @@ final class Operator {
     List.of(ids).forEach(id -> Folders.delete(dir.resolve(id)));
     issue(ids);
     bringBack("wipe", List.of(ids), begin, lab::start);
+  }
+
+  /** The same for all of the directory's machines, which get what this restores from the backup. */
+  String restoreDirectory(Path backup, Path out) throws IOException, InterruptedException {
+    List<String> ids = lab.file().regions().stream().map(it -> it.directory().id()).toList();
+    double begin = now();
+    lab.kill(ids, true);
+    ids.forEach(id -> Folders.delete(dir.resolve(id)));
+    Path config = dir.resolve("west-server-0").resolve("config.yaml");
+    String report = run("restore", backup, "--config", config, "--out", out);
+    issue(ids.toArray(String[]::new));
+    for (String id : ids) {
+      Files.move(out.resolve(id).resolve("data"), dir.resolve(id).resolve("data"));
+    }
+    lab.start(ids);
+    run("status", "--lab", dir, "--wait", 120, "--key-file", out.resolve("admin.key"));
+    bringBack("wipe", ids, begin, _ -> {});
+    return report;
   }
 
   void stop(List<String> ids) {

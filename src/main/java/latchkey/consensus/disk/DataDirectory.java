@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.UnaryOperator;
 import latchkey.consensus.Position;
+import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.floor.Disk;
 import latchkey.consensus.floor.Standing;
 import latchkey.linux.DurableFile;
@@ -40,7 +41,7 @@ public final class DataDirectory implements Disk, Closeable {
     log = SegmentedLog.open(directory, segmentBytes);
   }
 
-  /** Makes the directory of a member of a new group. Nothing else ever starts a group. */
+  /** Makes the directory of a member of a new group. */
   public static void format(Path directory, String cluster, String member) throws IOException {
     var standingFile = new StandingFile(directory, cluster, member);
     if (Files.exists(standingFile.file())
@@ -50,6 +51,25 @@ public final class DataDirectory implements Disk, Closeable {
     try (var _ = lock(directory)) {
       Segment.create(directory, 1).close();
       standingFile.write(Standing.FORMATTED);
+    }
+  }
+
+  /** The same for a group that is restored, whose log goes on from this snapshot. */
+  public static void format(
+      Path directory,
+      String cluster,
+      String member,
+      Standing standing,
+      Position position,
+      ReplicatedLog.Frozen state)
+      throws IOException {
+    format(directory, cluster, member);
+    try (var data = open(directory, cluster, member, Long.MAX_VALUE)) {
+      Path draft = data.snapshots.newDraft();
+      data.snapshots.write(draft, position, state);
+      data.snapshots.publish(draft);
+      data.joinLogToSnapshot();
+      data.update(_ -> standing);
     }
   }
 

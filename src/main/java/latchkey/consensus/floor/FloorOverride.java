@@ -1,6 +1,7 @@
 package latchkey.consensus.floor;
 
 import java.util.function.Consumer;
+import latchkey.consensus.Position;
 
 /**
  * An operator's leave to start without a floor, at the risk of losing committed entries. It is used
@@ -13,5 +14,12 @@ public record FloorOverride(String reason, Consumer<String> audit) {
     if (reason.isBlank()) {
       throw new IllegalArgumentException("an override needs a reason, for the audit log");
     }
+  }
+
+  /**
+   * The era that an override would begin now, in a group that is known to have reached this one.
+   */
+  public static long eraAfter(long era, long wallMs) {
+    return FloorRules.newEra(era << Position.ERA_SHIFT, wallMs) >>> Position.ERA_SHIFT;
   }
 }

@@ -32,6 +32,7 @@ public final class ApiServer implements AutoCloseable {
       CertifiedKey certificate,
       Broker broker,
       ClusterSearch auditSearch,
+      String cluster,
       String processId,
       PrometheusRegistry metrics,
       RequestMetrics requests)
@@ -45,6 +46,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new LoginEndpoints(broker).all());
     endpoints.addAll(new AuditEndpoints(broker, auditSearch).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());
+    endpoints.addAll(new BackupEndpoints(broker, cluster).all());
     endpoints.addAll(new UpgradeEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, auditSearch, processId, metrics).all());
     var waits = Map.of("/v1/tokens", requests.mint, "/v1/marks", requests.mark);

@@ -113,6 +113,10 @@ class ApiIT {
     assertThat(call(200, "/v1/locked", admin, null).get("records")).isNotEmpty();
     assertThat(call(200, "/v1/access", job, null).get("records")).isNotEmpty();
     assertThat(call(200, "/v1/whoami", job, null).get("name").asString()).isEqualTo("job-0");
+    String pieces =
+        "/v1/backup-pieces?backup=" + call(200, "/v1/backups", admin, "{}").get("id").asString();
+    assertThat(call(200, pieces + "&piece=0", admin, null).get("bytes").asString()).isNotEmpty();
+    assertThat(code(400, pieces, admin, null)).isEqualTo("invalid");
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
       call(200, path, null, null);
     }

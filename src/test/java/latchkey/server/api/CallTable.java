@@ -151,6 +151,8 @@ final class CallTable {
               ADMINS),
           change("'remove': {'grants': ['more']}", ADMINS),
           new Row("/v1/reseals", "{'request_id': '$ID'}", ADMINS),
+          new Row("/v1/backups", "{}", ADMINS),
+          get("/v1/backup-pieces?backup=$BACKUP&piece=0", ADMINS),
           new Row("/v1/upgrades", "{}", ADMINS),
           new Row(
               "/v1/closed-lines",

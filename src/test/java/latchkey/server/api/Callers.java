@@ -184,8 +184,11 @@ final class Callers {
     return SignIn.verify(requireNonNull(credentials.get(caller)), keyring).orElseThrow();
   }
 
-  private String filled(String text, Caller caller) {
+  private String filled(String text, Caller caller) throws Exception {
+    String backup =
+        text.contains("$BACKUP") ? ok("/v1/backups", admin, "{}").get("id").asString() : "";
     return text.replace("$SELF", caller.principal())
+        .replace("$BACKUP", backup)
         .replace("$KIND", keys.containsKey(caller) ? "job" : "engineer")
         .replace("$ID", UUID.randomUUID().toString())
         .replace("$KEY", lab.jobs().getFirst().key())

@@ -7,6 +7,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Locale;
 import latchkey.api.AuditReply;
+import latchkey.api.BackupReply;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.CloseRequest;
@@ -55,6 +56,7 @@ class OpenApiTest {
         ChangesRequest.class,
         ResealRequest.class,
         UpgradeRequest.class,
+        BackupReply.class,
         ChangeReply.class,
         LocksReply.class,
         LoginsReply.class,

@@ -1,9 +1,13 @@
 package latchkey.simulation.log;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import latchkey.consensus.Position;
+import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.floor.Disk;
 import latchkey.consensus.floor.Standing;
 
@@ -21,6 +25,19 @@ public final class MemberDisk implements Disk {
 
   public MemberDisk(Standing standing) {
     this.standing = standing;
+  }
+
+  /** One whose log goes on from this snapshot. */
+  public static MemberDisk of(Standing standing, Position position, ReplicatedLog.Frozen state) {
+    var bytes = new ByteArrayOutputStream();
+    try {
+      state.writeTo(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    var disk = new MemberDisk(standing);
+    disk.install(new Snapshot(position, bytes.toByteArray()));
+    return disk;
   }
 
   /** What a backup taken now would hold. */

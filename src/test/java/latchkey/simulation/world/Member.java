@@ -14,6 +14,7 @@ import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Standing;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.DirectoryMember;
+import latchkey.directory.RestoredLog;
 import latchkey.link.Identity;
 import latchkey.link.Link;
 import latchkey.model.Layout;
@@ -31,6 +32,7 @@ public final class Member extends Node {
   private final Layout.Shard shard;
 
   private final List<String> overrides = new ArrayList<>();
+  private final List<String> lateDenials = new ArrayList<>();
   private MemberDisk disk = new MemberDisk(Standing.FORMATTED);
   private MemberDisk backup = disk.copy();
   private InMemory memory = new InMemory();
@@ -54,7 +56,12 @@ public final class Member extends Node {
     override = null;
     var service =
         shard == null
-            ? DirectoryMember.start(around, log, Population.ADMIN, world.firstLevel())
+            ? DirectoryMember.start(
+                around,
+                log,
+                Population.ADMIN,
+                world.firstLevel(),
+                (_, lines) -> lateDenials.addAll(lines))
             : StoreMember.start(around, shard, log, heapBytes);
     process().serve(service);
     Link direct = (_, _, request, _) -> service.handle(around.self(), request);
@@ -113,6 +120,16 @@ public final class Member extends Node {
   /** Kills it, and empties its disk. */
   public void wipe() {
     replaceDisk(new MemberDisk(Standing.EMPTY));
+  }
+
+  /** Kills it, and gives it the disk that a restore wrote. */
+  void takeRestored(RestoredLog restored) {
+    replaceDisk(MemberDisk.of(restored.standing(), restored.position(), restored.snapshot()));
+  }
+
+  /** What it wrote to the audit log of witnesses that knew more than a restore. */
+  public List<String> lateDenials() {
+    return lateDenials;
   }
 
   public void startWithOverride() {

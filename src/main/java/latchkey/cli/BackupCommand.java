@@ -1,0 +1,100 @@
+package latchkey.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Iterator;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import latchkey.api.BackupReply;
+import latchkey.client.Client;
+import latchkey.config.SecretFile;
+import latchkey.feed.Backup;
+import latchkey.linux.DurableFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code latchkey backup}. */
+@Command(
+    description = "Write a sealed backup of the directory, while it runs.",
+    footer =
+        "%nOnly the cluster's sealing key opens it, so keep a copy of the cluster's folder too.")
+final class BackupCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FILE",
+      description = "An earlier file is replaced only once the new one is whole.")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--verify",
+      description = "Take no backup, but check that FILE is whole. It needs no cluster and no key.")
+  private boolean verify;
+
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final Output output = new Output();
+
+  private record Report(String file, String cluster, long index, Instant time, long bytes) {}
+
+  @Override
+  public Integer call() throws IOException {
+    Backup.Heading heading = verify ? check(file) : take();
+    Instant time = Instant.ofEpochMilli(heading.timeMs());
+    output.report(
+        new Report(file.toString(), heading.cluster(), heading.index(), time, Files.size(file)),
+        "%s is a whole backup of cluster %s at index %d. It has every change that was saved before %s."
+            .formatted(
+                file,
+                Terminal.oneLine(heading.cluster()),
+                heading.index(),
+                time.truncatedTo(ChronoUnit.SECONDS)));
+    return 0;
+  }
+
+  private Backup.Heading take() throws IOException {
+    Path folder = file.toAbsolutePath().getParent();
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a folder. Name a file in it");
+    }
+    if (!Files.isDirectory(requireNonNull(folder))) {
+      throw new NoSuchFileException(folder.toString());
+    }
+    Path draft =
+        Files.createTempFile(folder, file.getFileName() + ".", ".draft", SecretFile.OWNER_ONLY);
+    try (Connection connection = cluster.connect()) {
+      Iterator<byte[]> pieces = pieces(connection.client(), connection.credential());
+      DurableFile.writeDraft(draft, out -> Backup.write(pieces, out));
+      Backup.Heading heading = check(draft);
+      DurableFile.rename(draft, file);
+      return heading;
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private static Iterator<byte[]> pieces(Client client, String credential) {
+    BackupReply backup = Connection.await(client.beginBackup(credential));
+    return IntStream.range(0, backup.pieces())
+        .mapToObj(
+            piece -> Connection.await(client.backupPiece(credential, backup.id(), piece)).bytes())
+        .iterator();
+  }
+
+  private static Backup.Heading check(Path file) throws IOException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      try {
+        return Backup.check(in);
+      } catch (IOException e) {
+        throw new IOException(file + " is no whole backup: " + e.getMessage(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package latchkey.directory;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import latchkey.feed.Delta;
+import latchkey.feed.Eras;
+import latchkey.feed.Mirror;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.model.Names;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+import latchkey.wire.FrozenPart;
+
+/** The directory's newest restore, if it had one, and how far late witnesses have added to it. */
+final class LastRestore {
+  /**
+   * What one witness's denials changed.
+   *
+   * @param index the directory had them all by then
+   * @param lines one for each removal and mark, in words for the audit log
+   */
+  record Taken(long index, List<String> lines) {}
+
+  /**
+   * The directory lacks nothing that a view denies which is below one of {@code heard}, in its era.
+   */
+  private record State(Optional<Restore> restore, long[] heard) {}
+
+  private static final Codec<State> STATES = Codec.of(State.class);
+  private static final State NONE = new State(Optional.empty(), new long[0]);
+
+  private State state = NONE;
+
+  void begin(Restore restore) {
+    state = new State(Optional.of(restore), new long[] {restore.basis()});
+  }
+
+  /** The restore, if a witness at this index may deny more than the directory does. */
+  Optional<Restore> lacking(long index) {
+    boolean isHeard =
+        LongStream.of(state.heard()).anyMatch(it -> index <= it && Eras.of(index) == Eras.of(it));
+    return state.restore().filter(restore -> !isHeard && Eras.of(index) < restore.era());
+  }
+
+  /** Each index is heard once, so that a late copy does not undo an admin's unlock. */
+  Taken take(LateDenials late, Mirror mirror) {
+    if (lacking(late.index()).isEmpty()) {
+      return new Taken(mirror.index(), List.of());
+    }
+    state =
+        new State(
+            state.restore(),
+            LongStream.concat(LongStream.of(state.heard()), LongStream.of(late.index())).toArray());
+    List<Edit> removals = late.removalsFrom(mirror.view().estate());
+    if (!removals.isEmpty()) {
+      mirror.step(new Delta.Edited(removals));
+    }
+    List<Mark> marks = late.marksNewTo(mirror.view());
+    for (int from = 0; from < marks.size(); from += Mark.MAX_PER_CHANGE) {
+      int to = Math.min(marks.size(), from + Mark.MAX_PER_CHANGE);
+      mirror.step(new Delta.Marked(marks.subList(from, to)));
+    }
+    return new Taken(
+        mirror.index(),
+        Stream.concat(
+                removals.stream().map(LastRestore::describe),
+                marks.stream().map(it -> Names.fold(it.kind().name()) + ' ' + it.subject().id()))
+            .toList());
+  }
+
+  FrozenPart freeze() {
+    FrozenPart frozen = FrozenPart.of(STATES, List.of(state));
+    return (out, level) -> {
+      if (Feature.BACKUPS.isOnAt(level)) {
+        frozen.writeTo(out, level);
+      }
+    };
+  }
+
+  void restore(DataInputStream in, int level) throws IOException {
+    state = Feature.BACKUPS.isOnAt(level) ? STATES.readAll(in).getFirst() : NONE;
+  }
+
+  private static String describe(Edit removal) {
+    return removal instanceof Edit.RemoveGrant(String name)
+        ? "remove grant:" + name
+        : "remove principal:" + ((Edit.RemovePrincipal) removal).name();
+  }
+}

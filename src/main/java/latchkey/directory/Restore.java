@@ -1,0 +1,129 @@
+package latchkey.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import latchkey.feed.Eras;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Digest;
+import latchkey.model.Estate;
+import latchkey.model.Grant;
+import latchkey.model.Lineage;
+import latchkey.model.Lineages;
+import latchkey.model.Mark;
+import latchkey.model.Marks;
+import latchkey.model.Principal;
+import latchkey.model.Role;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+
+/**
+ * What a restored directory remembers of its restore. A witness that the restore could not reach
+ * may hold later changes, and works out from this what they took away.
+ *
+ * @param era the one that the restore began
+ * @param basis the restore has every change up to this index of the lost directory
+ * @param accounts those that it restored
+ * @param grants those that it restored
+ */
+public record Restore(long era, long basis, List<Known> accounts, List<Known> grants) {
+  /** An account or a grant, with a hash of all that it allows. One that is gone has none. */
+  public record Known(String name, Optional<Digest> hash) {
+    /** The hash leaves out keys, since one that is taken away leaves a mark for good. */
+    static Known account(String name, Estate estate) {
+      Account account = estate.accounts().get(name);
+      return of(
+          name,
+          Optional.ofNullable(account)
+              .map(it -> new OfAccount(it.principal(), it.enrolmentVersion())));
+    }
+
+    static Known grant(String name, Estate estate) {
+      Grant grant = estate.policy().grants().get(name);
+      return of(
+          name,
+          Optional.ofNullable(grant)
+              .map(it -> new OfGrant(it, requireNonNull(estate.policy().roles().get(it.role())))));
+    }
+
+    private static Known of(String name, Optional<Hashed> hashed) {
+      int level = Feature.BACKUPS.level();
+      return new Known(name, hashed.map(it -> Digest.of(HASHED.encode(it, level))));
+    }
+  }
+
+  private sealed interface Hashed {}
+
+  private record OfAccount(Principal principal, long enrolmentVersion) implements Hashed {}
+
+  private record OfGrant(Grant grant, Role role) implements Hashed {}
+
+  private static final Codec<Hashed> HASHED = Codec.of(Hashed.class);
+
+  public static Restore of(long era, long basis, Estate estate) {
+    return new Restore(
+        era,
+        basis,
+        estate
+            .accounts()
+            .values()
+            .map(account -> Known.account(account.principal().name(), estate))
+            .sorted(Comparator.comparing(Known::name))
+            .toList(),
+        estate.policy().grants().keySet().stream().map(name -> Known.grant(name, estate)).toList());
+  }
+
+  /** What another view of the lost directory denies, and the restored one may allow. */
+  LateDenials denialsIn(View late) {
+    // An earlier restore, which this witness missed too, may have lost any of its changes.
+    long since = Eras.of(late.index()) < Eras.of(basis) ? 0 : basis;
+    Estate estate = late.estate();
+    Marks marks = late.marks();
+    List<Known> changed =
+        accounts.stream()
+            .filter(known -> !known.equals(Known.account(known.name(), estate)))
+            .map(known -> Known.account(known.name(), estate))
+            .toList();
+    return new LateDenials(
+        late.index(),
+        lastingMarks(marks, since).toList(),
+        changed,
+        changed.stream()
+            .filter(it -> it.hash().isEmpty() && marks.newestOnSignIns(it.name()) > since)
+            .map(Known::name)
+            .toList(),
+        movedDevices(estate.lineages(), since).toList(),
+        grants.stream()
+            .filter(known -> !known.equals(Known.grant(known.name(), estate)))
+            .map(known -> Known.grant(known.name(), estate))
+            .toList());
+  }
+
+  /** Other revocations end only credentials, and the restore has ended all of those. */
+  private static Stream<Mark> lastingMarks(Marks marks, long since) {
+    return Stream.concat(
+        marks.revokedKeys().map(Mark::revoke),
+        marks
+            .locks()
+            .filter(lock -> lock.index() > since)
+            .map(lock -> new Mark(Mark.Kind.LOCK, lock.subject(), 0)));
+  }
+
+  /**
+   * Removed ones too. The old record of a box that has moved knows nothing of the shells that were
+   * opened since, so a login under it could revive a revoked one.
+   */
+  private static Stream<String> movedDevices(Lineages late, long since) {
+    Stream<Lineage.Origin> inherited =
+        Stream.concat(late.byName().values(), late.former().values())
+            .flatMap(lineage -> lineage.origins().stream());
+    return Stream.concat(late.vacated().values(), inherited)
+        .filter(origin -> origin.leftAt() > since)
+        .map(origin -> origin.from().place().name())
+        .distinct();
+  }
+}

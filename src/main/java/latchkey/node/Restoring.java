@@ -1,0 +1,215 @@
+package latchkey.node;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import latchkey.audit.Channel;
+import latchkey.audit.ClusterSearch;
+import latchkey.config.ClusterFolder;
+import latchkey.config.ProcessConfig;
+import latchkey.config.SecretFile;
+import latchkey.config.ServerConfig;
+import latchkey.consensus.Surroundings;
+import latchkey.consensus.disk.DataDirectory;
+import latchkey.directory.RestoredLog;
+import latchkey.feed.Backup;
+import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.linux.DurableFile;
+import latchkey.model.Keyring;
+import latchkey.model.Layout;
+import latchkey.restore.AuditSources;
+import latchkey.restore.LaterRecords;
+import latchkey.restore.Rebuilt;
+import latchkey.restore.Replay;
+import latchkey.restore.Survivors;
+import latchkey.server.api.RecordedEdits;
+import latchkey.server.snapshot.Folder;
+import latchkey.server.snapshot.Seal;
+import latchkey.server.snapshot.Union;
+import latchkey.wire.Feature;
+
+/**
+ * One run of {@code latchkey restore}. It speaks as a server, since only servers have the keyring,
+ * and it only reads from the cluster.
+ */
+public final class Restoring implements AutoCloseable {
+  /** What one source holds. The index is 0 if it gave nothing. */
+  public record Source(String name, long index) {}
+
+  /**
+   * What was found.
+   *
+   * @param index the restore has every change of the lost directory up to this one
+   * @param replayed how many later changes the audit log told of
+   * @param completeUntil changes that were saved after this may be missing
+   * @param notes what an operator must see to
+   */
+  public record Findings(
+      List<Source> sources, long index, int replayed, Instant completeUntil, List<String> notes) {}
+
+  /** In a restored member's data directory, until the member has put it in the audit log. */
+  static final String NOTE_FILE = "restored";
+
+  /** Covers a long change, whose records are written first, and clocks that disagree. */
+  private static final Duration AUDIT_MARGIN = Duration.ofHours(1);
+
+  private final ServerConfig server;
+  private final ProcessConfig config;
+  private final Keyring keyring;
+  private final Node node;
+  private final Surroundings around;
+  private final Mirror mirror = new Mirror();
+  private final List<Source> sources = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
+  private long backupTimeMs;
+  private long completeUntilMs;
+
+  public Restoring(Path serverConfig) throws IOException {
+    server = ServerConfig.read(serverConfig);
+    config = server.process();
+    keyring = config.keys().keyring();
+    node = Node.forCommand(config);
+    around = node.around;
+    around.level().follow(mirror::level);
+  }
+
+  public void takeBackup(Path file) throws IOException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      Backup.Contents backup;
+      try {
+        backup = Backup.open(in, config.cluster(), keyring);
+      } catch (IOException e) {
+        throw new IOException(file + " cannot be restored: " + e.getMessage(), e);
+      }
+      take("backup " + file, backup.view());
+      backupTimeMs = backup.heading().timeMs();
+      completeUntilMs = backupTimeMs;
+    }
+  }
+
+  /** Throws if a directory member still has its data, which is newer than any other. */
+  public void requireDirectoryLost() {
+    Map<String, Long> live = node.loop.call(new Survivors(around)::directoryMembers).join();
+    if (!live.isEmpty()) {
+      throw new IllegalStateException(
+          "the directory is not lost: its data is still on %s. If the other members' disks are gone, use the override (see 'Lost disks' in the runbook)"
+              .formatted(String.join(", ", live.keySet())));
+    }
+  }
+
+  /** Adds all that is later: this server's snapshots, the witnesses, the audit log, and these. */
+  public Findings gather(List<Path> snapshotFolders, List<Path> auditFiles) throws IOException {
+    if (Files.isDirectory(server.snapshotDir())) {
+      takeSnapshots(server.snapshotDir());
+    }
+    for (Path folder : snapshotFolders) {
+      takeSnapshots(folder);
+    }
+    hearWitnesses();
+    if (mirror.index() == 0) {
+      throw new IllegalStateException("no witness or snapshot has the directory. Give a backup");
+    }
+    if (!Feature.BACKUPS.isOnAt(mirror.level())) {
+      throw new IllegalStateException("a restore needs a cluster at feature level 3");
+    }
+    long index = mirror.index();
+    var replay = new Replay(mirror, new RecordedEdits(keyring, config.layout()));
+    int replayed = replay.run(readAudit(auditFiles));
+    notes.addAll(replay.notes());
+    return new Findings(sources, index, replayed, Instant.ofEpochMilli(completeUntilMs), notes);
+  }
+
+  /** Throws unless {@link #write} would replace nothing. */
+  public static void requireNew(ClusterFolder out) throws IOException {
+    if (Files.exists(out.dir())) {
+      throw new FileAlreadyExistsException(out.dir().toString());
+    }
+  }
+
+  /** Writes each member's data directory and a new admin's key, and returns that admin's name. */
+  public String write(Findings found, ClusterFolder out, String operator) throws IOException {
+    requireNew(out);
+    Rebuilt rebuilt = Rebuilt.from(mirror, found.index(), backupTimeMs, around);
+    RestoredLog log = rebuilt.log();
+    String admin = rebuilt.adminKey().subject().principal();
+    String note =
+        "era %d begins from index %d and %d later changes, complete until %s, with the admin %s"
+            .formatted(
+                rebuilt.era(), found.index(), found.replayed(), found.completeUntil(), admin);
+    // Under another name until it is whole, so that a failure leaves nothing that could be copied.
+    Path parent = DurableFile.createFolder(out.dir().toAbsolutePath().resolve("..").normalize());
+    var draft = new ClusterFolder(Files.createTempDirectory(parent, "restore.draft-"));
+    SecretFile.write(draft.adminKey(), rebuilt.adminKey().text() + "\n");
+    for (String member : config.layout().directoryMembers()) {
+      Path data = draft.dataDir(member);
+      DataDirectory.format(
+          data, config.cluster(), member, log.standing(), log.position(), log.snapshot());
+      DurableFile.replace(data.resolve(NOTE_FILE), operator + "\n" + note);
+    }
+    DurableFile.rename(draft.dir(), out.dir());
+    return admin;
+  }
+
+  @Override
+  public void close() {
+    node.closeParts();
+  }
+
+  private void take(String source, View view) {
+    sources.add(new Source(source, view.index()));
+    if (view.index() > mirror.index()) {
+      mirror.jumpTo(view);
+    }
+  }
+
+  /** A snapshot opens only for the region that wrote it. */
+  private void takeSnapshots(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      throw new NoSuchFileException(folder.toString());
+    }
+    View best = View.EMPTY;
+    for (Layout.Region region : config.layout().regions()) {
+      var seal = new Seal(keyring, config.cluster(), region.name());
+      View view = Union.of(new Folder(folder), seal).view();
+      best = view.index() > best.index() ? view : best;
+    }
+    take("snapshots in " + folder, best);
+  }
+
+  private void hearWitnesses() {
+    for (var heard : node.loop.call(() -> new Survivors(around).catchUp(mirror)).join()) {
+      sources.add(new Source("witness of " + heard.region(), heard.index()));
+      completeUntilMs = Math.max(completeUntilMs, heard.completeUntilMs());
+      if (heard.index() == 0) {
+        notes.add(
+            "The witness of %s gave nothing. If it comes back knowing more, it adds its locks and removals. If it is lost, give its servers' folders with --snapshots and --audit."
+                .formatted(heard.region()));
+      }
+    }
+  }
+
+  private LaterRecords readAudit(List<Path> files) throws IOException {
+    long sinceMs = Math.max(0, completeUntilMs - AUDIT_MARGIN.toMillis());
+    var audit = new AuditSources(new LaterRecords(mirror.index(), sinceMs));
+    for (Path path : files) {
+      audit.read(path).forEach(file -> notes.add("Part of " + file + " could not be read."));
+    }
+    var channel = new Channel(node.loop, around.link(), mirror::level);
+    Set<String> unanswered = audit.search(new ClusterSearch(config.layout(), channel));
+    if (!unanswered.isEmpty()) {
+      notes.add("Audit records of " + String.join(", ", unanswered) + " may be missing.");
+    }
+    return audit.records();
+  }
+}

@@ -1,0 +1,83 @@
+package latchkey.restore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import latchkey.audit.ClusterSearch;
+import latchkey.audit.Key;
+import latchkey.audit.Place;
+import latchkey.audit.Search;
+import latchkey.audit.disk.Zstandard;
+
+/** Reads audit records from the store members that still run, and from files. Each call blocks. */
+public record AuditSources(LaterRecords records) {
+  private static final int PAGE_RECORDS = 10_000;
+
+  /** Returns the regions whose records may be missing. */
+  public Set<String> search(ClusterSearch cluster) {
+    var unanswered = new TreeSet<String>();
+    var silent = new TreeSet<String>();
+    for (String event : LaterRecords.EVENTS) {
+      List<Key> keys = List.of(new Key(Key.Kind.EVENT, event));
+      for (var after = Optional.of(Place.before(records.sinceMs())); after.isPresent(); ) {
+        var search = new Search(keys, after.get(), Long.MAX_VALUE, PAGE_RECORDS);
+        ClusterSearch.Answer answer = cluster.search(search, Set.copyOf(silent)).join();
+        answer.found().lines().lines().forEach(records::add);
+        unanswered.addAll(answer.unanswered());
+        silent.addAll(answer.silent());
+        after = answer.found().through();
+      }
+    }
+    return unanswered;
+  }
+
+  /**
+   * Reads a file, or each audit file in and below a folder. Returns those that could not be read to
+   * their end, or hold lines that are no records, as a disk that failed may leave them.
+   */
+  public List<Path> read(Path path) throws IOException {
+    List<Path> files;
+    try (var all = Files.walk(path)) {
+      files =
+          all.filter(Files::isRegularFile)
+              .filter(it -> it.equals(path) || it.toString().matches(".*\\.jsonl(\\.zst)?"))
+              .sorted()
+              .toList();
+    }
+    if (files.isEmpty()) {
+      throw new IOException(path + " holds no audit file");
+    }
+    return files.stream().filter(file -> !readWhole(file)).toList();
+  }
+
+  private boolean readWhole(Path file) {
+    boolean whole = true;
+    try (var lines = new BufferedReader(new InputStreamReader(open(file), UTF_8))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        whole &= records.add(line);
+      }
+      return whole;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static InputStream open(Path file) throws IOException {
+    if (!file.toString().endsWith(".zst")) {
+      return Files.newInputStream(file);
+    }
+    Zstandard.load();
+    // A segment that was still growing has no end.
+    return new ZstdInputStream(Files.newInputStream(file)).setContinuous(true);
+  }
+}

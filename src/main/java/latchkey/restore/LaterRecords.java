@@ -1,0 +1,150 @@
+package latchkey.restore;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import latchkey.audit.Place;
+import latchkey.audit.Stored;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Gathers the audit records of the changes that were saved after some index. They may come in any
+ * order, and any number of times each.
+ */
+public final class LaterRecords {
+  /** One saved change, as far as its records have survived. Each is a map of its fields. */
+  record Change(
+      long index,
+      List<Map<String, String>> marks,
+      List<Map<String, String>> edits,
+      List<Map<String, String>> enrolments,
+      boolean isWhole) {}
+
+  /** The events that say what was saved. */
+  public static final Set<String> EVENTS = Set.of("change", "edit", "enrol", "mark");
+
+  private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
+
+  private final long afterIndex;
+  private final long sinceMs;
+  private final Map<Long, NavigableMap<Place, Map<String, String>>> byIndex = new TreeMap<>();
+  private final Map<String, NavigableMap<Place, Map<String, String>>> editsByRequest =
+      new HashMap<>();
+
+  /**
+   * @param sinceMs an {@code edit} is written before its change has an index, so those from this
+   *     time on are kept until it is known whether they matter
+   */
+  public LaterRecords(long afterIndex, long sinceMs) {
+    this.afterIndex = afterIndex;
+    this.sinceMs = sinceMs;
+  }
+
+  public long sinceMs() {
+    return sinceMs;
+  }
+
+  /** Takes one line of an audit file, and says whether it is a record. */
+  public boolean add(String line) {
+    Stored record = Stored.parse(line);
+    if (record == null || !EVENTS.contains(record.field("event"))) {
+      return record != null;
+    }
+    try {
+      if (record.field("event").equals("edit")) {
+        if (record.timeMs() >= sinceMs) {
+          Map<String, String> fields = JsonMapper.shared().readValue(line, FIELDS);
+          editsByRequest
+              .computeIfAbsent(requestOf(fields), _ -> new TreeMap<>())
+              .put(record.place(), fields);
+        }
+      } else if (number(record.field("index")) > afterIndex) {
+        byIndex
+            .computeIfAbsent(number(record.field("index")), _ -> new TreeMap<>())
+            .put(record.place(), JsonMapper.shared().readValue(line, FIELDS));
+      }
+      return true;
+    } catch (JacksonException _) {
+      return false;
+    }
+  }
+
+  /** In the order in which they were saved. */
+  List<Change> changes() {
+    var changes = new ArrayList<Change>();
+    byIndex.forEach((index, records) -> changes.add(change(index, List.copyOf(records.values()))));
+    return changes;
+  }
+
+  private Change change(long index, List<Map<String, String>> records) {
+    List<Map<String, String>> marks = ofEvent("mark", records);
+    List<Map<String, String>> edits = List.of();
+    boolean isWhole = true;
+    for (Map<String, String> change : ofEvent("change", records)) {
+      if (change.containsKey("marks")) {
+        isWhole &= marks.size() >= number(field(change, "marks"));
+      } else if (edits.isEmpty()) {
+        edits = editsOf(change, index);
+        isWhole = !edits.isEmpty() || number(field(change, "edits")) == 0;
+      }
+    }
+    return new Change(index, marks, edits, ofEvent("enrol", records), isWhole);
+  }
+
+  /** A request may be planned more than once. The last plan before its index took effect. */
+  private List<Map<String, String>> editsOf(Map<String, String> change, long index) {
+    var all = editsByRequest.getOrDefault(requestOf(change), new TreeMap<>()).values();
+    long basis =
+        all.stream().mapToLong(LaterRecords::basisOf).filter(it -> it < index).max().orElse(-1);
+    var byPart = new TreeMap<String, Map<Long, Map<String, String>>>();
+    for (Map<String, String> edit : all) {
+      if (basisOf(edit) == basis) {
+        byPart
+            .computeIfAbsent(Replay.nameOf(edit), _ -> new HashMap<>())
+            .put(number(field(edit, "part").split("/", 2)[0]), edit);
+      }
+    }
+    return byPart.values().stream().map(LaterRecords::joined).toList();
+  }
+
+  /** A long value is cut into parts. With one missing, it is no valid JSON, and is refused. */
+  private static Map<String, String> joined(Map<Long, Map<String, String>> parts) {
+    var whole = new HashMap<>(parts.values().iterator().next());
+    var after = new StringBuilder();
+    parts.entrySet().stream()
+        .sorted(comparingLong(Map.Entry::getKey))
+        .forEach(part -> after.append(field(part.getValue(), "after")));
+    String count = field(whole, "part").replaceFirst(".*/", "");
+    whole.put("after", parts.size() < number(count) ? "{" : after.toString());
+    return whole;
+  }
+
+  static String field(Map<String, String> record, String name) {
+    return record.getOrDefault(name, "");
+  }
+
+  private static List<Map<String, String>> ofEvent(String event, List<Map<String, String>> all) {
+    return all.stream().filter(record -> field(record, "event").equals(event)).toList();
+  }
+
+  /** A retry may come under another sign-in of the same principal, which ends a sign-in's id. */
+  private static String requestOf(Map<String, String> record) {
+    return field(record, "sign_in").replaceFirst(".*:", "") + ' ' + field(record, "request_id");
+  }
+
+  private static long basisOf(Map<String, String> edit) {
+    return number(field(edit, "basis"));
+  }
+
+  private static long number(String text) {
+    return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
+  }
+}

@@ -1,0 +1,190 @@
+package latchkey.restore;
+
+import static latchkey.restore.LaterRecords.field;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.api.RecordKind;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
+import latchkey.model.Account;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.Grant;
+import latchkey.model.Mark;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+import latchkey.server.api.RecordedEdits;
+import latchkey.server.api.RecordedEdits.Recorded;
+
+/**
+ * Makes the changes again that only the audit log knows of. Its records hold no secrets, and some
+ * may be lost. So whatever cannot be made exactly is locked, and nothing is ever unlocked.
+ */
+public final class Replay {
+  private final Mirror mirror;
+  private final RecordedEdits planner;
+  private final Set<String> notes = new LinkedHashSet<>();
+
+  /** An import can bring thousands of these, which must not bury the others. */
+  private final Set<String> lackingSecrets = new LinkedHashSet<>();
+
+  public Replay(Mirror mirror, RecordedEdits planner) {
+    this.mirror = mirror;
+    this.planner = planner;
+  }
+
+  /** Returns how many changes the records tell of. */
+  public int run(LaterRecords records) {
+    List<LaterRecords.Change> changes = records.changes();
+    for (LaterRecords.Change change : changes) {
+      mark(change.marks());
+      change.enrolments().forEach(enrolment -> lockIfEnrolled(field(enrolment, "user")));
+      change.edits().forEach(this::allowForSecrets);
+      edit(change.edits().stream().flatMap(edit -> Recorded.of(edit).stream()).toList());
+      if (!change.isWhole()) {
+        notes.add("Some records of the change at index " + change.index() + " were not found.");
+      }
+    }
+    return changes.size();
+  }
+
+  /** What an operator must see to. */
+  public List<String> notes() {
+    return Stream.concat(notes.stream(), lackingSecrets.stream()).toList();
+  }
+
+  static String nameOf(Map<String, String> edit) {
+    return Recorded.of(edit).map(it -> it.kind().word() + ' ' + it.name()).orElse("");
+  }
+
+  /** The new era ends every credential, so only locks and the revocations of keys matter. */
+  private void mark(List<Map<String, String>> records) {
+    var marks = new ArrayList<Mark>();
+    for (Map<String, String> record : records) {
+      Subject subject = subjectOf(field(record, "subject")).orElse(null);
+      if (subject == null || subject.kind().isCredential()) {
+        continue;
+      }
+      String kind = field(record, "kind");
+      if (kind.equals("lock")) {
+        marks.add(new Mark(Mark.Kind.LOCK, subject, 0));
+      } else if (kind.equals("revoke") && subject.kind() == Subject.Kind.KEY) {
+        marks.add(Mark.revoke(subject));
+      } else if (kind.equals("unlock") && mirror.view().marks().lockOn(subject) != 0) {
+        notes.add(subject.id() + " stays locked, though the audit log has an unlock.");
+      }
+    }
+    write(marks);
+  }
+
+  private void allowForSecrets(Map<String, String> edit) {
+    List<String> changed = words(edit, "changed");
+    boolean added = field(edit, "action").equals("add");
+    if (changed.contains("password_hash") || changed.contains("totp_secret")) {
+      lockIfEnrolled(field(edit, "principal"));
+    }
+    List<String> kept = words(edit, "keys_after");
+    write(
+        words(edit, "keys_before").stream()
+            .filter(key -> !kept.contains(key))
+            .flatMap(key -> subjectOf(key).stream())
+            .map(Mark::revoke)
+            .toList());
+    List<String> lost =
+        words(edit, "withheld").stream().filter(it -> added || changed.contains(it)).toList();
+    if (!lost.isEmpty()) {
+      lackingSecrets.add(
+          "Apply %s again, with its %s.".formatted(nameOf(edit), String.join(" and ", lost)));
+    }
+  }
+
+  /** The password that the backup has was replaced, perhaps because it had leaked. */
+  private void lockIfEnrolled(String name) {
+    Account account = mirror.view().estate().accounts().get(name);
+    if (account != null && account.enrolment().isPresent()) {
+      lock(Subject.principal(name), "its password and code secret are old ones");
+    } else {
+      lackingSecrets.add("Enrol " + name + " again.");
+    }
+  }
+
+  /** If the change does not fit as a whole, each record is tried until no more do. */
+  private void edit(List<Recorded> records) {
+    var left = new ArrayList<>(records);
+    if (left.isEmpty() || tryToApply(left)) {
+      return;
+    }
+    for (boolean progress = true; progress; ) {
+      progress = left.removeIf(record -> tryToApply(List.of(record)));
+    }
+    left.forEach(this::denyInstead);
+  }
+
+  /** The edit may have taken something away, so the old record must allow nothing. */
+  private void denyInstead(Recorded record) {
+    String name = record.name();
+    Estate estate = mirror.view().estate();
+    if (record.kind() == RecordKind.DEVICE && estate.devices().get(name) == null) {
+      return; // It is new, and has been noted as lacking its secret.
+    }
+    notes.add("The edit of %s %s could not be made.".formatted(record.kind().word(), name));
+    if (record.kind() == RecordKind.PRINCIPAL && estate.accounts().get(name) != null) {
+      lock(Subject.principal(name), "its record is an old one");
+    } else if (record.kind() == RecordKind.DEVICE) {
+      lock(Subject.device(name), "its record is an old one");
+    } else if (record.kind() == RecordKind.GRANT) {
+      removeGrants(grant -> grant.name().equals(name));
+    } else if (record.kind() == RecordKind.ROLE) {
+      removeGrants(grant -> grant.role().equals(name));
+    }
+  }
+
+  private void removeGrants(Predicate<Grant> which) {
+    for (Grant grant : mirror.view().estate().policy().grants().values()) {
+      if (which.test(grant)) {
+        mirror.step(new Delta.Edited(List.of(new Edit.RemoveGrant(grant.name()))));
+        notes.add("Grant " + grant.name() + " is removed, because it or its role is an old one.");
+      }
+    }
+  }
+
+  private boolean tryToApply(List<Recorded> records) {
+    try {
+      mirror.step(new Delta.Edited(planner.plan(records, mirror.view())));
+      return true;
+    } catch (Refused _) {
+      return false;
+    }
+  }
+
+  private void lock(Subject subject, String why) {
+    write(List.of(new Mark(Mark.Kind.LOCK, subject, 0)));
+    notes.add(subject.id() + " is locked, because " + why + ".");
+  }
+
+  private void write(List<Mark> marks) {
+    if (!marks.isEmpty()) {
+      mirror.step(new Delta.Marked(marks));
+    }
+  }
+
+  private static Optional<Subject> subjectOf(String id) {
+    try {
+      return Optional.of(Subject.ofId(id));
+    } catch (Refused _) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<String> words(Map<String, String> record, String name) {
+    String text = field(record, name);
+    return text.isEmpty() ? List.of() : List.of(text.split(" "));
+  }
+}

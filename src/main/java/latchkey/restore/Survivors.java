@@ -1,0 +1,137 @@
+package latchkey.restore;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import latchkey.consensus.MemberStatus;
+import latchkey.consensus.Surroundings;
+import latchkey.directory.DirectoryClient;
+import latchkey.feed.Mirror;
+import latchkey.feed.Want;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.StoreClient;
+
+/** Asks the members that still run what they hold. It changes nothing. Call it on the loop. */
+public record Survivors(Surroundings around) {
+  /**
+   * What one region's witness gave.
+   *
+   * @param index 0 if it gave nothing
+   * @param completeUntilMs every change that was saved before this is at or below the index. 0 if
+   *     the witness could not say
+   */
+  public record Testimony(String region, long index, long completeUntilMs) {}
+
+  /** A process that has just started may miss a deadline over its first handshakes. */
+  private static final int TRIES = 3;
+
+  /** The directory members that answer and have data, each with its index. */
+  public CompletableFuture<Map<String, Long>> directoryMembers() {
+    var directory = new DirectoryClient(around);
+    return indexes(directory.members(), directory::describe);
+  }
+
+  /** Brings the mirror up to the furthest witness that answers. Never fails. */
+  public CompletableFuture<List<Testimony>> catchUp(Mirror mirror) {
+    var all = new ArrayList<Testimony>();
+    CompletableFuture<?> heard = completedFuture(all);
+    for (Layout.Region region : around.layout().regions()) {
+      heard = heard.thenCompose(_ -> hear(region.name(), mirror)).thenAccept(all::add);
+    }
+    return heard.thenApply(_ -> all);
+  }
+
+  private CompletableFuture<Testimony> hear(String region, Mirror mirror) {
+    var witness = new StoreClient(around, around.layout().witnessOf(region));
+    return indexes(witness.members(), witness::describe)
+        .thenCompose(indexes -> fetchFromAny(witness, indexes, mirror))
+        .thenCompose(
+            index ->
+                index == 0
+                    ? completedFuture(new Testimony(region, 0, 0))
+                    : confirmedAtMs(witness, mirror)
+                        .thenApply(timeMs -> new Testimony(region, index, timeMs)));
+  }
+
+  /** Gives the highest of these members' indexes that the mirror has reached. */
+  private static CompletableFuture<Long> fetchFromAny(
+      StoreClient witness, Map<String, Long> indexes, Mirror mirror) {
+    CompletableFuture<?> fetched = completedFuture(mirror);
+    for (var member : indexes.entrySet()) {
+      fetched =
+          fetched
+              .thenCompose(_ -> fetch(witness, member.getKey(), member.getValue(), mirror))
+              .exceptionally(_ -> null);
+    }
+    return fetched.thenApply(
+        _ ->
+            indexes.values().stream()
+                .filter(index -> index <= mirror.index())
+                .max(Comparator.naturalOrder())
+                .orElse(0L));
+  }
+
+  private static CompletableFuture<Void> fetch(
+      StoreClient witness, String member, long index, Mirror mirror) {
+    if (mirror.index() >= index) {
+      return completedFuture(null);
+    }
+    Want want = mirror.want();
+    return witness
+        .fetch(member, want)
+        .thenCompose(
+            page -> {
+              mirror.accept(page);
+              if (mirror.want().equals(want)) {
+                throw new Refused(Refusal.CONFLICT, "Its marks have diverged.");
+              }
+              return fetch(witness, member, index, mirror);
+            });
+  }
+
+  private CompletableFuture<Long> confirmedAtMs(StoreClient witness, Mirror mirror) {
+    long askedAtMs = around.loop().wallMs();
+    return witness
+        .report()
+        .thenApply(
+            report ->
+                report.markIndex() > mirror.index()
+                    ? 0
+                    : Math.max(0, askedAtMs - report.confirmationAgeMs()))
+        .exceptionally(_ -> 0L);
+  }
+
+  private static CompletableFuture<Map<String, Long>> indexes(
+      List<String> members, Function<String, CompletableFuture<MemberStatus>> describe) {
+    var indexes = new TreeMap<String, Long>();
+    return CompletableFuture.allOf(
+            members.stream()
+                .map(
+                    member ->
+                        indexOf(member, describe, TRIES)
+                            .thenAccept(index -> index.ifPresent(it -> indexes.put(member, it))))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> indexes);
+  }
+
+  private static CompletableFuture<Optional<Long>> indexOf(
+      String member, Function<String, CompletableFuture<MemberStatus>> describe, int tries) {
+    return describe
+        .apply(member)
+        .thenApply(status -> Optional.of(status.markIndex()).filter(index -> index > 0))
+        .exceptionallyCompose(
+            _ ->
+                tries > 1
+                    ? indexOf(member, describe, tries - 1)
+                    : completedFuture(Optional.empty()));
+  }
+}

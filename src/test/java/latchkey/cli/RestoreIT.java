@@ -1,0 +1,87 @@
+package latchkey.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import latchkey.lab.Lab;
+import latchkey.lab.LabFile;
+import latchkey.lab.LabOptions;
+import latchkey.lab.demo.TestFleet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** All three directory disks are destroyed under load, and an operator follows the runbook. */
+class RestoreIT {
+  private static final Path WORKLOAD = Path.of("src/test/resources/workloads/restore.json");
+
+  @TempDir Path dir;
+
+  @Test
+  void locksAndRemovalsFromAfterTheBackupHold() throws Exception {
+    try (Lab lab = Lab.up(dir, new LabOptions().servers(1));
+        var fleet = new TestFleet(lab.file())) {
+      var operator = new Operator(lab, dir);
+      Path backup = dir.resolve("latchkey.backup");
+      for (String job : List.of("leaver", "suspect")) {
+        operator.run("new", "job", job, "--groups", "operator", "--dir", dir);
+      }
+      operator.run("apply", dir.resolve("leaver.yaml"), dir.resolve("suspect.yaml"), "--lab", dir);
+      assertThat(operator.run("backup", backup, "--lab", dir)).contains("is a whole backup");
+      Path removal = Files.writeString(dir.resolve("gone.yaml"), "remove: {principals: [leaver]}");
+
+      LabFile.Device router = fleet.device("west-ios-0");
+      String spent = fleet.mint("job-0", router);
+      assertThat(fleet.logIn("job-0", router, "before", spent)).isEqualTo("yes");
+
+      JsonNode checked;
+      try (var load = new CheckedLoad(dir, WORKLOAD, LabFile.in(dir))) {
+        operator.run("apply", removal, "--lab", dir);
+        operator.run("lock", "suspect", "--lab", dir);
+        assertThat(operator.restoreDirectory(backup, dir.resolve("restored")))
+            .contains("witness of east: index", "Unknown: the period from");
+        assertThat(fleet.logIn("job-0", router, "again", spent))
+            .isIn("no (already_used)", "no (unknown_token)");
+        checked = load.report(operator);
+      }
+
+      // The checker knows of no restore, which ends every older login. So only a yes is judged.
+      for (String promise : List.of("P1", "P2", "P3", "P5", "P6", "wrong_permit")) {
+        assertThat(checked.at("/checked/" + promise).asLong()).as(promise).isPositive();
+        assertThat(checked.at("/violations/" + promise).asLong()).as(promise).isZero();
+      }
+      assertThat(fleet.run("job-0", router, "before", "show clock")).isEqualTo("no (revoked)");
+      for (String region : Lab.REGIONS) {
+        assertThat(tryToken("leaver", region)).contains("key is wrong");
+        assertThat(tryToken("suspect", region)).contains("locked");
+        LabFile.Device device = fleet.device(region + "-ios-0");
+        assertThat(fleet.logIn("job-0", device, "console")).isEqualTo("yes");
+      }
+      assertThat(operator.run("audit", "--event", "restore", "--lab", dir))
+          .contains("west-directory", "with the admin restore-");
+      assertThat(restoreFromTheAuditLogAlone(lab, backup))
+          .contains("witness of west: nothing", "later changes")
+          .doesNotContain("audit log: 0", "could not", "were not found");
+    }
+  }
+
+  private String tryToken(String job, String region) throws Exception {
+    Path key = dir.resolve(job + ".key");
+    return Launcher.run(
+            dir, "token", "west-ios-0", "--lab", dir, "--region", region, "--key-file", key)
+        .output();
+  }
+
+  private String restoreFromTheAuditLogAlone(Lab lab, Path backup) throws Exception {
+    lab.down();
+    var operator = new Operator(lab, dir);
+    Path issued = dir.resolve("issued");
+    String server = "west-server-0";
+    operator.run("issue", dir.resolve("topology.yaml"), server, "--dir", dir, "--out", issued);
+    Path config = issued.resolve(server).resolve("config.yaml");
+    Path audit = dir.resolve(server).resolve("audit");
+    return operator.run("restore", backup, "--config", config, "--audit", audit, "--dry-run");
+  }
+}

@@ -1,0 +1,161 @@
+package latchkey.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.api.ChangesRequest;
+import latchkey.api.Json;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
+import latchkey.feed.Sample;
+import latchkey.feed.View;
+import latchkey.model.Layout;
+import latchkey.model.Subject;
+import latchkey.restore.LaterRecords;
+import latchkey.restore.Replay;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What a restore makes of the records that real changes leave in the audit log. */
+class AuditReplayTest {
+  private static final Layout LAYOUT =
+      new Layout(Stream.of("west", "central", "east").map(it -> new Layout.Region(it, 1)).toList());
+  private static final Subject ALICE = Subject.principal("alice");
+
+  private final Mirror lost = new Mirror();
+  private final Mirror restored = new Mirror();
+  private final List<String> lines = new ArrayList<>();
+
+  @BeforeEach
+  void backUp() {
+    lost.step(new Delta.Raised(Level.NEWEST));
+    lost.step(new Delta.Edited(Sample.EDITS));
+    restored.jumpTo(lost.view());
+  }
+
+  @Test
+  void editsAreMadeAgainInTheirOrderFromShuffledCopies() {
+    apply("{'principals': [{'name': 'alice', 'kind': 'engineer', 'groups': ['lab']}]}");
+    apply("{'principals': [{'name': 'alice', 'kind': 'engineer', 'admin_rights': ['read']}]}");
+    apply("{'remove': {'principals': ['backup']}}");
+    apply(
+        "{'devices': [{'name': 'core-2', 'address': '192.0.2.0/30', 'platform': 'nxos', 'region': 'east'}], 'remove': {'devices': ['core-1']}}");
+    apply(longRole());
+    lines.addAll(List.copyOf(lines));
+    Collections.shuffle(lines, new Random(1));
+
+    replay();
+
+    View view = restored.view();
+    assertThat(view.estate().accounts().values().toList())
+        .isEqualTo(lost.view().estate().accounts().values().toList());
+    assertThat(view.estate().devices().values().toList())
+        .isEqualTo(lost.view().estate().devices().values().toList());
+    assertThat(view.estate().policy().roles()).isEqualTo(lost.view().estate().policy().roles());
+    assertThat(view.marks().isRevokedForGood(Sample.KEY.subject())).isTrue();
+    assertThat(view.marks().locks()).isEmpty();
+  }
+
+  @Test
+  void locksAndRevokedKeysAreTakenButNoUnlock() {
+    record("mark", "kind", "lock", "subject", ALICE.id(), "index", "3");
+    record("mark", "kind", "unlock", "subject", ALICE.id(), "index", "4");
+    record("mark", "kind", "revoke", "subject", Sample.KEY.subject().id(), "index", "5");
+
+    assertThat(replay())
+        .containsExactly("principal:alice stays locked, though the audit log has an unlock.");
+    assertThat(restored.view().marks().lockOn(ALICE)).isPositive();
+    assertThat(restored.view().marks().isRevokedForGood(Sample.KEY.subject())).isTrue();
+  }
+
+  @Test
+  void aPasswordThatWasReplacedSignsNobodyIn() {
+    record("enrol", "outcome", "ok", "user", "alice", "index", "3");
+
+    assertThat(replay()).singleElement().asString().contains("old ones");
+    assertThat(restored.view().marks().lockOn(ALICE)).isPositive();
+  }
+
+  @Test
+  void aRoleThatHasLostAPartAllowsNothing() {
+    apply(longRole());
+    lines.removeFirst();
+
+    assertThat(replay()).anyMatch(note -> note.startsWith("Grant noc-views is removed"));
+    assertThat(restored.view().estate().rights("alice", "core-1")).isNull();
+  }
+
+  @Test
+  void aNewDeviceThatLacksItsSecretHoldsUpNoRemoval() {
+    apply(
+        "{'devices': [{'name': 'edge', 'address': '198.51.100.1', 'platform': 'ios', 'region': 'east', 'secret': 'sixteen-characters'}], 'remove': {'principals': ['alice']}}");
+
+    assertThat(replay()).containsExactly("Apply device edge again, with its secret.");
+    assertThat(restored.view().estate().accounts().get("alice")).isNull();
+  }
+
+  @Test
+  void aChangeThatWasNotSavedIsNotMade() {
+    apply("{'remove': {'principals': ['alice']}}");
+    lines.removeLast();
+
+    assertThat(replay()).isEmpty();
+    assertThat(restored.view().estate().accounts().get("alice")).isNotNull();
+  }
+
+  private static String longRole() {
+    return IntStream.range(0, 200)
+        .mapToObj(rule -> "{'permit': 'show %s %d'}".formatted("x".repeat(100), rule))
+        .collect(joining(",", "{'roles': [{'name': 'viewer', 'privilege': 1, 'rules': [", "]}]}"));
+  }
+
+  private void apply(String json) {
+    var request =
+        Json.bind(JsonMapper.shared().readTree(json.replace('\'', '"')), ChangesRequest.class);
+    var specs = new Specs(Sample.KEYRING, LAYOUT, 1, Level.NEWEST);
+    var plan = new ChangePlan(request, lost.view().estate(), specs, LocalDate.EPOCH);
+    String basis = Long.toString(lost.index());
+    plan.auditRecords()
+        .forEachRemaining(
+            fields ->
+                record(
+                    "edit",
+                    Stream.concat(fields.stream(), Stream.of("request_id", basis, "basis", basis))
+                        .toArray(String[]::new)));
+    lost.step(new Delta.Edited(plan.edits()));
+    record("change", "request_id", basis, "edits", "1", "index", Long.toString(lost.index()));
+  }
+
+  private void record(String event, String... fields) {
+    var all = new LinkedHashMap<String, Object>();
+    all.put("v", 1);
+    all.put("time", "2027-01-05T09:14:03.512Z");
+    all.put("server", "west-server-0");
+    all.put("event", event);
+    for (int i = 0; i < fields.length; i += 2) {
+      all.put(fields[i], fields[i + 1]);
+    }
+    all.put("run", "a");
+    all.put("seq", Integer.toString(lines.size() + 1));
+    lines.add(new String(JsonMapper.shared().writeValueAsBytes(all), UTF_8));
+  }
+
+  private List<String> replay() {
+    var records = new LaterRecords(restored.index(), 0);
+    assertThat(lines).allMatch(records::add);
+    var replay = new Replay(restored, new RecordedEdits(Sample.KEYRING, LAYOUT));
+    replay.run(records);
+    return replay.notes();
+  }
+}

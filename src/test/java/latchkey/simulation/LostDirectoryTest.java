@@ -1,0 +1,378 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.ALREADY_USED;
+import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_ROLE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.SIGNED_IN;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.BOB;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.GRANT;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import latchkey.feed.Backup;
+import latchkey.feed.Eras;
+import latchkey.feed.View;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Grant;
+import latchkey.model.Platform;
+import latchkey.model.Principal;
+import latchkey.model.Role;
+import latchkey.model.Standing;
+import latchkey.model.Subject;
+import latchkey.restore.Survivors;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Recovery;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.World;
+
+/** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
+class LostDirectoryTest {
+  private static final String REMOVED_JOB = "inventory";
+  private static final String REKEYED_JOB = "rollout";
+  private static final Subject OLD_KEY = Population.keyOf(REKEYED_JOB).subject();
+  private static final Device REMOVED_DEVICE = Population.device(WEST, Platform.EOS);
+  private static final Device LOCKED_DEVICE = Population.device(EAST, Platform.EOS);
+
+  @InWorlds
+  void whatWasTakenAwayAfterTheBackupStaysAway(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    takeAway(world.region(WEST));
+    long savedByMs = world.scheduler().wallMs();
+    world.runFor(ofSeconds(1));
+    long lostAtMs = world.scheduler().wallMs();
+    world.directory().forEach(Member::wipe);
+    world.runFor(ofSeconds(20));
+
+    var heard = at(world, EAST).restore(backup, world.directory());
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(heard)
+        .allSatisfy(it -> assertThat(it.completeUntilMs()).isBetween(savedByMs, lostAtMs));
+    assertTakenAway(world);
+    assertThat(lateDenials(world)).isEmpty();
+  }
+
+  @InWorlds
+  void noEarlierCodeTokenSignInOrShellWorksAgain(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+    var spent = west.connect(job, ROUTER);
+    var unspent = west.connect(job, ROUTER);
+    var revoked = west.logIn(DEPLOY, SWITCH);
+    var backup = at(world, WEST).backUp();
+    var code = world.code(ALICE, 1);
+    assertThat(west.trySignIn(code)).isEqualTo(SIGNED_IN);
+    assertThat(spent.redeem()).isEqualTo(ACCEPTED);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    world.directory().forEach(Member::wipe);
+
+    at(world, WEST).restore(backup, world.directory());
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(world.region(EAST).trySignIn(code)).isEqualTo(BAD_CREDENTIALS);
+    assertThat(west.trySignIn(new History.Code(ALICE, code.step(), 0))).isEqualTo(BAD_CREDENTIALS);
+    assertThat(west.reuse(spent).redeem()).isEqualTo(ALREADY_USED);
+    assertThat(unspent.redeem()).isEqualTo(REVOKED);
+    assertThat(west.tryMint(job, ROUTER)).isEqualTo(REVOKED);
+    assertThat(west.logIn(DEPLOY, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(revoked.run("show version")).isEqualTo(REVOKED);
+    world.runFor(ofSeconds(60));
+    assertThat(west.trySignIn(ALICE)).isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void aRegionThatWasCutOffDuringTheRestoreBringsItsDenialsBack(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var backup = at(world, EAST).backUp();
+    var shell = west.logIn(DEPLOY, SWITCH);
+    leaveOnlyWestKnowing(world, () -> takeAway(west));
+    var heard = at(world, EAST).restore(backup, world.directory());
+    vouchForCentral(world);
+    awaitNewEra(world, backup, WEST.others());
+    assertThat(heard).extracting(Survivors.Testimony::index).startsWith(0L);
+    var meanwhile = world.region(EAST).logIn(DEPLOY, Population.device(EAST, Platform.IOS));
+    var spent = west.logIn(MONITOR, ROUTER);
+    failIfEverLifted(world.servers(WEST));
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(meanwhile.run("show version")).isEqualTo(LOCKED);
+    assertThat(shell.run("show version")).isEqualTo(LOCKED);
+    assertThat(west.reuse(spent).redeem()).isEqualTo(ALREADY_USED);
+    assertTakenAway(world);
+    assertThat(lateDenials(world))
+        .containsExactlyInAnyOrder(
+            "remove principal:" + REMOVED_JOB,
+            "revoke " + OLD_KEY.id(),
+            "lock principal:" + DEPLOY,
+            "lock device:" + LOCKED_DEVICE.name(),
+            "lock device:" + REMOVED_DEVICE.name());
+  }
+
+  @InWorlds
+  void crashesAndCutsDuringItsReturnLiftNothing(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    leaveOnlyWestKnowing(world, () -> takeAway(world.region(WEST)));
+    at(world, EAST).restore(backup, world.directory());
+    failIfEverLifted(world.servers(WEST));
+    var dice = world.scheduler();
+    List<Member> members =
+        Stream.concat(world.directory().stream(), world.witness(WEST).stream()).toList();
+
+    for (int fault = 0; fault < 30; fault++) {
+      world.heal();
+      dice.runFor(dice.between(0, 1200));
+      members.get((int) dice.between(0, members.size() - 1)).restart();
+      if (dice.oneIn(2)) {
+        world.cutOff(Region.ALL.get((int) dice.between(0, 2)));
+        dice.runFor(dice.between(0, 1200));
+      }
+    }
+    world.heal();
+    awaitNewEra(world, backup, Region.ALL);
+    world.runFor(ofSeconds(10));
+
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void aRegionThatMissedTwoRestoresStillBringsItsDenialsBack(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    leaveOnlyWestKnowing(world, () -> takeAway(world.region(WEST)));
+    at(world, EAST).restore(backup, world.directory());
+    vouchForCentral(world);
+    awaitNewEra(world, backup, WEST.others());
+    var second = at(world, EAST).backUp();
+    world.directory().forEach(Member::wipe);
+    at(world, EAST).restore(second, world.directory());
+    awaitNewEra(world, second, WEST.others());
+    failIfEverLifted(world.servers(WEST));
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void aRecordThatOnlyTheCutRegionSawNarrowedAllowsNothingUnlessItWasAppliedAgain(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    var spare = new Grant("spare", List.of("nobody"), List.of("*"), GRANT.role());
+    assertThat(east.apply(new Edit.PutGrant(spare))).isEqualTo(SAVED);
+    var backup = at(world, EAST).backUp();
+    var role = new Edit.PutRole(new Role(GRANT.role(), 1, List.of(new Role.Rule(true, "show.*"))));
+    var narrowed = new Grant(GRANT.name(), List.of("noc"), List.of("*"), GRANT.role());
+    leaveOnlyWestKnowing(
+        world,
+        () -> {
+          var outcome =
+              world
+                  .region(WEST)
+                  .apply(role, new Edit.PutGrant(narrowed), inNoc(BACKUP), inNoc(DEPLOY));
+          assertThat(outcome).isEqualTo(SAVED);
+        });
+    at(world, EAST).restore(backup, world.directory());
+    vouchForCentral(world);
+    awaitNewEra(world, backup, WEST.others());
+    assertThat(east.apply(role, inNoc(BACKUP))).isEqualTo(SAVED);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(lateDenials(world))
+        .containsExactly("remove grant:" + GRANT.name(), "lock principal:" + DEPLOY);
+    assertThat(east.tryMint(east.signIn(MONITOR), ROUTER)).isEqualTo(NO_ROLE);
+  }
+
+  @InWorlds
+  void anAdminsUnlockOutlastsTheNextRegionThatKnowsTheSameLock(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    world.cutOff(EAST);
+    world.region(WEST).lock(Subject.principal(BOB));
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(Member::wipe);
+    at(world, EAST).restore(backup, world.directory());
+    world.heal();
+    world.cutOff(CENTRAL);
+    awaitNewEra(world, backup, CENTRAL.others());
+    assertThat(world.region(EAST).trySignIn(BOB)).isEqualTo(LOCKED);
+    assertThat(world.region(EAST).unlock(Subject.principal(BOB), 0)).isEqualTo(SAVED);
+
+    world.heal();
+    world.runFor(ofSeconds(60));
+
+    assertThat(world.region(CENTRAL).trySignIn(BOB)).isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void aMemberOfTheLostDirectoryThatTurnsUpIsRefilled(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    List<Member> lost = world.directory().subList(1, 3);
+    world.cutOff(EAST);
+    takeAway(world.region(WEST));
+    world.runFor(ofSeconds(2));
+    lost.forEach(Member::wipe);
+    at(world, EAST).restore(backup, lost);
+    failIfEverLifted(world.servers(WEST));
+
+    world.heal();
+    awaitNewEra(world, backup, Region.ALL);
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.directory()).allMatch(Member::isReady);
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void withNoSurvivorTheBackupAloneServes(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(WEST).logIn(BACKUP, SWITCH);
+    takeAway(world.region(WEST));
+    var backup = at(world, EAST).backUp();
+    world.nodes().forEach(Node::kill);
+    world.directory().forEach(Member::wipe);
+    world.servers().forEach(Node::start);
+
+    var heard = at(world, EAST).restore(backup, world.directory());
+    shards(world).forEach(LostDirectoryTest::rebuildEmpty);
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(heard).extracting(Survivors.Testimony::index).containsOnly(0L);
+    assertTakenAway(world);
+    assertThat(world.region(WEST).logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(shell.run("show version")).isEqualTo(BARRED);
+  }
+
+  private static void takeAway(Client admin) {
+    admin.lock(Subject.principal(DEPLOY));
+    admin.lock(Subject.device(LOCKED_DEVICE.name()));
+    assertThat(admin.revoke(OLD_KEY)).isEqualTo(SAVED);
+    var outcome =
+        admin.apply(
+            new Edit.RemovePrincipal(REMOVED_JOB), new Edit.RemoveDevice(REMOVED_DEVICE.name()));
+    assertThat(outcome).isEqualTo(SAVED);
+  }
+
+  private static void assertTakenAway(World world) {
+    for (Region region : Region.ALL) {
+      Client client = world.region(region);
+      assertThat(client.trySignIn(DEPLOY)).isEqualTo(LOCKED);
+      assertThat(client.trySignIn(REKEYED_JOB)).isEqualTo(REVOKED);
+      assertThat(client.trySignIn(REMOVED_JOB)).isEqualTo(BAD_CREDENTIALS);
+      var good = client.signIn(MONITOR);
+      assertThat(client.tryMint(good, LOCKED_DEVICE)).isEqualTo(DEVICE_LOCKED);
+      assertThat(client.logIn(good, ROUTER).run("show version")).isEqualTo(PERMITTED);
+      assertThat(hasAllDenials(client.server().view())).isTrue();
+    }
+  }
+
+  /** Looks after each of their steps. */
+  private static void failIfEverLifted(List<Server> servers) {
+    servers.forEach(
+        server -> server.afterEachStep(it -> assertThat(hasAllDenials(it.view())).isTrue()));
+  }
+
+  private static boolean hasAllDenials(View view) {
+    return view.marks().lockOn(Subject.principal(DEPLOY)) != 0
+        && view.marks().lockOn(Subject.device(LOCKED_DEVICE.name())) != 0
+        && view.marks().isRevokedForGood(OLD_KEY)
+        && view.estate().accounts().get(REMOVED_JOB) == null
+        && (view.estate().devices().get(REMOVED_DEVICE.name()) == null
+            || view.marks().lockOn(Subject.device(REMOVED_DEVICE.name())) != 0);
+  }
+
+  /**
+   * East is cut off while the change is saved. Then the directory is lost, and with it all of
+   * central's stores. West, which alone knows of the change, is cut off in its turn.
+   */
+  private static void leaveOnlyWestKnowing(World world, Runnable change) {
+    world.cutOff(EAST);
+    change.run();
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(Member::wipe);
+    world.nodes(CENTRAL).forEach(Node::kill);
+    world.servers(CENTRAL).forEach(server -> server.snapshots().files.clear());
+    world.heal();
+    world.cutOff(WEST);
+    for (List<Member> shard : shards(world)) {
+      if (shard.getFirst().region() == CENTRAL) {
+        rebuildEmpty(shard);
+      }
+    }
+    world.servers(CENTRAL).forEach(Node::start);
+  }
+
+  /** Its promise record went with its witness, and it cannot ask west. */
+  private static void vouchForCentral(World world) {
+    Member member = world.directory().get(CENTRAL.number());
+    world.runUntil(() -> member.status().waitingFor().orElse("").contains("latchkey vouch"));
+    member.vouchForDisk();
+  }
+
+  private static List<List<Member>> shards(World world) {
+    return world.groups().subList(1, world.groups().size());
+  }
+
+  private static void rebuildEmpty(List<Member> shard) {
+    shard.forEach(Member::cutPower);
+    shard.forEach(Member::wipe);
+    shard.getFirst().startWithOverride();
+    shard.forEach(Node::start);
+  }
+
+  private static Edit inNoc(String job) {
+    return new Edit.PutPrincipal(new Principal(job, Principal.Kind.JOB, List.of("noc"), false));
+  }
+
+  private static Recovery at(World world, Region region) {
+    return new Recovery(world.servers(region).getFirst());
+  }
+
+  private static void awaitNewEra(World world, Backup.Contents backup, List<Region> regions) {
+    long old = Eras.of(backup.view().index());
+    world.runUntil(
+        () ->
+            regions.stream()
+                .flatMap(region -> world.servers(region).stream())
+                .map(Server::status)
+                .allMatch(
+                    is -> is.standing() == Standing.CURRENT && Eras.of(is.markIndex()) > old));
+  }
+
+  private static List<String> lateDenials(World world) {
+    return world.directory().stream().flatMap(member -> member.lateDenials().stream()).toList();
+  }
+}

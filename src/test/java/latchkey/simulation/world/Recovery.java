@@ -1,0 +1,38 @@
+package latchkey.simulation.world;
+
+import java.util.List;
+import latchkey.feed.Backup;
+import latchkey.feed.Mirror;
+import latchkey.restore.Rebuilt;
+import latchkey.restore.Survivors;
+
+/** What {@code latchkey backup} and {@code latchkey restore} do, from one server's machine. */
+public record Recovery(Server server) {
+  /** What a backup file holds. */
+  public Backup.Contents backUp() {
+    return server
+        .ask(
+            broker ->
+                broker
+                    .backups()
+                    .begin(Population.adminSignIn(), "simulation", "desk")
+                    .thenApply(
+                        begun -> new Backup.Contents(begun.backup().heading(), server.view())),
+            _ -> Outcome.DONE)
+        .awaitYes();
+  }
+
+  /** Adds what the witnesses in reach know, and starts these members on the result. */
+  public List<Survivors.Testimony> restore(Backup.Contents backup, List<Member> members) {
+    var mirror = new Mirror();
+    mirror.jumpTo(backup.view());
+    var survivors = new Survivors(server.around());
+    var heard = server.ask(_ -> survivors.catchUp(mirror), _ -> Outcome.DONE).awaitYes();
+    var rebuilt = Rebuilt.from(mirror, mirror.index(), backup.heading().timeMs(), server.around());
+    for (Member member : members) {
+      member.takeRestored(rebuilt.log());
+      member.start();
+    }
+    return heard;
+  }
+}
