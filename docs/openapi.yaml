@@ -214,7 +214,7 @@ paths:
   /v1/platforms:
     get:
       operationId: platforms
-      summary: One page of the platforms, shipped ones included. For admins, and the right read.
+      summary: One page of the platforms, shipped ones included. For admins, and the rights read and inventory.
       parameters:
         - {$ref: "#/components/parameters/Name"}
         - {name: only, in: query, description: Leaves out the shipped ones., schema: {type: string, enum: [own]}}

@@ -1,8 +1,11 @@
 package latchkey.cli;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,8 +16,10 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
+import latchkey.api.ListReply;
 import latchkey.api.files.EstateFiles;
 import latchkey.api.files.Import;
+import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -84,9 +89,15 @@ final class ApplyCommand implements Callable<Integer> {
         new Import(
             regions,
             platforms,
+            this::ownPlatforms,
             statuses.isEmpty() ? Import.PLAIN.statuses() : statuses,
             rows -> change.warn("Read " + rows + " rows."));
-    EstateFiles estate = EstateFiles.read(files, how);
+    EstateFiles estate;
+    try {
+      estate = EstateFiles.read(files, how);
+    } catch (NoAnswerException | ProblemException e) {
+      return change.unsent(e);
+    }
     estate.skips().forEach(change::warn);
     if (!estate.errors().isEmpty()) {
       estate.errors().stream().limit(ERRORS_SHOWN).map(Terminal::oneLine).forEach(change::warn);
@@ -110,6 +121,31 @@ final class ApplyCommand implements Callable<Integer> {
           .map(Terminal::oneLine)
           .forEach(change::warn);
       throw e;
+    }
+  }
+
+  /** An earlier release has none. A caller who may not read them will have the change refused. */
+  private List<String> ownPlatforms() {
+    try (Connection connection = change.connect()) {
+      var page =
+          connection
+              .client()
+              .list(
+                  connection.credential(),
+                  "platforms",
+                  Map.of("only", "own"),
+                  null,
+                  ListReply.MAX_LIMIT);
+      return Connection.await(page).records().stream()
+          .map(it -> it.path("name").asString())
+          .toList();
+    } catch (ProblemException e) {
+      if (e.problem().status() == HTTP_NOT_FOUND || e.problem().status() == HTTP_FORBIDDEN) {
+        return List.of();
+      }
+      throw e;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -60,15 +60,12 @@ final class ChangeOptions {
   /** The follow-up cannot change the exit code, and in text the outcome is printed before it. */
   int submit(Submission submission, @Nullable FollowUp followUp) throws IOException {
     String requestId = requireNonNullElse(retryId, Client.newRequestId());
-    try (Connection connection = cluster.connect().urgently()) {
+    try (Connection connection = connect()) {
       String credential;
       try {
         credential = connection.credential();
       } catch (NoAnswerException | ProblemException e) {
-        if (!Client.anotherServerMayDo(e)) {
-          throw e;
-        }
-        return print(new ChangeReply(Outcome.REFUSED, null, null, e.getMessage()), requestId, null);
+        return unsent(e);
       }
       Client client = connection.client();
       ChangeReply reply = Connection.await(submission.send(client, credential, requestId));
@@ -87,6 +84,19 @@ final class ChangeOptions {
       }
       return exitCode;
     }
+  }
+
+  /** The same for a change that was never sent, because a request before it failed. */
+  int unsent(RuntimeException failure) {
+    if (!Client.anotherServerMayDo(failure)) {
+      throw failure;
+    }
+    var reply = new ChangeReply(Outcome.REFUSED, null, null, failure.getMessage());
+    return print(reply, requireNonNullElse(retryId, Client.newRequestId()), null);
+  }
+
+  Connection connect() throws IOException {
+    return cluster.connect().urgently();
   }
 
   boolean printsJson() {

@@ -158,6 +158,22 @@ class PlatformsIT {
     }
   }
 
+  @Test
+  void anInventorySyncFindsTheEstatesOwnPlatformByName() throws Exception {
+    assertThat(Launcher.run(dir, "new", "job", "sync", "--dir", dir).status()).isZero();
+    String sync =
+        Files.readString(dir.resolve("sync.yaml"))
+            .replaceFirst("( +)kind:", "$1admin_rights: [inventory]\n$0");
+    change("apply", file(sync + "\nplatforms: [{name: ios-switch, like: ios, line: shared}]"));
+    Path export =
+        Files.writeString(
+            dir.resolve("export.csv"),
+            "Name,IP Address,Platform,Region,Secret\ns1,192.0.2.1/24,IOS Switch,west," + SECRET);
+
+    assertThat(latchkey("apply", "--key-file", dir.resolve("sync.key"), export).output())
+        .contains("\"platform\":\"ios-switch\"", "Saved");
+  }
+
   /** It is in the group to which the example grants its role. */
   private static String newJob(String name) throws Exception {
     assertThat(Launcher.run(dir, "new", "job", name, "--groups", "noc", "--dir", dir).status())

@@ -172,7 +172,7 @@ final class Columns {
   }
 
   private Optional<String> platform(String text) {
-    return platforms.computeIfAbsent(text, estate.how::platformOf);
+    return platforms.computeIfAbsent(text, _ -> estate.how.platformOf(text, estate::isOwnPlatform));
   }
 
   private static String truth(String text) {

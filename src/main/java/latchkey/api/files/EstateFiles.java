@@ -1,5 +1,6 @@
 package latchkey.api.files;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.reverseOrder;
 
 import java.io.IOException;
@@ -25,6 +26,7 @@ import latchkey.api.RecordKind;
 import latchkey.api.Removals;
 import latchkey.api.RoleSpec;
 import latchkey.api.ShapeErrors;
+import latchkey.api.Slugs;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -37,6 +39,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class EstateFiles {
   private static final Pattern POINTER = Pattern.compile("(/[a-z/]+)/([0-9]+)([a-z0-9_/]*)");
 
+  private static final Set<String> YAML = Set.of("yaml", "yml", "json");
+  private static final Set<String> TABLES = Set.of("csv", "tsv", "txt");
   private static final int REASONS_SHOWN = 20;
 
   final Import how;
@@ -53,20 +57,25 @@ public final class EstateFiles {
 
   private final List<String> skippedNames = new ArrayList<>();
 
+  private @Nullable Set<String> ownPlatforms;
+
   private EstateFiles(Import how) {
     this.how = how;
   }
 
-  /** Reads each file as its name says. */
+  /**
+   * Reads each file as its name says. Tables come last, since they may use the others' platforms.
+   */
   public static EstateFiles read(List<Path> files, Import how) throws IOException {
     var estate = new EstateFiles(how);
-    for (Path file : files) {
+    for (Path file : files.stream().sorted(comparing(it -> TABLES.contains(ending(it)))).toList()) {
       int findingsBefore = estate.findings();
-      String name = file.toString().toLowerCase(Locale.ROOT);
-      switch (name.substring(name.lastIndexOf('.') + 1)) {
-        case "yaml", "yml", "json" -> YamlEstate.read(file, estate);
-        case "csv", "tsv", "txt" -> CsvInventory.read(file, estate);
-        default -> estate.errors.add(file + ": The name must end in .yaml or .csv.");
+      if (TABLES.contains(ending(file))) {
+        CsvInventory.read(file, estate);
+      } else if (YAML.contains(ending(file))) {
+        YamlEstate.read(file, estate);
+      } else {
+        estate.errors.add(file + ": The name must end in .yaml or .csv.");
       }
       // A failed export leaves such a file, and pruning would take it at its word.
       if (estate.findings() == findingsBefore) {
@@ -74,6 +83,22 @@ public final class EstateFiles {
       }
     }
     return estate;
+  }
+
+  private static String ending(Path file) {
+    String name = file.toString().toLowerCase(Locale.ROOT);
+    return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  /** Whether these files or the estate have a platform of this name. */
+  boolean isOwnPlatform(String name) {
+    if (ownPlatforms == null) {
+      ownPlatforms = new HashSet<>(how.ownPlatforms().get());
+      for (PlatformSpec given : list("/platforms", PlatformSpec.class)) {
+        ownPlatforms.add(Slugs.of(String.valueOf(given.name())));
+      }
+    }
+    return ownPlatforms.contains(name);
   }
 
   /** Each as {@code FILE:LINE: what is wrong}. With any of these, the records are incomplete. */

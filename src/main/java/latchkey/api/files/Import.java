@@ -1,10 +1,13 @@
 package latchkey.api.files;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import latchkey.api.Slugs;
 
@@ -13,15 +16,18 @@ import latchkey.api.Slugs;
  *
  * @param regions by site or region, or by {@code *} for every other row
  * @param platforms by the inventory's name, or by {@code *} for every name that is not known
+ * @param ownPlatforms gives the names of the estate's own. It is asked only if a name is in doubt
  * @param statuses those of the rows that are devices to manage
  * @param progress is told the number of rows read, now and then
  */
 public record Import(
     Map<String, String> regions,
     Map<String, String> platforms,
+    Supplier<List<String>> ownPlatforms,
     Set<String> statuses,
     IntConsumer progress) {
-  public static final Import PLAIN = new Import(Map.of(), Map.of(), Set.of("active"), _ -> {});
+  public static final Import PLAIN =
+      new Import(Map.of(), Map.of(), List::of, Set.of("active"), _ -> {});
 
   private static final String OTHERS = "*";
 
@@ -37,9 +43,14 @@ public record Import(
         site, regions.getOrDefault(region, regions.getOrDefault(OTHERS, region)));
   }
 
-  Optional<String> platformOf(String name) {
-    return Optional.ofNullable(platforms.get(Slugs.of(name)))
-        .or(() -> PlatformNames.platformOf(name))
+  /** An own platform comes before a guess, which would take {@code ios-switch} for {@code ios}. */
+  Optional<String> platformOf(String name, Predicate<String> isOwn) {
+    String slug = Slugs.of(name);
+    Optional<String> guess = PlatformNames.platformOf(name);
+    return Optional.ofNullable(platforms.get(slug))
+        .or(() -> guess.filter(slug::equals))
+        .or(() -> Optional.of(slug).filter(it -> !it.isEmpty() && isOwn.test(it)))
+        .or(() -> guess)
         .or(() -> Optional.ofNullable(platforms.get(OTHERS)));
   }
 

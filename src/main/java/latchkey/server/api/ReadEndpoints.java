@@ -79,7 +79,8 @@ final class ReadEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> records(RecordKind kind, Call call) {
-    return judge(call, kind == RecordKind.DEVICE ? Need.READ_DEVICES : Need.READ)
+    boolean forASync = kind == RecordKind.DEVICE || kind == RecordKind.PLATFORM;
+    return judge(call, forASync ? Need.READ_DEVICES : Need.READ)
         .thenCompose(reader -> audited(reader, call, () -> records(kind, reader, call)));
   }
 

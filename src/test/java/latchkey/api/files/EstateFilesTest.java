@@ -230,7 +230,9 @@ class EstateFilesTest {
             "Skipped 1 row whose status is planned (see --status).",
             "Skipped 1 row of the unknown platform acme-os (see --platform).");
 
-    how = new Import(Map.of(), Map.of("acme-os", "linux"), Set.of("Active", "Planned"), _ -> {});
+    how =
+        new Import(
+            Map.of(), Map.of("acme-os", "linux"), List::of, Set.of("Active", "Planned"), _ -> {});
     assertThat(request("a.csv", export).devices())
         .extracting(DeviceSpec::platform)
         .containsExactly("ios", "junos", "linux");
@@ -266,7 +268,24 @@ class EstateFilesTest {
     "Juniper ScreenOS,"
   })
   void aPlatformIsKnownByItsUsualNames(String name, @Nullable String platform) {
-    assertThat(Import.PLAIN.platformOf(name)).isEqualTo(Optional.ofNullable(platform));
+    assertThat(Import.PLAIN.platformOf(name, _ -> false)).isEqualTo(Optional.ofNullable(platform));
+  }
+
+  @Test
+  void anOwnPlatformIsNotTakenForTheShippedOneInItsName() throws IOException {
+    how = new Import(Map.of(), Map.of(), () -> List.of("ios-switch"), Set.of(), _ -> {});
+    Path yaml = Files.writeString(dir.resolve("z.yaml"), "platforms: [{name: Acme-OS, like: eos}]");
+    String rows = "\nr1,192.0.2.1,ios-switch\nr2,192.0.2.2,Acme OS\nr3,192.0.2.3,ios-xe\n";
+    for (String header : List.of("name,address,platform", "Name,IP Address,Platform")) {
+      Path table = Files.writeString(dir.resolve("a.csv"), header + rows);
+
+      assertThat(
+              EstateFiles.read(List.of(table, yaml), how)
+                  .request("id", false, List.of(), false, null)
+                  .devices())
+          .extracting(DeviceSpec::platform)
+          .containsExactly("ios-switch", "acme-os", "ios");
+    }
   }
 
   @Test
@@ -284,7 +303,7 @@ class EstateFilesTest {
         .endsWith("--place springfield=REGION.");
 
     var regions = Map.of("Springfield", "west", "東京1", "east", "*", "central");
-    how = new Import(regions, Map.of(), Set.of(), _ -> {});
+    how = new Import(regions, Map.of(), List::of, Set.of(), _ -> {});
     List<DeviceSpec> devices = request("a.csv", export).devices();
 
     assertThat(devices).extracting(DeviceSpec::region).containsExactly("west", "east", "central");

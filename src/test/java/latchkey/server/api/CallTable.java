@@ -114,7 +114,7 @@ final class CallTable {
           get("/v1/principals?name=$SELF", READERS),
           get("/v1/devices", adminsAnd(AUDITOR, FOUR_RIGHTS, SYNC)),
           get("/v1/roles", READERS),
-          get("/v1/platforms", READERS),
+          get("/v1/platforms", adminsAnd(AUDITOR, FOUR_RIGHTS, SYNC)),
           get("/v1/grants?snapshot=new", READERS),
           get("/v1/locked", LOCK_READERS),
           get("/v1/locks?principal=target", LOCK_READERS),
