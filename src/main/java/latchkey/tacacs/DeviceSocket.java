@@ -83,6 +83,11 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   }
 
   @Override
+  public Deadlines deadlines() {
+    return worker.deadlines;
+  }
+
+  @Override
   public long waitedMs() {
     return waitedMs;
   }

@@ -1,7 +1,6 @@
 package latchkey.tacacs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Collections;
 import java.util.HashMap;
@@ -142,10 +141,9 @@ final class Exchanges {
       return decision;
     }
     long leftMs = LEAST_PATIENCE_MS - WAY_BACK_MS - transport.waitedMs();
-    return decision.completeOnTimeout(
-        client.outOfTime(),
-        leftMs < LEAST_TRY_MS ? DENY_ANYWAY_MS : Math.min(leftMs, DENY_ANYWAY_MS),
-        MILLISECONDS);
+    long tryMs = leftMs < LEAST_TRY_MS ? DENY_ANYWAY_MS : Math.min(leftMs, DENY_ANYWAY_MS);
+    transport.deadlines().add(transport.monotonicMs() + tryMs, decision, client::outOfTime);
+    return decision;
   }
 
   private boolean isFull(int type) {

@@ -12,6 +12,9 @@ public interface Transport extends Executor {
 
   long monotonicMs();
 
+  /** Those of the thread that runs the tasks, by {@link #monotonicMs}. */
+  Deadlines deadlines();
+
   /** How long the newest bytes waited at this machine before they were read, if that is long. */
   long waitedMs();
 

@@ -32,6 +32,7 @@ final class Worker {
   final Batch batch = new Batch();
   final ByteBuffer spare = Batch.newSpace();
   final Backlog backlog = new Backlog();
+  final Deadlines deadlines = new Deadlines();
   final Clients clients;
   final Admission admission;
   private final List<Door> doors;
@@ -61,7 +62,9 @@ final class Worker {
   }
 
   private void turn() {
-    poller.pollDescriptors(MILLISECONDS.toMicros(SWEEP_MS));
+    long startMs = monotonicMs();
+    long sleepMs = Math.min(deadlines.settle(startMs), startMs + SWEEP_MS) - startMs;
+    poller.pollDescriptors(MILLISECONDS.toMicros(sleepMs));
     batch.serve();
     if (longestWaitMs >= 0) {
       long nowMs = monotonicMs();

@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +78,10 @@ class ConnectionTest {
 
     wire.feed(opening(SHOW, 1, true));
 
-    assertThat(never).succeedsWithin(Duration.ofMillis(1900)).isEqualTo(device.outOfTime());
+    wire.pass(999);
+    assertThat(never).isNotDone();
+    wire.pass(1);
+    assertThat(never).isCompletedWithValue(device.outOfTime());
   }
 
   @Test

@@ -47,6 +47,15 @@ class TacacsListenerTest {
   }
 
   @Test
+  void aCommandThatIsNeverDecidedIsDeniedThoughNothingElseWakesTheThread() throws Exception {
+    device.decision = CompletableFuture::new;
+    try (Socket socket = connect(ADDRESS)) {
+      socket.getOutputStream().write(opening(SHOW, 1, false));
+      assertThat(lastReply(socket)).isEqualTo(device.outOfTime());
+    }
+  }
+
+  @Test
   void anUnknownSenderIsClosedAtOnce() throws Exception {
     try (Socket socket = connect(FakeDevice.STRANGER)) {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);

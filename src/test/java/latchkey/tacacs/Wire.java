@@ -15,6 +15,7 @@ final class Wire implements Transport {
   long waitedMs;
   boolean peerClosed;
   private final ByteBuffer unread = ByteBuffer.allocate(2 * Packet.MAX_BYTES);
+  private final Deadlines deadlines = new Deadlines();
   private long nowMs;
   private Header lastReply;
 
@@ -54,6 +55,7 @@ final class Wire implements Transport {
 
   void pass(long ms) {
     nowMs += ms;
+    deadlines.settle(nowMs);
     connection.checkTime();
   }
 
@@ -67,6 +69,11 @@ final class Wire implements Transport {
   @Override
   public void close() {
     closed = true;
+  }
+
+  @Override
+  public Deadlines deadlines() {
+    return deadlines;
   }
 
   @Override
