@@ -113,7 +113,7 @@ public final class Poller implements Executor, AutoCloseable {
    */
   public void poll(long timeoutUs) {
     pollDescriptors(timeoutUs);
-    runTasks();
+    runTasks(Integer.MAX_VALUE);
   }
 
   /** The first half of {@link #poll}. A task ends the wait, but is not run. */
@@ -130,11 +130,15 @@ public final class Poller implements Executor, AutoCloseable {
     }
   }
 
-  /** The second half, which never waits. */
-  public void runTasks() {
-    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-      task.run();
+  /**
+   * The second half, which never waits. It runs at most this many tasks, and says whether that was
+   * all. While any are left, a poll does not wait either.
+   */
+  public boolean runTasks(int most) {
+    for (int ran = 0; ran < most && !tasks.isEmpty(); ran++) {
+      tasks.remove().run();
     }
+    return tasks.isEmpty();
   }
 
   /** Runs the task in the current or next {@link #poll}. */

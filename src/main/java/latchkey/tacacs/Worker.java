@@ -27,6 +27,14 @@ final class Worker {
   /** While requests are prompt, one turn in this time asks how long they have waited. */
   private static final long SAMPLE_GAP_MS = 5;
 
+  /**
+   * A synced group of records brings a hundred replies at once, and a command should not wait for
+   * them all. So a turn sends only a few, until some have been left for this long.
+   */
+  private static final long LATE_REPLIES_WAIT_MS = 3;
+
+  private static final int LATE_REPLIES_PER_TURN = 4;
+
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
   final Batch batch = new Batch();
@@ -42,6 +50,7 @@ final class Worker {
   /** Of this turn, or -1. Held connections are served promptly even while new ones queue. */
   private long longestWaitMs = -1;
 
+  private long allRepliesDueMs = Long.MAX_VALUE;
   private long sweepAtMs = monotonicMs() + SWEEP_MS;
 
   Worker(String name, List<Integer> listening, Clients clients, Admission admission) {
@@ -72,12 +81,21 @@ final class Worker {
       sampleAtMs = longestWaitMs < Backlog.PROMPT_MS ? nowMs + SAMPLE_GAP_MS : nowMs;
       longestWaitMs = -1;
     }
-    poller.runTasks();
+    sendLateReplies();
 
     if (monotonicMs() >= sweepAtMs) {
       sweepAtMs = monotonicMs() + SWEEP_MS;
       sweep();
     }
+  }
+
+  private void sendLateReplies() {
+    long nowMs = monotonicMs();
+    int most = nowMs < allRepliesDueMs ? LATE_REPLIES_PER_TURN : Integer.MAX_VALUE;
+    allRepliesDueMs =
+        poller.runTasks(most)
+            ? Long.MAX_VALUE
+            : Math.min(allRepliesDueMs, nowMs + LATE_REPLIES_WAIT_MS);
   }
 
   /** How long what was just read from this socket had been at this machine, if that is long. */
