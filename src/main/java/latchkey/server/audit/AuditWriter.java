@@ -15,7 +15,7 @@ import latchkey.runtime.Loop;
 import latchkey.server.Audit;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a process's events into numbered batches. Callers only queue, and a loop formats. */
+/** Turns a process's events into numbered batches. Callers never wait for the loop. */
 public final class AuditWriter implements Audit, Closeable {
   /** Where batches go. It is called on the loop, and must not block. */
   public interface Destination {
@@ -28,6 +28,7 @@ public final class AuditWriter implements Audit, Closeable {
   /** No name, id or address is longer. A stranger's longer value is left out. */
   private static final int STRANGERS_VALUE_LENGTH = 256;
 
+  private final Drafts drafts;
   private final JsonLines lines;
   private final Destination destination;
   private final Supplier<Health.Room> room;
@@ -47,7 +48,8 @@ public final class AuditWriter implements Audit, Closeable {
       Destination destination,
       Supplier<Health.Room> room,
       @Nullable Syslog syslog) {
-    lines = new JsonLines(server, platforms);
+    drafts = new Drafts(server, platforms);
+    lines = new JsonLines(server);
     this.destination = destination;
     this.room = room;
     this.syslog = syslog;
@@ -85,7 +87,7 @@ public final class AuditWriter implements Audit, Closeable {
 
   @Override
   public CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
-    return submit(new Entry(wallMs, event, fields, true));
+    return submit(drafts.entry(wallMs, event, fields, true));
   }
 
   @Override
@@ -141,8 +143,8 @@ public final class AuditWriter implements Audit, Closeable {
     return !full;
   }
 
-  private static Entry entry(String event, String[] fields, boolean vital) {
-    return new Entry(System.currentTimeMillis(), event, fields, vital);
+  private Entry entry(String event, String[] fields, boolean vital) {
+    return drafts.entry(System.currentTimeMillis(), event, fields, vital);
   }
 
   private CompletableFuture<Void> submit(Entry entry) {
@@ -153,7 +155,7 @@ public final class AuditWriter implements Audit, Closeable {
   private CompletableFuture<?> write(List<Entry> entries) {
     JsonLines.Block block = lines.format(entries);
     for (int i = 0; syslog != null && i < entries.size(); i++) {
-      syslog.send(lines.time(entries.get(i)), entries.get(i).event(), block.line(i));
+      syslog.send(drafts.time(entries.get(i).wallMs()), entries.get(i).event(), block.line(i));
     }
     return destination.keep(block.batch(), entries.stream().anyMatch(Entry::vital));
   }
