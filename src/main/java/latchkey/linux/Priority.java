@@ -24,6 +24,12 @@ public final class Priority {
 
   private static final int RAISED = -10;
 
+  /**
+   * About four ordinary sessions. Linux balances CPUs by weight, so beside a far heavier one it
+   * crowds all other threads together, and leaves CPUs idle. See journal/the-load-generator.md.
+   */
+  private static final int SESSION = -6;
+
   private static final int LOWEST = 19;
 
   private Priority() {}
@@ -71,7 +77,7 @@ public final class Priority {
       return;
     }
     try {
-      Files.writeString(Path.of("/proc/self/autogroup"), Integer.toString(HIGH));
+      Files.writeString(Path.of("/proc/self/autogroup"), Integer.toString(SESSION));
     } catch (IOException _) {
       // Sessions are not groups here, or this one keeps its ordinary share.
     }
