@@ -3,6 +3,7 @@ package latchkey.api;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,11 @@ public record LoginsReply(
   /** A server of the first release sends no unnamed. */
   public LoginsReply {
     unnamed = requireNonNullElse(unnamed, List.of());
+  }
+
+  /** The logins, and then the unnamed. */
+  public Stream<Row> rows() {
+    return Stream.concat(logins.stream(), unnamed.stream());
   }
 
   /** What a login and unnamed shells have in common. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +35,11 @@ import picocli.CommandLine.Parameters;
     description = {
       "End the logins on a line, or on the lines of a user or of a device, and lift their bars.",
       "With only a user or only a device, lines that are in good use are left alone.",
-      "First check the box at the listed address: the next login would revive a revoked shell."
+      "First list the lines, with `latchkey logins` or --dry-run. Each is closed only as you saw it.",
+      "Then check the box at the listed address: the next login would revive a revoked shell."
     },
     footer =
-        "%nExits 0, or 4 if a line changed meanwhile or needs --address, or a region did not answer.")
+        "%nExits 0, or 4 if a line is not as you last listed it or needs --address, or a region did not answer.")
 final class CloseCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 4;
   private static final int AT_ONCE = 16;
@@ -45,12 +47,14 @@ final class CloseCommand implements Callable<Integer> {
   /**
    * @param closed in a dry run, those that would be
    * @param changed left open, because they were no longer as listed
+   * @param unseen left open, because this admin has not listed them
    * @param inUse left open, because they have a live login and nothing revoked
    * @param moved left open, because the admin may have checked the box at a former address
    */
   private record Report(
       List<LineSpec> closed,
       List<LineSpec> changed,
+      List<LineSpec> unseen,
       List<LineSpec> inUse,
       List<LoginsReply.Row> moved,
       List<String> unanswered,
@@ -119,22 +123,32 @@ final class CloseCommand implements Callable<Integer> {
               new ArrayList<>(),
               new ArrayList<>(),
               new ArrayList<>(),
+              new ArrayList<>(),
               found.unanswered(),
               dryRun);
       var closing = new ArrayList<LineSpec>();
-      for (LoginsReply.Row row : chosen(found, name, whole)) {
+      List<LoginsReply.Row> rows = chosen(found, name, whole);
+      if (dryRun) {
+        connection.seenLines().add(rows.stream().map(LoginsReply.Row::line).toList());
+      }
+      Map<LineSpec, LineSpec> seen = connection.seenLines().load();
+      for (LoginsReply.Row row : rows) {
+        LineSpec asSeen = seen.get(row.line().unseen());
         if (spared.contains(row.line().unseen())) {
           report.inUse().add(row.line());
         } else if (address == null && row.formerAddress() != null) {
           report.moved().add(row);
+        } else if (asSeen == null) {
+          report.unseen().add(row.line());
         } else {
-          closing.add(row.line());
+          closing.add(asSeen);
         }
       }
       close(client, credential, closing, report);
       output.report(report, describe(report));
       boolean complete =
-          report.changed().isEmpty() && report.moved().isEmpty() && report.unanswered().isEmpty();
+          Stream.of(report.changed(), report.unseen(), report.moved(), report.unanswered())
+              .allMatch(List::isEmpty);
       return complete ? 0 : INCOMPLETE;
     }
   }
@@ -143,7 +157,8 @@ final class CloseCommand implements Callable<Integer> {
     var distinct = new HashSet<LineSpec>();
     String box = address == null ? null : Prefix.parse(address).toString();
     List<LoginsReply.Row> lines =
-        rowsOf(found)
+        found
+            .rows()
             .filter(row -> name == null || isUnder(name, row.line()))
             .filter(row -> from == null || from.equals(row.line().remoteAddress()))
             .filter(row -> port == null || port.equals(row.line().port()))
@@ -175,11 +190,7 @@ final class CloseCommand implements Callable<Integer> {
   }
 
   private static Stream<LineSpec> linesThatAre(String state, LoginsReply found) {
-    return rowsOf(found).filter(row -> row.state().equals(state)).map(row -> row.line().unseen());
-  }
-
-  private static Stream<LoginsReply.Row> rowsOf(LoginsReply found) {
-    return Stream.concat(found.logins().stream(), found.unnamed().stream());
+    return found.rows().filter(row -> row.state().equals(state)).map(row -> row.line().unseen());
   }
 
   /** A record of anybody's shells is closed only with its whole device. */
@@ -229,7 +240,12 @@ final class CloseCommand implements Callable<Integer> {
             report.changed().stream()
                 .map(
                     it ->
-                        "Left open, since it has just gained a shell or a bar, or has moved: "
+                        "Left open, since it has gained a shell or a bar, or has moved, since you listed it. List it and check its box again: "
+                            + LoginTable.describe(it)),
+            report.unseen().stream()
+                .map(
+                    it ->
+                        "Left open, since you have not listed it. Run `latchkey logins`, and then check its box: "
                             + LoginTable.describe(it)),
             report.moved().stream().map(CloseCommand::describeMoved),
             report.unanswered().stream().map(it -> it + " did not answer. Ask a server there."))

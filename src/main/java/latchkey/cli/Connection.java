@@ -54,6 +54,10 @@ final class Connection implements AutoCloseable {
         .credential();
   }
 
+  SeenLines seenLines() throws IOException {
+    return SeenLines.ofCluster(ca);
+  }
+
   TokenReply mint(String device) throws IOException {
     return await(client.mint(credential(), device));
   }

@@ -50,6 +50,11 @@ final class LoginsCommand implements Callable<Integer> {
       LoginsReply reply =
           new LoginPages(connection.client(), connection.credential(), query).read(after, limit);
       output.report(reply, describe(reply));
+      try {
+        connection.seenLines().add(reply.rows().map(LoginsReply.Row::line).toList());
+      } catch (IOException e) {
+        output.warn("This listing was not kept, so `logins close` cannot go by it: " + e);
+      }
       return reply.unanswered().isEmpty() ? 0 : INCOMPLETE;
     }
   }

@@ -25,7 +25,9 @@ public final class Launcher {
     for (Object argument : arguments) {
       command.add(argument.toString());
     }
-    return new ProcessBuilder(command).redirectErrorStream(true);
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("LATCHKEY_HOME", temporaryDir.resolve("latchkey-home").toString());
+    return builder;
   }
 
   /** The same as words for a shell, to which arguments may be added. */

@@ -112,6 +112,23 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void aCloseEndsNoShellThatCameAfterTheAdminsListing() throws Exception {
+    LabFile.Device device = fleet.device("east-nxos-0");
+    String close = "logins close job-13 east-nxos-0";
+    assertThat(fleet.logIn("job-13", device, "0")).isEqualTo("yes");
+    assertThat(run(4, close)).contains("you have not listed it");
+
+    run(0, "logins --user job-13");
+    assertThat(fleet.logIn("job-13", device, "0")).isEqualTo("yes");
+
+    assertThat(run(4, close)).contains("has gained a shell");
+    assertThat(run(4, close)).contains("has gained a shell");
+    assertThat(fleet.run("job-13", device, "0", "show version")).isEqualTo("yes");
+    run(0, "logins --device east-nxos-0");
+    assertThat(run(0, close)).contains("Closed the line of job-13");
+  }
+
+  @Test
   void aLineFromBeforeAChangeOfAddressIsClosedOnlyForTheBoxThatWasChecked() throws Exception {
     LabFile.Device device = fleet.device("central-nxos-0");
     assertThat(fleet.logIn("job-12", device, "0")).isEqualTo("yes");
