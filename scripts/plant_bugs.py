@@ -117,7 +117,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     ],
     "own-port-stops-are-ignored": [
         (
-            "store/shells/Shells",
+            "store/shells/RecordCounter",
             "case STOP -> countStop(device, record);",
             "case STOP -> { if (record.line().kind() != LineKind.OWN_PORT)"
             " countStop(device, record); }",
@@ -159,20 +159,20 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("store/shells/LineLogins", "untilMs = Math.max(untilMs, login.expiresAtMs());", "")
     ],
     "elapsed-time-is-ignored": [
-        ("store/shells/ShellCount", "stop.elapsedMs() == Report.UNTIMED", "true")
+        ("store/shells/RightsGuess", "stop.elapsedMs() == Report.UNTIMED", "true")
     ],
     "start-records-are-ignored": [
-        ("store/shells/Shells", "START -> countStart(device, record);", "START -> {}")
+        ("store/shells/RecordCounter", "START -> countStart(device, record);", "START -> {}")
     ],
     "copies-of-a-record-count-again": [
         (
-            "store/shells/Shells",
+            "store/shells/RecordCounter",
             "return ours && isFirstCopy(record);",
             "return ours;",
         )
     ],
     "an-exec-counts-no-shell": [
-        ("store/shells/Shells", "state.exec(permit, nowMs, doubtsOn(device, line))", "state")
+        ("store/shells/Shells", "state.exec(permit, nowMs, former.doubtsOn(device, line))", "state")
     ],
     "an-expired-login-is-forgotten": [
         (
@@ -246,7 +246,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
 SCENARIOS = {
     "a-guess-empties-a-shared-line": "RevokedShellsTest",
     "a-guess-empties-a-port": "LinesTest",
-    "elapsed-time-is-ignored": "LinesTest",
+    "elapsed-time-is-ignored": "ShellRightsTest",
     "marks-missed-in-a-cut-hit-nothing": "RevokedShellsTest",
     "any-login-replaces-a-ports-last": "LinesTest",
     "an-unwell-leader-stays": "BadMemberTest",

@@ -95,9 +95,8 @@ public final class Authorizer {
     if (command == null && isCounted(line)) {
       long startMs = core.loop.monotonicMs();
       StoreClient home = core.homeOf(asker.device());
-      return core.turns
-          .call(Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, home, startMs)))
-          .thenApply(it -> byLine(it, line, null));
+      return core.turns.call(
+          Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, home, startMs)));
     }
     return naming
         .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
@@ -105,7 +104,7 @@ public final class Authorizer {
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
                     ? new Authorization.Deny(Refusal.UNKNOWN_SUBJECT)
-                    : byLine(summary, line, command));
+                    : byLine(summary, rightsOn(line), command));
   }
 
   private Authorization denial(Asker asker, Refusal reason) {
@@ -117,40 +116,49 @@ public final class Authorizer {
   private boolean isCounted(Line line) {
     return line.kind() == LineKind.SHARED
         && (!core.lease.standing().serves()
-            || (Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
-                && core.view().estate().rights(line.user(), line.device()) != null));
+            || (Feature.COUNTED_SHELLS.isOnAt(core.mirror.level()) && rightsOn(line) != null));
   }
 
-  /** One login can carry several shells, so a shared line counts each before it may open. */
-  private CompletableFuture<LineSummary> count(Asker asker, StoreClient home, long startMs) {
+  /**
+   * One login can carry several shells, so a shared line counts each before it may open. A shell
+   * that was counted and then denied would stay counted, so its rights are read before the count.
+   */
+  private CompletableFuture<Authorization> count(Asker asker, StoreClient home, long startMs) {
+    Line line = asker.line();
     long endMs = startMs + Core.DEVICE_PATIENCE_MS;
     long permit = core.around.random().nextLong() | 1;
     return core.lease
         .require(endMs - core.loop.monotonicMs())
         .thenCompose(
             _ -> {
+              Rights rights = rightsOn(line);
               StoreCommand.FromServer exec =
                   Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
-                      ? new StoreCommand.Exec(asker.line(), asker.address(), permit)
-                      : new StoreCommand.Inspect(asker.line());
+                      ? new StoreCommand.Exec(line, asker.address(), permit)
+                      : new StoreCommand.Inspect(line);
               long leftMs = endMs - core.loop.monotonicMs();
-              return home.decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs);
-            })
-        .thenApply(
-            summary -> {
-              cache.put(asker.line(), summary, startMs);
-              return summary;
+              return home.decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs)
+                  .thenApply(
+                      summary -> {
+                        cache.put(line, summary, startMs);
+                        return byLine(summary, rights, null);
+                      });
             });
+  }
+
+  private @Nullable Rights rightsOn(Line line) {
+    return core.view().estate().rights(line.user(), line.device());
   }
 
   private LineReads readsOf(Device device) {
     return requireNonNull(reads.get(core.around.layout().homeOf(device)));
   }
 
-  private Authorization byLine(LineSummary summary, Line line, @Nullable String command) {
+  private Authorization byLine(
+      LineSummary summary, @Nullable Rights rights, @Nullable String command) {
     return summary.refusal().isPresent()
         ? new Authorization.Deny(summary.refusal().get())
-        : byRules(core.view().estate().rights(line.user(), line.device()), command);
+        : byRules(rights, command);
   }
 
   /** No login exists yet, and a yes opens nothing: the device still asks for a token. */

@@ -31,6 +31,12 @@ public final class Logins {
    */
   private static final long RECORD_TIMEOUT_MS = 30_000;
 
+  /**
+   * Half of a receipt's life. An acceptance that has waited longer in a stalled server is withheld,
+   * since another copy may have been refused meanwhile (P2). No device is still waiting for it.
+   */
+  private static final long OLDEST_ACCEPTANCE_MS = 30_000;
+
   private static final long LAST_MOMENT_MS = Core.DEVICE_PATIENCE_MS + 50;
 
   private final Core core;
@@ -92,42 +98,63 @@ public final class Logins {
 
   /** Counts a shell's start record. Fails unless the shard has it within 2 s. */
   public CompletableFuture<Done> shellStarted(Asker asker, ShellRecord record) {
-    // It may still be on its way when the level rises, and must then be read as one from before.
-    boolean counted = Feature.COUNTED_SHELLS.isOnAt(core.mirror.level());
-    return taskOf(asker, record).isEmpty() && !counted
-        ? completedFuture(Done.DONE)
-        : tell(
-            asker,
-            named -> {
-              StoreCommand.Stamp stamp = stamp("start", named, record);
-              var sent =
-                  counted ? stamp : new StoreCommand.Stamp(0, record.times(), named.address());
-              return count(
-                  named,
-                  new StoreCommand.Start(named.line(), taskOf(named, record), sent),
-                  stamp,
-                  counted);
-            });
+    Function<Asker, CompletableFuture<Done>> sending =
+        named -> {
+          // It may still be on its way when the level rises, and must then be read as one from
+          // before.
+          boolean counted = countsShells();
+          StoreCommand.Stamp stamp = stamp("start", named, record);
+          var sent = counted ? stamp : new StoreCommand.Stamp(0, record.times(), named.address());
+          var start = new StoreCommand.Start(named.line(), taskOf(named, record), sent);
+          return counted ? send(named, start) : sendWithNotes(named, start, stamp.id());
+        };
+    return tell(asker, taskOf(asker, record).isEmpty() ? unlessAtTheFirstLevel(sending) : sending);
   }
 
   /** The same for a stop record. */
   public CompletableFuture<Done> shellStopped(Asker asker, ShellRecord record) {
-    boolean counted = Feature.COUNTED_SHELLS.isOnAt(core.mirror.level());
     return tell(
             asker,
             named -> {
               StoreCommand.End end = endOf(named, record);
-              return count(named, end, end.stamp(), counted);
+              return countsShells()
+                  ? send(named, end)
+                  : sendWithNotes(
+                      named,
+                      end,
+                      end.stamp().id(),
+                      RecordNotes.idOfStopped(named.line(), end.stop().task()));
             })
         .whenComplete((_, _) -> cache.forget(asker.line()));
   }
 
-  /** Where the shard is not given a record's stamp, a note of it follows, for the next level. */
-  private CompletableFuture<Done> count(
-      Asker asker, StoreCommand.FromServer record, StoreCommand.Stamp stamp, boolean stamped) {
+  /**
+   * For a record that the first level has no use for. A server that has started from an old
+   * snapshot knows the level only once it has a lease.
+   */
+  private Function<Asker, CompletableFuture<Done>> unlessAtTheFirstLevel(
+      Function<Asker, CompletableFuture<Done>> sending) {
+    return named ->
+        countsShells()
+            ? sending.apply(named)
+            : core.loop
+                .call(() -> core.lease.require(RECORD_TIMEOUT_MS))
+                .thenCompose(
+                    _ -> countsShells() ? sending.apply(named) : completedFuture(Done.DONE));
+  }
+
+  private boolean countsShells() {
+    return Feature.COUNTED_SHELLS.isOnAt(core.mirror.level());
+  }
+
+  /** Where the shard is not given a record's stamp, notes of it follow, for the next level. */
+  private CompletableFuture<Done> sendWithNotes(
+      Asker asker, StoreCommand.FromServer record, long... ids) {
     CompletableFuture<Done> sent = send(asker, record);
-    if (!stamped && asker.line().kind() != LineKind.UNASKED) {
-      var _ = sent.thenCompose(_ -> send(asker, RecordNotes.of(record.device(), stamp.id())));
+    if (asker.line().kind() != LineKind.UNASKED) {
+      for (long id : ids) {
+        var _ = sent.thenCompose(_ -> send(asker, RecordNotes.of(record.device(), id)));
+      }
     }
     return sent;
   }
@@ -144,17 +171,18 @@ public final class Logins {
 
   /** The same for a record that the device has restarted, which says nothing without a time. */
   public CompletableFuture<Done> deviceRestarted(Asker asker, ShellRecord record) {
-    return record.times().madeS() == 0 || !Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
+    return record.times().madeS() == 0
         ? completedFuture(Done.DONE)
         : tell(
             asker,
-            named ->
-                send(
-                    named,
-                    new StoreCommand.Restart(
-                        named.line().device(),
-                        named.line().box(),
-                        stamp("restart", named, record))));
+            unlessAtTheFirstLevel(
+                named ->
+                    send(
+                        named,
+                        new StoreCommand.Restart(
+                            named.line().device(),
+                            named.line().box(),
+                            stamp("restart", named, record)))));
   }
 
   private CompletableFuture<Redemption> redeem(
@@ -236,7 +264,13 @@ public final class Logins {
       return core.failingAfter(
           startMs + LAST_MOMENT_MS - core.loop.monotonicMs(),
           Refusal.NO_AUDIT,
-          kept.thenApply(_ -> redemption));
+          kept.thenApply(
+              _ -> {
+                if (core.loop.monotonicMs() - startMs > OLDEST_ACCEPTANCE_MS) {
+                  throw new Refused(Refusal.NO_STORE);
+                }
+                return redemption;
+              }));
     }
     return completedFuture(redemption);
   }

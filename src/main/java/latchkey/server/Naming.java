@@ -34,8 +34,8 @@ final class Naming {
   }
 
   /**
-   * A request that is refused because the record has changed is made again, if this server learns
-   * of the edit within that time.
+   * A request that is refused because the record or the feature level has changed is made again, if
+   * this server learns of that within that time.
    */
   <T> CompletableFuture<T> ask(
       Asker asker, long withinMs, Function<Asker, CompletableFuture<T>> request) {
@@ -71,6 +71,7 @@ final class Naming {
   <T> CompletableFuture<T> retrying(
       Finder finder, long untilMs, Supplier<CompletableFuture<T>> attempt) {
     Owner owner = ownerBy(finder);
+    int level = core.mirror.level();
     return attempt
         .get()
         .exceptionallyCompose(
@@ -81,7 +82,11 @@ final class Naming {
               }
               long waitMs = owner == null ? 0 : untilMs - core.loop.monotonicMs();
               return core.loop
-                  .call(() -> core.progress.await(() -> hasChanged(finder, owner), waitMs))
+                  .call(
+                      () ->
+                          core.progress.await(
+                              () -> hasChanged(finder, owner) || core.mirror.level() != level,
+                              waitMs))
                   .thenComposeAsync(
                       changed -> {
                         long leftMs = untilMs - core.loop.monotonicMs();

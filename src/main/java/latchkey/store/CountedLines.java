@@ -92,10 +92,8 @@ final class CountedLines implements Lines {
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
         requireNumberRead(line, mirror.level());
         requireAt(line, stamp.address());
-        long id = stamp.id() != 0 ? stamp.id() : Digest.of(line + task).high();
-        // The first level took a start on an empty line for a copy, and kept nothing to know it by.
-        boolean mayBeACopy = stamp.id() == 0 && Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level());
-        if (!mayBeACopy || shells.hasShells(line)) {
+        if (shells.hasShells(line) || !isLeftFromTheFirstLevel(line, task, stamp)) {
+          long id = isStamped(stamp) ? stamp.id() : Digest.of(line + task).high();
           shells.start(line, new Report(id, task, stamp.times(), Report.UNTIMED, nowMs));
         }
       }
@@ -105,9 +103,9 @@ final class CountedLines implements Lines {
       case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
         requireNumberRead(stop.line(), mirror.level());
         requireAt(stop.line(), stamp.address());
-        long id = stamp.id() != 0 ? stamp.id() : stop.record().high();
+        long id = isStamped(stamp) ? stamp.id() : stop.record().high();
         long elapsedMs = timed ? stop.elapsedMs() : Report.UNTIMED;
-        // A server that was still at the first level may have sent a copy with no stamp.
+        // A copy with no stamp may have been counted before this level.
         if (!Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level())
             || !shells.hasCounted(stop.line(), stop.record().high())) {
           shells.stop(stop.line(), new Report(id, stop.task(), stamp.times(), elapsedMs, nowMs));
@@ -199,6 +197,25 @@ final class CountedLines implements Lines {
     if (line.number() == 0 && LoginName.isNumberedAt(level, line.user())) {
       throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the upgrade. Try again.");
     }
+  }
+
+  /**
+   * That level took a start on an empty line for a copy, or for one that its stop had overtaken.
+   */
+  private boolean isLeftFromTheFirstLevel(Line line, String task, StoreCommand.Stamp stamp) {
+    return Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level())
+        && (stamp.id() == 0 || shells.hasCounted(line, RecordNotes.idOfStopped(line, task)));
+  }
+
+  /**
+   * A server that is still at the first level sends no id, so the record could not be told from its
+   * copies. From level 3 on, it sends the record again once it has caught up.
+   */
+  private boolean isStamped(StoreCommand.Stamp stamp) {
+    if (stamp.id() == 0 && Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level())) {
+      throw new Refused(Refusal.NO_STORE, "The server has yet to learn of the upgrade. Try again.");
+    }
+    return stamp.id() != 0;
   }
 
   /** This is the fence of a hand-over: once a device has left, nothing more is counted for it. */

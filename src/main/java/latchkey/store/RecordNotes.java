@@ -28,11 +28,16 @@ public final class RecordNotes {
     return new StoreCommand.End(stop, false, StoreCommand.Stamp.NONE);
   }
 
+  /** The id under which a stop's task is noted, since its start may come after the upgrade. */
+  public static long idOfStopped(Line line, String task) {
+    return Digest.of(String.join("\0", "stopped", line.user(), line.remoteAddress(), task)).high();
+  }
+
   static boolean isOne(StoreCommand.Stop stop) {
     return stop.line().user().isEmpty() && stop.record().low() == signOf(stop.line().device());
   }
 
-  /** Takes the notes from among the digests that the first level has kept. */
+  /** Takes over the digests that the first level has kept, notes and stop records alike. */
   static void copy(Collection<Digest> stops, Estate estate, Shells to) {
     if (stops.isEmpty()) {
       return;
@@ -43,6 +48,8 @@ public final class RecordNotes {
       String device = devices.get(stop.low());
       if (device != null) {
         to.noteCounted(device, stop.high());
+      } else {
+        to.noteCounted(stop.high()); // Its server may not have heard so, and have sent no note.
       }
     }
   }

@@ -41,6 +41,28 @@ class MovesTest {
   private static final Prefix SECOND = Prefix.parse("192.0.2.2");
 
   @InWorlds
+  void anExecThatIsCountedJustBeforeARenameIsNotDeniedForTheNewName(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.server(WEST, 0);
+    var first = west.logIn(BACKUP, SWITCH);
+    world.runFor(ofSeconds(2));
+    Device renamed = Population.device("renamed", SWITCH.prefix(), WEST, SWITCH.platform());
+    var rename =
+        world
+            .history()
+            .edits(List.of(new Edit.RemoveDevice(SWITCH.name()), new Edit.PutDevice(renamed)));
+    Server far = world.region(EAST).server();
+    assertThat(first.runAt(far, COMMAND).await()).isEqualTo(PERMITTED);
+    world.network().setExtraDelay(Region.ALL.indexOf(WEST), Region.ALL.indexOf(EAST), 700);
+
+    var exec = first.another().execAt(far);
+    rename.sendTo(far);
+
+    assertThat(exec.await()).isEqualTo(PERMITTED);
+    assertThat(far.view().estate().devices().get("renamed")).isNotNull();
+  }
+
+  @InWorlds
   void aServerThatSleptThroughASwapAsksAboutTheRightBox(long seed) {
     var world = World.threeRegions(seed);
     Client awake = world.server(WEST, 0);

@@ -23,6 +23,26 @@ import latchkey.simulation.world.World;
 /** P1 and P2. */
 class TokensTest {
   @InWorlds
+  void anAcceptanceThatWaitedInAStalledServerDoesNotFollowALaterCopysRefusal(long seed) {
+    // The stall begins after each of the server's steps in turn.
+    for (int steps = 1; steps <= 6; steps++) {
+      var world = World.threeRegions(seed);
+      var west = world.server(WEST, 0);
+      var shell = west.connect(west.signIn(ALICE), ROUTER);
+      var stalled = world.server(WEST, 1).server();
+      stalled.process().interruptAfter(steps, stalled.process()::pause);
+      var first = shell.redeemAt(stalled);
+      world.runFor(ofSeconds(130));
+      boolean answeredBefore = first.hasEnded();
+      assertThat(shell.redeem()).isEqualTo(UNKNOWN_TOKEN);
+
+      stalled.process().resume();
+
+      assertThat(answeredBefore || first.await() != ACCEPTED).isTrue();
+    }
+  }
+
+  @InWorlds
   void aTokenRacedAtEveryServerRedeemsOnce(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

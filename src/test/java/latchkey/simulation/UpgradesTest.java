@@ -20,10 +20,13 @@ import latchkey.model.Edit;
 import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Tampering;
 import latchkey.simulation.world.World;
 import latchkey.wire.Level;
 
@@ -116,6 +119,25 @@ class UpgradesTest {
   }
 
   @InWorlds
+  void norDoesAStartThatItsStopOvertookBeforeTheUpgrade(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var former = west.connect(alice, SWITCH);
+    assertThat(List.of(former.redeem(), former.stop()))
+        .containsExactly(Outcome.ACCEPTED, Outcome.DONE);
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(former.start()).isEqualTo(Outcome.DONE);
+    var good = west.logIn(alice, SWITCH);
+
+    assertThat(west.revoke(former)).isEqualTo(SAVED);
+
+    world.runFor(ofSeconds(2));
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void butTheFirstCopyOfAStartFromBeforeTheUpgradeStillHoldsItsLine(long seed) {
     World world = atTheFirstLevel(seed);
     var west = world.region(WEST);
@@ -171,6 +193,54 @@ class UpgradesTest {
 
     assertThat(command.await().isYes()).isFalse();
     assertThat(command.endedMs() - command.sentMs()).isBetween(1500L, 1800L);
+  }
+
+  @InWorlds
+  void aServerThatRestartsAtTheFirstLevelPassesOnADevicesRestart(long seed) {
+    World world = atTheFirstLevel(seed);
+    Server late = world.server(WEST, 1).server();
+    upgradeAndRestoreOldSnapshots(world, late);
+    var west = world.server(WEST, 0);
+    var shell = west.logIn(BACKUP, SWITCH);
+    world.runFor(ofSeconds(2));
+    Box box = shell.login().box();
+    shell.close();
+
+    late.start();
+    assertThat(late.view().level()).isEqualTo(Level.FIRST);
+    assertThat(box.announce(box.restart(world), late).await()).isEqualTo(Outcome.DONE);
+
+    assertThat(west.revoke(shell)).isEqualTo(SAVED);
+    assertThat(west.connect(west.signIn(BACKUP), SWITCH).name()).isEqualTo(BACKUP);
+  }
+
+  @InWorlds
+  void andItsCopyOfAStopEndsNoOtherShell(long seed) {
+    World world = atTheFirstLevel(seed);
+    Server late = world.server(WEST, 1).server();
+    upgradeAndRestoreOldSnapshots(world, late);
+    var west = world.server(WEST, 0);
+    var former = west.logIn(BACKUP, SWITCH);
+    assertThat(former.stop()).isEqualTo(Outcome.DONE);
+    var unannounced = west.connect(west.signIn(BACKUP), SWITCH);
+    assertThat(unannounced.redeem()).isEqualTo(Outcome.ACCEPTED);
+
+    late.start();
+    assertThat(late.view().level()).isEqualTo(Level.FIRST);
+    assertThat(former.stopAt(late).await()).isEqualTo(Outcome.DONE);
+
+    world.runFor(ofSeconds(6));
+    assertThat(unannounced.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  /** Leaves the server down. */
+  private static void upgradeAndRestoreOldSnapshots(World world, Server server) {
+    world.runFor(world.settings().snapshotInterval().multipliedBy(2));
+    Map<String, byte[]> older = Map.copyOf(server.snapshots().files);
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    server.kill();
+    Tampering.REPLAY.apply(server.snapshots().files, older, world.scheduler());
   }
 
   private static Device renameTheSwitch(World world) {

@@ -325,14 +325,17 @@ class CountedLinesTest {
   }
 
   @Test
-  void aStopThatAServerAtTheFirstLevelHasSentEndsNoOtherShellWhenItComesAgain() {
+  void aStopFromAServerAtTheFirstLevelIsRefusedBeforeAndAfterItsCopy() {
     Session ended = shard.logIn("alice", leaf).start();
     Session unannounced = shard.logIn("alice", leaf);
     var stop = new StoreCommand.Stop(ended.line, ended.task, Digest.of("stop"), 0);
     var stamp = new StoreCommand.Stamp(7, DeviceTimes.NONE, leaf.prefix());
 
-    shard.state.apply(new StoreCommand.End(stop, false, StoreCommand.Stamp.NONE));
+    var unstamped = new StoreCommand.End(stop, false, StoreCommand.Stamp.NONE);
+
+    assertThatThrownBy(() -> shard.state.apply(unstamped)).isInstanceOf(Refused.class);
     shard.state.apply(new StoreCommand.End(stop, false, stamp));
+    assertThatThrownBy(() -> shard.state.apply(unstamped)).isInstanceOf(Refused.class);
 
     assertThat(unannounced.command()).isEmpty();
   }

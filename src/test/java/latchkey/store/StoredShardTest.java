@@ -102,7 +102,7 @@ class StoredShardTest {
                 new StoreCommand.Confirm(NOW_MS - 7),
                 mint(SPENT, LIVE_SIGN_IN),
                 redeem(SPENT, "first", Level.NEWEST),
-                new StoreCommand.Start(line(SPENT, Level.NEWEST), "task", stamp()),
+                new StoreCommand.Start(line(SPENT, Level.NEWEST), "task", stamp(1)),
                 mint(UNSPENT, LIVE_SIGN_IN),
                 mint(REVOKED, Sample.REVOKED_SIGN_IN.serial()),
                 redeem(REVOKED, "first", Level.NEWEST),
@@ -114,7 +114,7 @@ class StoredShardTest {
                     new StoreCommand.Stop(
                         line(LOGGED_OUT, Level.NEWEST), "task", Digest.of("stop"), 0),
                     false,
-                    stamp()),
+                    stamp(2)),
                 new StoreCommand.Settle(new long[] {SPENT, REVOKED, LOGGED_OUT}, Long.MAX_VALUE),
                 new StoreCommand.BeginRun(),
                 new StoreCommand.KeepPromise(NOW_MS, 1, PROMISE)),
@@ -149,8 +149,8 @@ class StoredShardTest {
         Optional.empty());
   }
 
-  private static StoreCommand.Stamp stamp() {
-    return new StoreCommand.Stamp(0, DeviceTimes.NONE, ADDRESS);
+  private static StoreCommand.Stamp stamp(long id) {
+    return new StoreCommand.Stamp(id, DeviceTimes.NONE, ADDRESS);
   }
 
   private static Line line(int token, int level) {

@@ -71,7 +71,10 @@ final class DeviceLines {
   /** In order of arrival. It is replaced and never changed, since a snapshot may share it. */
   List<HeldRecord> held = List.of();
 
-  /** Only of boxes that send no start records. It too is replaced and never changed. */
+  /**
+   * Only of boxes with shared lines, or with no start records. It too is replaced and never
+   * changed.
+   */
   List<DeviceClock> clocks = List.of();
 
   /** Only a cache, while a network awaits an inheritance. No snapshot holds it. */

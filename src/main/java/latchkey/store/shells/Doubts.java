@@ -8,10 +8,10 @@ import latchkey.wire.Feature;
  * @param cautious whether {@link Feature#CAUTIOUS_GUESSES} is on
  * @param besideUnknown a record may be that of a shell which the line does not count
  * @param onlyLongExpired no such shell has left this very line lately, or been lost with the state
- * @param timely the device's clock shows that the record has come at once
+ * @param madeAfterMs the device's clock shows that the record was made after this, or it is 0
  */
 public record Doubts(
-    boolean cautious, boolean besideUnknown, boolean onlyLongExpired, Task task, boolean timely) {
+    boolean cautious, boolean besideUnknown, boolean onlyLongExpired, Task task, long madeAfterMs) {
 
   /** Whether a shell that has left this very line, and still owes a stop, had the record's task. */
   public enum Task {
@@ -23,19 +23,20 @@ public record Doubts(
   }
 
   Doubts with(Task known) {
-    return new Doubts(cautious, besideUnknown, onlyLongExpired, known, timely);
+    return new Doubts(cautious, besideUnknown, onlyLongExpired, known, madeAfterMs);
   }
 
-  Doubts ofATimelyRecord() {
-    return new Doubts(cautious, besideUnknown, onlyLongExpired, task, true);
+  Doubts ofARecordMadeAfter(long timeMs) {
+    return new Doubts(cautious, besideUnknown, onlyLongExpired, task, timeMs);
   }
 
-  Doubts besideUntracked(boolean untracked) {
-    Task known = task == Task.NO_FORMER_SHELLS ? Task.UNKNOWN : task;
-    return untracked ? new Doubts(cautious, true, false, known, timely) : this;
+  /** The shells that overflow a line leave no notes, and they blur its count. */
+  Doubts besideUntrackedIn(ShellCount count) {
+    Task known = count.blurred() && task == Task.NO_FORMER_SHELLS ? Task.UNKNOWN : task;
+    return count.untracked() > 0 ? new Doubts(cautious, true, false, known, madeAfterMs) : this;
   }
 
   Doubts orBesideUnknown(boolean unknown) {
-    return unknown ? new Doubts(cautious, true, onlyLongExpired, task, timely) : this;
+    return unknown ? new Doubts(cautious, true, onlyLongExpired, task, madeAfterMs) : this;
   }
 }

@@ -55,7 +55,7 @@ public record LineState(
     var kept = new HashSet<>(later.count.shells());
     return count.shells().stream()
         .filter(shell -> !shell.hasAStop() && !kept.contains(shell))
-        .map(Shell::task)
+        .map(shell -> shell.started() || shell.hasLikelyStarted() ? shell.task() : "")
         .collect(toCollection(TreeSet::new));
   }
 
@@ -91,18 +91,24 @@ public record LineState(
     long untilMs = nowMs + opening.lifetimeMs();
     long ownMint = doubts.cautious() && kind == LineKind.OWN_PORT ? opening.lastMint() : 0;
     LineState before = isReplacedBy(kind, opening.mint()) ? closed(nowMs) : this;
+    ShellCount kept = before.count.tidied(nowMs);
+    ShellCount older = doubts.cautious() && !before.hasShells() ? kept.withNoStartInDoubt() : kept;
     return new LineState(
         leftBeside(kind, opening.mint())
             .with(new LineLogins.Named(opening.token(), nowMs, untilMs, false, false, ownMint)),
-        before.count.tidied(nowMs).with(Shell.opened(opening.token().serial(), nowMs, untilMs)),
+        older.with(Shell.opened(opening.token().serial(), nowMs, untilMs)),
         Math.max(before.expiresAtMs, untilMs),
         opening.lastMint(),
         nowMs);
   }
 
-  /** Counts an exec that {@link #permits} has allowed. */
+  /**
+   * Counts an exec that {@link #permits} has allowed. It may be that of the newest login, whose own
+   * place another shell has taken.
+   */
   public LineState exec(long permit, long nowMs, Doubts doubts) {
-    return counted(count.exec(permit, nowMs, untilMs(), doubts), nowMs);
+    long rightsMs = doubts.cautious() ? expiresAtMs : untilMs();
+    return counted(count.exec(permit, nowMs, rightsMs, doubts), nowMs);
   }
 
   /** A shell that starts where none is counted is that of some login which was forgotten. */
@@ -139,12 +145,29 @@ public record LineState(
   }
 
   /** Whether this stop, which has no start, cannot have been late. */
-  boolean showsToBeTimely(LineKind kind, Report stop, Doubts doubts) {
-    return count.showsToBeTimely(stop) && !here(kind, doubts).besideUnknown();
+  boolean showsStopToBeTimely(LineKind kind, Report stop, Doubts doubts) {
+    return count.guess().showsStopToBeTimely(stop) && !here(kind, doubts).besideUnknown();
   }
 
-  /** The device restarted at this time of its own. A late copy therefore ends nothing newer. */
-  public LineState restarted(long deviceTimeS, long nowMs, Doubts doubts) {
+  /** Whether a start on a shared line can only be that of a login which has just opened. */
+  boolean showsStartToBePrompt(Report start, Doubts doubts) {
+    return logins.named().size() == 1
+        && !logins.hasUnnamed()
+        && count.shells().size() == 1
+        && start.arrivedAtMs() - logins.named().getFirst().openedAtMs()
+            <= DeviceClock.PROMPT_START_MS
+        && !here(LineKind.SHARED, doubts).besideUnknown();
+  }
+
+  /**
+   * The device restarted at this time of its own. A late copy therefore ends nothing newer.
+   *
+   * @param afterMs the restart is proven to have come after this, or it is 0
+   */
+  public LineState restarted(long deviceTimeS, long afterMs, long nowMs, Doubts doubts) {
+    if (grewAtMs < afterMs) {
+      return closed(nowMs);
+    }
     Predicate<Shell> older = it -> it.startedAtS() != 0 && it.startedAtS() < deviceTimeS;
     ShellCount sorted = doubts.cautious() ? count.unswapping(older, expiresAtMs, nowMs) : count;
     return counted(sorted.ending(older, nowMs), nowMs);
@@ -229,7 +252,7 @@ public record LineState(
    * With no times, only the elapsed time tells a forgotten shell from a newer one with its task.
    */
   private boolean isOlderThanEveryLogin(Report stop) {
-    long latestMs = stop.arrivedAtMs() - stop.elapsedMs() + ShellCount.PROMPT_MS;
+    long latestMs = stop.arrivedAtMs() - stop.elapsedMs() + RightsGuess.PROMPT_MS;
     return stop.times().madeS() == 0
         && stop.elapsedMs() != Report.UNTIMED
         && logins.allOpenedAfter(latestMs)
@@ -253,7 +276,7 @@ public record LineState(
   private Doubts here(LineKind kind, Doubts doubts) {
     return doubts
         .orBesideUnknown(kind == LineKind.SHARED && logins.anyToken())
-        .besideUntracked(count.untracked() > 0);
+        .besideUntrackedIn(count);
   }
 
   private LineState with(LineLogins changed) {

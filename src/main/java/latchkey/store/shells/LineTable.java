@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import latchkey.feed.Mirror;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -207,6 +208,26 @@ final class LineTable {
     } else if (old != null) {
       lines.remove(device, line);
     }
+  }
+
+  /** A line of a network's record that names no box stands for that line on each of its boxes. */
+  Line counting(DeviceLines device, Line line) {
+    if (line.box().isEmpty() || stateOf(device, line).hasShells()) {
+      return line;
+    }
+    Line anyBox = line.onBox("");
+    return stateOf(device, anyBox).hasShells() ? anyBox : line;
+  }
+
+  boolean hasShells(DeviceLines device, Line line) {
+    return stateOf(device, counting(device, line)).hasShells();
+  }
+
+  /** Takes a step on the line that counts these shells. The step must be pure. */
+  void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {
+    DeviceLines device = own(known.key);
+    Line line = counting(device, asked);
+    put(device, line, step.apply(stateOf(device, line)));
   }
 
   /** The record must have every mark applied. */

@@ -4,10 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
-import latchkey.model.Digest;
-import latchkey.model.Line;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -16,13 +13,6 @@ import latchkey.wire.FrozenPart;
  */
 final class RecentRecords {
   static final int PER_GENERATION = 1 << 20;
-  private static final int MOST_COARSENED_BY_NAME = 32;
-
-  /** A line with more shells than this is noted as if any task were theirs. */
-  private static final int MOST_TASKS = 4;
-
-  /** That of a shell with no start record. */
-  private static final String ANY_TASK = "";
 
   /** The bits of a kept id that come from its device's name, so that they can be handed over. */
   private static final long DEVICE_BITS = -1L << 44;
@@ -124,58 +114,6 @@ final class RecentRecords {
     return newer.contains(id) || older.contains(id);
   }
 
-  /**
-   * Notes a line whose shells are no longer there to take their own late stop records.
-   *
-   * @param tasks theirs, in an order that is the same on every member
-   */
-  void addDropped(Line line, Set<String> tasks) {
-    for (String task : tasks.size() > MOST_TASKS ? Set.of(ANY_TASK) : tasks) {
-      add(line.device(), idOfTask(line, task));
-    }
-    add(line.device(), idOf(line));
-    if (!line.box().isEmpty()) {
-      add(line.device(), idOnItsBox(line));
-    }
-  }
-
-  /**
-   * The same for a line that is coarsened to save memory. Past a few of its principal's lines on
-   * the device, one note stands for them all.
-   */
-  void addCoarsened(Line line, Set<String> tasks) {
-    if (hasDropped(line, false)) {
-      addDropped(line, tasks);
-    }
-    if (hasCoarsened(line, false)) {
-      return;
-    }
-    int place = 0;
-    while (!add(line.device(), idOfPlace(line, place))) {
-      place++;
-    }
-    if (place < MOST_COARSENED_BY_NAME) {
-      addDropped(line, tasks);
-    }
-  }
-
-  boolean hasCoarsened(Line line, boolean moved) {
-    return hasDropped(line, moved)
-        || contains(line.device(), idOfPlace(line, MOST_COARSENED_BY_NAME));
-  }
-
-  /** Once its record has {@code moved}, the shell may have been noted under any box. */
-  boolean hasDropped(Line line, boolean moved) {
-    return contains(line.device(), idOf(line))
-        && (moved || line.box().isEmpty() || contains(line.device(), idOnItsBox(line)));
-  }
-
-  /** For a line that {@link #hasDropped} a shell, whether that may have had this task. */
-  boolean hasDroppedTask(Line line, String task) {
-    return contains(line.device(), idOfTask(line, task))
-        || contains(line.device(), idOfTask(line, ANY_TASK));
-  }
-
   /** The device's, and perhaps a few of others. */
   long[] of(String device) {
     long tag = tagOf(device);
@@ -188,25 +126,6 @@ final class RecentRecords {
       }
     }
     return found.build().toArray();
-  }
-
-  /** Without the device and the box, which may change in a hand-over. */
-  private static long idOf(Line line) {
-    return Digest.of(String.join("\0", line.loginName().text(), line.remoteAddress(), line.port()))
-        .high();
-  }
-
-  /** Counts a principal's coarsened lines on a device. */
-  private static long idOfPlace(Line line, int place) {
-    return Digest.of(place + " " + line.user()).high();
-  }
-
-  private static long idOfTask(Line line, String task) {
-    return idOf(line) ^ Digest.of("task " + task).high();
-  }
-
-  private static long idOnItsBox(Line line) {
-    return idOf(line) ^ Digest.of(line.box()).high();
   }
 
   private static long idOf(String device, long record) {

@@ -11,7 +11,8 @@ import latchkey.model.RadiusSession;
  * @param untilMs its rights end then; if it is gone, it is forgotten then
  * @param exec names the exec permit that it has had, or is 0
  * @param task and {@code startedAtS} are those of its start record, if it is {@code started}. If
- *     not, a task is that of a start which may have been its own or a copy
+ *     not, a task is that of a start which looked like a copy and was likely its own, or {@link
+ *     #SOME_TASK}
  */
 public record Shell(
     long id,
@@ -47,6 +48,9 @@ public record Shell(
 
   /** In place of the exec permit of a shell that started at level 1, which kept none. */
   public static final long FIRST_LEVEL_EXEC = -1;
+
+  /** In place of a task, if a start that looked like a copy may have been this shell's own. */
+  private static final String SOME_TASK = "?";
 
   private static final long ROUNDING_S = 2;
 
@@ -101,7 +105,7 @@ public record Shell(
   boolean endsBy(Report stop, Doubts doubts) {
     DeviceTimes times = stop.times();
     boolean fromItsFirstSecond =
-        startedAtS != 0 && times.madeS() == startedAtS && times.beganS() < startedAtS - ROUNDING_S;
+        startedAtS != 0 && times.madeS() == startedAtS && startedAfterTheShellOf(stop);
     boolean mayBeAFormers =
         switch (doubts.task()) {
           case NO_FORMER_SHELLS -> false;
@@ -109,6 +113,11 @@ public record Shell(
           case A_FORMER_SHELLS -> fromItsFirstSecond || times.madeS() == 0;
         };
     return mayEndBy(stop) && !(doubts.cautious() && doubts.besideUnknown() && mayBeAFormers);
+  }
+
+  /** Also if the stop does not say when its shell began. */
+  boolean startedAfterTheShellOf(Report stop) {
+    return stop.times().beganS() < startedAtS - ROUNDING_S;
   }
 
   /**
@@ -121,12 +130,15 @@ public record Shell(
   }
 
   /**
-   * For a stop that fits it and does not say when its shell began. No two open shells have one task
-   * (RFC 8907 §8.3), so one from a later second is this shell's or a newer one's.
+   * For a stop that fits it. No two open shells have one task (RFC 8907 §8.3), so one from a later
+   * second is this shell's or a newer one's, unless it says that its shell began earlier.
    */
   boolean surelyEndedBy(Report stop) {
     DeviceTimes times = stop.times();
-    return startedAtS != 0 && startedAtS < times.madeS() && times.beganS() == 0 && !task.isEmpty();
+    return startedAtS != 0
+        && startedAtS < times.madeS()
+        && (times.beganS() == 0 || times.beganS() >= startedAtS)
+        && !task.isEmpty();
   }
 
   private boolean fits(DeviceTimes stop) {
@@ -155,12 +167,37 @@ public record Shell(
         start.times().madeS());
   }
 
-  Shell maybeStartedBy(Report start) {
+  Shell maybeStarted() {
+    return new Shell(id, state, openedAtMs, untilMs, exec, false, SOME_TASK, 0);
+  }
+
+  Shell likelyStartedBy(Report start) {
     return new Shell(id, state, openedAtMs, untilMs, exec, false, start.task(), 0);
   }
 
   boolean mayHaveStarted() {
     return !started && !task.isEmpty();
+  }
+
+  boolean hasLikelyStarted() {
+    return mayHaveStarted() && !task.equals(SOME_TASK);
+  }
+
+  /** For one that the newer shell's start has passed over. */
+  boolean mayHaveHadTheTaskBefore(Shell newer) {
+    return !started
+        && openedAtMs < newer.openedAtMs
+        && (!hasLikelyStarted() || task.equals(newer.task));
+  }
+
+  Shell withItsStartBeyondDoubt() {
+    return state == State.GONE_AND_STARTED
+        ? new Shell(id, State.GONE, openedAtMs, untilMs, exec, started, task, startedAtS)
+        : this;
+  }
+
+  boolean isOpenWithNoStart() {
+    return state == State.OPEN && !started;
   }
 
   Shell withStartOf(Shell other, long newestExpiryMs) {

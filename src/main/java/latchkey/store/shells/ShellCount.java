@@ -51,14 +51,6 @@ public record ShellCount(
 
   private static final int MAX_EARLY_STOPS = 64;
 
-  /** A device rounds the elapsed time to seconds, and its record takes a moment to come. */
-  private static final long ROUNDING_MS = 1000;
-
-  private static final long USUAL_DELAY_MS = 2000;
-
-  /** A device may count a shell's time from before its password was typed. */
-  static final long PROMPT_MS = 10_000;
-
   public int open() {
     int open = untracked;
     for (Shell shell : shells) {
@@ -126,7 +118,12 @@ public record ShellCount(
     Shell fresh =
         afterSpentStops(Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs));
     int early = Lists.indexOf(earlyStops, it -> !it.isSpent() && fresh.endsBy(it.stop(), doubts));
-    int waiting = findAwaitingStart(nowMs);
+    int oldest = findAwaitingStart(nowMs);
+    // A stop that is not surely this shell's may be that of the oldest.
+    int waiting =
+        early == NOWHERE || fresh.surelyEndedBy(earlyStops.get(early).stop())
+            ? guess().startedBy(start, oldest, doubts)
+            : oldest;
     if (early != NOWHERE) {
       int guessed = find(it -> it.awaitsStart(nowMs) && it.state() != Shell.State.OPEN);
       int ended = guessed != NOWHERE ? guessed : waiting;
@@ -136,9 +133,10 @@ public record ShellCount(
         return paired;
       }
       if (awaited || !shells.get(ended).counts() || findInDoubt() != NOWHERE) {
+        ShellCount counted = doubts.cautious() ? handingItsExec(waiting, ended) : this;
         ShellCount left =
             (awaited && doubts.cautious() ? paired.displacing(shells.get(ended)) : paired)
-                .having(stopping(ended, newestExpiryMs));
+                .having(counted.stopping(ended, newestExpiryMs));
         return doubts.cautious() ? left.spending(earlyStops.get(early).stop(), fresh) : left;
       }
     }
@@ -147,6 +145,19 @@ public record ShellCount(
     }
     Shell started = shells.get(waiting).startedBy(start, newestExpiryMs);
     return having(Lists.replacing(shells, waiting, afterSpentStops(started)));
+  }
+
+  /**
+   * In their right order, a start and its stop would have taken off the oldest place with its exec.
+   * If a guess picks another place, that exec goes with it, or the next one would count twice.
+   */
+  private ShellCount handingItsExec(int oldest, int guessed) {
+    boolean hands =
+        oldest != NOWHERE
+            && shells.get(oldest).counts()
+            && shells.get(guessed).counts()
+            && shells.get(guessed).exec() == 0;
+    return hands ? having(Lists.replacing(shells, oldest, shells.get(oldest).withExec(0))) : this;
   }
 
   /**
@@ -170,17 +181,21 @@ public record ShellCount(
 
   /** Counts nothing, but shows that the device sends starts which cannot be told from copies. */
   ShellCount maybeStarted(Report start) {
+    int likely = guess().likelyStartedBy(start);
+    if (likely != NOWHERE) {
+      return having(Lists.replacing(shells, likely, shells.get(likely).likelyStartedBy(start)));
+    }
     int waiting = find(shell -> shell.counts() && !shell.started() && !shell.mayHaveStarted());
     return waiting == NOWHERE
         ? this
-        : having(Lists.replacing(shells, waiting, shells.get(waiting).maybeStartedBy(start)));
+        : having(Lists.replacing(shells, waiting, shells.get(waiting).maybeStarted()));
   }
 
   ShellCount stop(Report stop, long newestExpiryMs, Doubts doubts) {
     int matched = match(stop, doubts);
     boolean awaited = find(it -> it.counts() && !it.started()) != NOWHERE;
     if (matched == NOWHERE) {
-      int guessed = doubts.besideUnknown() ? guessBesideUnknown(stop, doubts) : guess(stop, doubts);
+      int guessed = guess().endedBy(stop, doubts);
       List<Shell> after =
           guessed == NOWHERE
               ? shells
@@ -192,9 +207,9 @@ public record ShellCount(
         && awaited
         && shell.state() == Shell.State.GONE
         && stop.times().madeS() > 1) {
-      // It may be that of a newer shell with this task. A start from an earlier second would show
-      // it.
-      return keeping(EarlyStop.of(stop.aSecondEarlier(), true));
+      // It may be that of a newer shell with this task, as its start will show. One from the stop's
+      // own second shows it only if the two shells cannot have met in that second.
+      return keeping(EarlyStop.of(mayMeetANewerShell(stop) ? stop.aSecondEarlier() : stop, true));
     }
     if (!doubts.cautious()) {
       return takingOff(matched, stop, newestExpiryMs, doubts);
@@ -210,11 +225,25 @@ public record ShellCount(
     return left.settling(shell, newestExpiryMs, doubts).spending(stop, shell);
   }
 
+  /** Whether a shell that the stop fits may have ended just as one began whose start is due. */
+  private boolean mayMeetANewerShell(Report stop) {
+    Shell due = shells.get(find(it -> it.counts() && !it.started()));
+    return find(it -> it.mayEndBy(stop) && !it.wasGoneLongBefore(due)) != NOWHERE;
+  }
+
+  boolean hasAShellFor(Report stop) {
+    return find(shell -> shell.mayEndBy(stop)) != NOWHERE;
+  }
+
+  RightsGuess guess() {
+    return new RightsGuess(shells);
+  }
+
   /**
    * A stop that does not say when its shell began may be that of a newer one, whose start is due.
    */
   private ShellCount spending(Report stop, Shell taken) {
-    return taken.surelyEndedBy(stop) && lacksAStart()
+    return taken.surelyEndedBy(stop) && stop.times().beganS() == 0 && lacksAStart()
         ? keeping(new EarlyStop(stop.aSecondEarlier(), true, taken.startedAtS()))
         : this;
   }
@@ -266,10 +295,12 @@ public record ShellCount(
     boolean mayBeNewer = doubts.cautious() && shell.state() == Shell.State.GONE_AND_STARTED;
     // If several have this task, the stop may be another's, whose place then stands for this one.
     boolean lends = shell.counts() && !(doubts.cautious() && shell.surelyEndedBy(stop));
+    Predicate<Shell> rival =
+        it -> it.mayEndBy(stop) || (doubts.cautious() && it.mayHaveHadTheTaskBefore(shell));
     return (mayBeNewer ? displacing(shell) : this)
         .having(
             stopping(matched, newestExpiryMs).stream()
-                .map(it -> lends && it.mayEndBy(stop) ? it.lastingUntil(shell.untilMs()) : it)
+                .map(it -> lends && rival.test(it) ? it.lastingUntil(shell.untilMs()) : it)
                 .toList());
   }
 
@@ -300,6 +331,13 @@ public record ShellCount(
     changed.set(gone, shells.get(gone).withStartOf(shells.get(open), 0).gone(nowMs));
     changed.set(open, shells.get(open).withStartOf(shells.get(gone), newestExpiryMs));
     return having(List.copyOf(changed)).unswapping(older, newestExpiryMs, nowMs);
+  }
+
+  /** For a line that counts no shell, so that no start which has come can be a counted one's. */
+  ShellCount withNoStartInDoubt() {
+    return findInDoubt() == NOWHERE
+        ? this
+        : having(shells.stream().map(Shell::withItsStartBeyondDoubt).toList());
   }
 
   ShellCount endingAll(long nowMs) {
@@ -406,98 +444,28 @@ public record ShellCount(
     for (int at = 0; at < shells.size(); at++) {
       Shell shell = shells.get(at);
       if (shell.endsBy(stop, doubts)
-          && (best == NOWHERE || isLikelier(shell, shells.get(best), stop))) {
+          && (best == NOWHERE || isLikelier(shell, shells.get(best), stop, doubts))) {
         best = at;
       }
     }
     return best;
   }
 
-  private static boolean isLikelier(Shell shell, Shell other, Report stop) {
+  private static boolean isLikelier(Shell shell, Shell other, Report stop, Doubts doubts) {
     // A start from the stop's own second may have come just after it, if the shells were close.
-    boolean bothBefore = Math.max(shell.startedAtS(), other.startedAtS()) < stop.times().madeS();
-    boolean apart = shell.wasGoneLongBefore(other) || other.wasGoneLongBefore(shell);
+    Shell newer = shell.startedAtS() > other.startedAtS() ? shell : other;
+    boolean bothBefore = newer.startedAtS() < stop.times().madeS();
+    boolean apart =
+        (shell.wasGoneLongBefore(other) || other.wasGoneLongBefore(shell))
+            && !(doubts.cautious()
+                && stop.times().beganS() != 0
+                && newer.startedAfterTheShellOf(stop));
     if ((bothBefore || apart || shell.counts() == other.counts())
         && stop.times().madeS() != 0
         && shell.startedAtS() != other.startedAtS()) {
       return shell.startedAtS() > other.startedAtS();
     }
     return !shell.counts() && other.counts();
-  }
-
-  /** Whose rights a stop ends that matches no start. */
-  private int guess(Report stop, Doubts doubts) {
-    if (find(Shell::started) == NOWHERE) {
-      return guessWithoutStarts(stop, doubts);
-    }
-    // Where a start is missing, the place of this stop's shell may have been taken by another.
-    return doubts.cautious() && !lacksAStart()
-        ? find(shell -> !shell.hasAStop() && shell.mayEndByAnotherClock(stop))
-        : NOWHERE;
-  }
-
-  /** An elapsed time that points right at a shell is too short for one that expired long ago. */
-  private int guessBesideUnknown(Report stop, Doubts doubts) {
-    boolean timed = stop.elapsedMs() != Report.UNTIMED;
-    int guessed =
-        doubts.onlyLongExpired() && timed && find(Shell::started) == NOWHERE
-            ? guessWithoutStarts(stop, doubts)
-            : NOWHERE;
-    return pointsTo(guessed, stop) ? guessed : NOWHERE;
-  }
-
-  /** Whether the stop's shell began at this one's login, if the stop came at once. */
-  private boolean pointsTo(int at, Report stop) {
-    long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
-    return at != NOWHERE
-        && stop.elapsedMs() != Report.UNTIMED
-        && Math.abs(shells.get(at).openedAtMs() - beganAtMs) <= USUAL_DELAY_MS + ROUNDING_MS;
-  }
-
-  /** A late stop would seem to be of a shell that began after the oldest one here. */
-  boolean showsToBeTimely(Report stop) {
-    return !shells.isEmpty() && find(Shell::started) == NOWHERE && pointsTo(0, stop);
-  }
-
-  /**
-   * Whose rights a stop ends where no shell has a start record. A shell that is gone comes first,
-   * since a late record seems to be of a later shell, unless it was gone before the stop was made.
-   */
-  private int guessWithoutStarts(Report stop, Doubts doubts) {
-    int counted = guessByAge(stop, shell -> shell.counts() && !shell.hasAStop());
-    if (doubts.cautious() && pointsTo(counted, stop)) {
-      long byClockMs = doubts.timely() ? stop.arrivedAtMs() - DeviceClock.TIMELY_MS : 0;
-      long byElapsedMs = shells.getFirst().openedAtMs() + stop.elapsedMs() - PROMPT_MS;
-      long madeAfterMs = Math.max(byClockMs, byElapsedMs);
-      if (find(shell -> !shell.counts() && shell.goneAtMs() >= madeAfterMs) == NOWHERE) {
-        return counted;
-      }
-    }
-    int unstopped = find(shell -> !shell.counts() && !shell.hasAStop());
-    return unstopped != NOWHERE ? unstopped : counted;
-  }
-
-  /**
-   * The oldest, unless the elapsed time shows that the shell began well after that one. A late stop
-   * misleads that guess, so it is not risked on a shell whose start record may have come.
-   */
-  private int guessByAge(Report stop, Predicate<Shell> possible) {
-    if (stop.elapsedMs() == Report.UNTIMED || find(Shell::mayHaveStarted) != NOWHERE) {
-      return find(possible);
-    }
-    long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
-    int before = NOWHERE;
-    for (int at = 0; at < shells.size(); at++) {
-      long afterMs = shells.get(at).openedAtMs() - beganAtMs;
-      if (!possible.test(shells.get(at))) {
-        continue;
-      }
-      if (afterMs >= -USUAL_DELAY_MS - ROUNDING_MS) {
-        return afterMs <= (before == NOWHERE ? PROMPT_MS : ROUNDING_MS) ? at : before;
-      }
-      before = at;
-    }
-    return before;
   }
 
   private int find(Predicate<Shell> wanted) {

@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import latchkey.feed.Mirror;
-import latchkey.model.Device;
-import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
@@ -24,22 +21,25 @@ public final class Shells {
   /** Whether commands may run on a line: if there is no refusal, until that time. */
   public record Verdict(@Nullable Refusal refusal, long untilMs) {}
 
-  /** Far more than a hand-over takes to come, unless the former region is out of reach. */
-  private static final int MAX_HELD_RECORDS = 4096;
+  private static final String SOME_DEVICE = "";
 
   private final LineTable table;
   private final Numbering numbering;
+  private final FormerShells former;
+  private final RecordCounter counter;
   private final Sweep sweep;
   private final RecentRecords records = new RecentRecords();
 
   public Shells(Mirror mirror) {
     table = new LineTable(mirror);
     numbering = new Numbering(table);
-    sweep = new Sweep(table, records);
+    former = new FormerShells(table, numbering, records);
+    counter = new RecordCounter(table, numbering, records, former);
+    sweep = new Sweep(table, former);
   }
 
   public Inheritance inheritance() {
-    return new Inheritance(table, numbering, records, this::countHeld);
+    return new Inheritance(table, numbering, records, counter::countHeld);
   }
 
   /** As {@link LineState#weight} counts them. */
@@ -67,7 +67,7 @@ public final class Shells {
     if (device == null) {
       return new Verdict(Refusal.BARRED, 0);
     }
-    Line line = counting(device, table.namesakes.deciding(device, asked));
+    Line line = table.counting(device, table.namesakes.deciding(device, asked));
     LineState state = table.stateOf(device, line);
     if (state.permits(line.kind(), nowMs)) {
       return new Verdict(null, state.untilMs());
@@ -109,7 +109,7 @@ public final class Shells {
       return false;
     }
     return table.stateOf(device, table.namesakes.deciding(device, line)).admits(line.kind(), mint)
-        && table.stateOf(device, counting(device, line)).admits(line.kind(), mint);
+        && table.stateOf(device, table.counting(device, line)).admits(line.kind(), mint);
   }
 
   /**
@@ -123,7 +123,7 @@ public final class Shells {
     LineState before = table.stateOf(device, line);
     boolean besideUnknown =
         line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
-    LineState after = before.logIn(line.kind(), opening, doubtsOn(device, line));
+    LineState after = before.logIn(line.kind(), opening, former.doubtsOn(device, line));
     table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
   }
 
@@ -132,133 +132,27 @@ public final class Shells {
     Verdict verdict = verdict(line, nowMs);
     if (verdict.refusal() == null) {
       DeviceLines device = requireNonNull(numbering.keeperOf(line));
-      change(device, line, state -> state.exec(permit, nowMs, doubtsOn(device, line)));
+      table.change(device, line, state -> state.exec(permit, nowMs, former.doubtsOn(device, line)));
     }
     return verdict;
   }
 
   public boolean hasShells(Line line) {
-    DeviceLines device = table.device(line.device());
-    return table.stateOf(device, counting(device, line)).hasShells();
+    return table.hasShells(table.device(line.device()), line);
   }
 
   public void start(Line line, Report start) {
-    take(HeldRecord.Kind.START, line, start);
+    counter.take(HeldRecord.Kind.START, line, start);
   }
 
   public void stop(Line line, Report stop) {
-    take(HeldRecord.Kind.STOP, line, stop);
+    counter.take(HeldRecord.Kind.STOP, line, stop);
   }
 
   /** {@code box} is as a line has it. */
   public void restarted(String name, String box, Report restart) {
-    take(HeldRecord.Kind.RESTART, new Line(name, "", "", "", LineKind.SHARED, 0, box), restart);
-  }
-
-  private void take(HeldRecord.Kind kind, Line line, Report report) {
-    if (table.has(Feature.HAND_OVER_BY_BOX)
-        && numbering.isFromALaterRecord(line)
-        && isAPrincipals(line)) {
-      // The device's new home counts this shell, and would never hear of the record from here.
-      throw new Refused(Refusal.NO_STORE, "This region has yet to learn of the device's move.");
-    }
-    DeviceLines device = table.device(line.device());
-    Device now = table.mirror.view().estate().devices().get(line.device());
-    String address = line.box().isEmpty() && now != null ? now.prefix().toString() : line.box();
-    int awaited = table.has(Feature.HAND_OVER_BY_BOX) ? numbering.awaitedOn(device, line) : 0;
-    var record = new HeldRecord(kind, line, address, report, awaited);
-    if (awaited == 0) {
-      count(device, record);
-    } else if ((kind == HeldRecord.Kind.RESTART || isAPrincipals(line))
-        && device.held.stream().noneMatch(record::isCopyOf)) {
-      if (device.held.size() >= MAX_HELD_RECORDS) {
-        throw new Refused(Refusal.OVERLOADED);
-      }
-      table.own(device.key).held = Lists.plus(device.held, record);
-      if (kind == HeldRecord.Kind.RESTART) {
-        endShellsBefore(device, record); // Those that have opened here need not wait.
-      }
-    }
-  }
-
-  /** Those whose shells have now been handed over. */
-  private void countHeld(DeviceLines device) {
-    List<HeldRecord> all = device.held;
-    device.held = Lists.keeping(all, record -> record.generation() > device.settled);
-    all.stream()
-        .filter(record -> record.generation() <= device.settled)
-        .forEach(record -> count(device, record));
-  }
-
-  private void count(DeviceLines device, HeldRecord record) {
-    switch (record.kind()) {
-      case START -> countStart(device, record);
-      case STOP -> countStop(device, record);
-      case RESTART -> countRestart(device, record);
-    }
-  }
-
-  private void countStart(DeviceLines device, HeldRecord record) {
-    Report start = record.report();
-    Line line = table.namesakes.counting(device, record.line(), start.task());
-    if (isNews(device, line, record) && isRecent(table.own(device.key), line, start)) {
-      // The login that such a shell belongs to may have been revoked at any time.
-      long horizon = table.mirror.view().marks().horizon();
-      NewMarks all = table.marksSince(horizon, line.user(), line.device());
-      change(
-          device,
-          line,
-          state -> {
-            LineState after = state.start(line.kind(), start, doubtsOn(device, line, state, start));
-            return state.hasShells() ? after : after.after(all);
-          });
-    } else if (start.times().madeS() == 0
-        && line.kind() != LineKind.UNASKED
-        && table.has(Feature.CAUTIOUS_GUESSES)
-        && hasShells(line)) {
-      change(device, line, state -> state.maybeStarted(start));
-    }
-  }
-
-  private void countStop(DeviceLines device, HeldRecord record) {
-    Line line = table.namesakes.counting(device, record.line(), record.report().task());
-    if (isNews(device, line, record)) {
-      change(device, line, state -> afterStop(table.own(device.key), line, state, record.report()));
-    }
-  }
-
-  private LineState afterStop(DeviceLines device, Line line, LineState state, Report stop) {
-    Doubts doubts = doubtsOn(device, line, state, stop);
-    if (doubts.cautious() && stop.times().madeS() != 0) {
-      var clock = DeviceClock.readFrom(line.box(), stop);
-      if (clock.agreesWith(device.clocks)) {
-        doubts = doubts.ofATimelyRecord();
-      } else if (state.showsToBeTimely(line.kind(), stop, doubts)) {
-        device.clocks = clock.replacingItsBoxIn(device.clocks);
-      }
-    }
-    return state.stop(line.kind(), stop, doubts);
-  }
-
-  private void countRestart(DeviceLines device, HeldRecord record) {
-    if (isFirstCopy(record)) {
-      endShellsBefore(device, record);
-    }
-  }
-
-  private void endShellsBefore(DeviceLines device, HeldRecord record) {
-    Report restart = record.report();
-    for (TrackedLine tracked : table.lines.of(device)) {
-      Line line = tracked.line();
-      if (line.box().equals(record.line().box())) {
-        LineState state = table.stateOf(tracked);
-        table.put(
-            device,
-            line,
-            state.restarted(
-                restart.times().madeS(), restart.arrivedAtMs(), doubtsOn(device, line)));
-      }
-    }
+    counter.take(
+        HeldRecord.Kind.RESTART, new Line(name, "", "", "", LineKind.SHARED, 0, box), restart);
   }
 
   /** An admin vouches that none of the shells that they saw is left. */
@@ -318,9 +212,14 @@ public final class Shells {
     records.add(table.own(device).key.name(), id); // Only a device in the table hands its ids over.
   }
 
+  /** The same for a record whose device is not known. */
+  public void noteCounted(long id) {
+    records.add(SOME_DEVICE, id);
+  }
+
   /** Whether a record with this id has been counted. */
   public boolean hasCounted(Line line, long id) {
-    return records.contains(line.device(), id);
+    return records.contains(line.device(), id) || records.contains(SOME_DEVICE, id);
   }
 
   public FrozenPart freeze() {
@@ -335,19 +234,10 @@ public final class Shells {
     records.restore(in);
   }
 
-  /** A line of a network's record that names no box stands for that line on each of its boxes. */
-  private Line counting(DeviceLines device, Line line) {
-    if (line.box().isEmpty() || table.stateOf(device, line).hasShells()) {
-      return line;
-    }
-    Line anyBox = line.onBox("");
-    return table.stateOf(device, anyBox).hasShells() ? anyBox : line;
-  }
-
   private boolean mayHaveUnknownShells(DeviceLines device, Line line) {
     return line.number() < device.coarse.get(line.user()).firstUnused()
         || line.number() < numbering.aboveLostShells(device)
-        || !counting(device, line).equals(line);
+        || !table.counting(device, line).equals(line);
   }
 
   /**
@@ -370,87 +260,6 @@ public final class Shells {
     }
     Refusal marked = table.mirror.view().marks().against(named.getLast().token());
     return marked != null ? marked : Refusal.BARRED;
-  }
-
-  /** Devices also report local accounts, whose shells are none of this shard's business. */
-  private boolean isNews(DeviceLines device, Line line, HeldRecord record) {
-    boolean ours =
-        table.lines.get(device, line) != null
-            || (isAPrincipals(line) && numbering.isInReach(device, line));
-    return ours && isFirstCopy(record);
-  }
-
-  private boolean isAPrincipals(Line line) {
-    return table.mirror.view().estate().accounts().get(line.user()) != null;
-  }
-
-  /**
-   * A network keeps a record's id mixed with its box's address, and a single device keeps it plain.
-   * Each looks for the other form too, since a box may have joined or left a network meanwhile.
-   */
-  private boolean isFirstCopy(HeldRecord record) {
-    String name = record.line().device();
-    String box = record.line().box();
-    long plain = record.report().id();
-    long mixed = plain ^ Digest.of(record.address()).high();
-    return !records.contains(name, box.isEmpty() ? mixed : plain)
-        && records.add(name, box.isEmpty() ? plain : mixed);
-  }
-
-  /** The boxes of a network have many clocks, so their starts are known only by their ids. */
-  private boolean isRecent(DeviceLines device, Line line, Report start) {
-    long startS = line.box().isEmpty() ? start.times().madeS() : 0;
-    StartTimes times = device.starts().in(records.generation());
-    boolean recent = !times.mayBeForgotten(startS);
-    device.setStarts(recent ? times.after(startS) : times);
-    return recent;
-  }
-
-  private Doubts doubtsOn(DeviceLines device, Line line) {
-    boolean cautious = table.has(Feature.CAUTIOUS_GUESSES);
-    CoarseRecord coarse = device.coarse.get(line.user());
-    boolean mayBeDropped = line.kind() == LineKind.OWN_PORT && coarse.ownPortsBelow() > 0;
-    boolean onlyLongExpired =
-        cautious
-            && line.kind() == LineKind.SHARED
-            && line.number() < coarse.firstUnused()
-            && line.number() >= numbering.aboveLostShells(device)
-            && !table.namesakes.spansAddresses(line)
-            && !records.hasCoarsened(line, hasMoved(line));
-    return new Doubts(
-        cautious,
-        mayBeDropped && records.hasDropped(line, hasMoved(line)),
-        onlyLongExpired,
-        Doubts.Task.UNKNOWN,
-        false);
-  }
-
-  /** The same, with what the notes of former shells say about this record's task. */
-  private Doubts doubtsOn(DeviceLines device, Line line, LineState state, Report record) {
-    Doubts doubts = doubtsOn(device, line);
-    boolean mayBeCoarse =
-        state.count().untracked() > 0
-            || line.number() < device.coarse.get(line.user()).firstUnused();
-    boolean noted =
-        doubts.besideUnknown()
-            || (doubts.cautious() && mayBeCoarse && records.hasDropped(line, hasMoved(line)));
-    if (noted && records.hasDroppedTask(line, record.task())) {
-      return doubts.with(Doubts.Task.A_FORMER_SHELLS);
-    }
-    boolean allNoted =
-        line.kind() == LineKind.OWN_PORT
-            || (doubts.onlyLongExpired() && records.hasForgottenNone() && !hasMoved(line));
-    return allNoted ? doubts.with(Doubts.Task.NO_FORMER_SHELLS) : doubts;
-  }
-
-  private boolean hasMoved(Line line) {
-    return table.generationOf(line.device()) > 0;
-  }
-
-  private void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {
-    DeviceLines device = table.own(known.key);
-    Line line = counting(device, asked);
-    table.put(device, line, step.apply(table.stateOf(device, line)));
   }
 
   /** A close that names no listing has only the record's name to say which box was checked. */

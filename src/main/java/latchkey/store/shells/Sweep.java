@@ -31,7 +31,7 @@ final class Sweep {
   private static final long IDLE_MS = 20_000;
 
   private final LineTable table;
-  private final RecentRecords records;
+  private final FormerShells former;
 
   /** These come with each redemption, so that members agree on them whatever their settings. */
   private long budget = Long.MAX_VALUE;
@@ -55,9 +55,9 @@ final class Sweep {
   private String principal = "";
   private long coarseFromIndex;
 
-  Sweep(LineTable table, RecentRecords records) {
+  Sweep(LineTable table, FormerShells former) {
     this.table = table;
-    this.records = records;
+    this.former = former;
   }
 
   void keepTo(long weight, long loginLifetimeMs) {
@@ -153,14 +153,14 @@ final class Sweep {
       boolean mayGo = excess > 0 ? dormant : !hasRoom() && hasTimedOut(name, state, nowMs);
       if (mayGo && state.lastMint() < oldestMint) {
         if (awaitsAStop) {
-          records.addDropped(name, state.tasksLostIn(LineState.EMPTY));
+          former.addDropped(name, state.tasksLostIn(LineState.EMPTY));
         }
         table.coarsen(table.deviceOf(tracked), name, state);
         return;
       }
     } else if (excess > 0 && dormant) {
       if (awaitsAStop && name.kind() == LineKind.SHARED) {
-        records.addCoarsened(name, state.tasksLostIn(LineState.EMPTY));
+        former.addCoarsened(name, state.tasksLostIn(LineState.EMPTY));
       }
       table.coarsen(table.deviceOf(tracked), name, state);
       return;
@@ -169,7 +169,7 @@ final class Sweep {
       if (coarser.weight() < state.weight()) {
         Set<String> tasks = state.tasksLostIn(coarser);
         if (awaitsAStop && name.kind() == LineKind.SHARED && !tasks.isEmpty()) {
-          records.addCoarsened(name, tasks);
+          former.addCoarsened(name, tasks);
         }
         state = coarser;
       }

@@ -1,0 +1,179 @@
+package latchkey.store.shells;
+
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Digest;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.wire.Feature;
+
+/** Brings one copy of each start, stop and restart record to the lines that it is about. */
+final class RecordCounter {
+  /** Far more than a hand-over takes to come, unless the former region is out of reach. */
+  private static final int MAX_HELD_RECORDS = 4096;
+
+  private final LineTable table;
+  private final Numbering numbering;
+  private final RecentRecords records;
+  private final FormerShells former;
+
+  RecordCounter(LineTable table, Numbering numbering, RecentRecords records, FormerShells former) {
+    this.table = table;
+    this.numbering = numbering;
+    this.records = records;
+    this.former = former;
+  }
+
+  void take(HeldRecord.Kind kind, Line line, Report report) {
+    if (table.has(Feature.HAND_OVER_BY_BOX)
+        && numbering.isFromALaterRecord(line)
+        && isAPrincipals(line)) {
+      // The device's new home counts this shell, and would never hear of the record from here.
+      throw new Refused(Refusal.NO_STORE, "This region has yet to learn of the device's move.");
+    }
+    DeviceLines device = table.device(line.device());
+    Device now = table.mirror.view().estate().devices().get(line.device());
+    String address = line.box().isEmpty() && now != null ? now.prefix().toString() : line.box();
+    int awaited = table.has(Feature.HAND_OVER_BY_BOX) ? numbering.awaitedOn(device, line) : 0;
+    var record = new HeldRecord(kind, line, address, report, awaited);
+    if (awaited == 0) {
+      count(device, record);
+    } else if ((kind == HeldRecord.Kind.RESTART || isAPrincipals(line))
+        && device.held.stream().noneMatch(record::isCopyOf)) {
+      if (device.held.size() >= MAX_HELD_RECORDS) {
+        throw new Refused(Refusal.OVERLOADED);
+      }
+      table.own(device.key).held = Lists.plus(device.held, record);
+      if (kind == HeldRecord.Kind.RESTART) {
+        endShellsBefore(device, record); // Those that have opened here need not wait.
+      }
+    }
+  }
+
+  /** Those whose shells have now been handed over. */
+  void countHeld(DeviceLines device) {
+    List<HeldRecord> all = device.held;
+    device.held = Lists.keeping(all, record -> record.generation() > device.settled);
+    all.stream()
+        .filter(record -> record.generation() <= device.settled)
+        .forEach(record -> count(device, record));
+  }
+
+  private void count(DeviceLines device, HeldRecord record) {
+    switch (record.kind()) {
+      case START -> countStart(device, record);
+      case STOP -> countStop(device, record);
+      case RESTART -> countRestart(device, record);
+    }
+  }
+
+  private void countStart(DeviceLines known, HeldRecord record) {
+    Report start = record.report();
+    Line line = table.namesakes.counting(known, record.line(), start.task());
+    if (isNews(known, line, record) && isRecent(table.own(known.key), line, start)) {
+      DeviceLines device = table.own(known.key);
+      Line counting = table.counting(device, line);
+      LineState state = table.stateOf(device, counting);
+      Doubts doubts = former.doubtsOn(device, line, state, start);
+      if (doubts.cautious() && line.kind() == LineKind.SHARED && start.times().madeS() != 0) {
+        var clock = DeviceClock.readFrom(line.box(), start);
+        doubts = doubts.ofARecordMadeAfter(clock.earliestMakingMs(start, device.clocks));
+        if (state.showsStartToBePrompt(start, doubts)) {
+          device.clocks = clock.provenBy(start).replacingItsBoxIn(device.clocks);
+        }
+      }
+      LineState after = state.start(line.kind(), start, doubts);
+      // The login that such a shell belongs to may have been revoked at any time.
+      long horizon = table.mirror.view().marks().horizon();
+      NewMarks all = table.marksSince(horizon, line.user(), line.device());
+      table.put(device, counting, state.hasShells() ? after : after.after(all));
+    } else if (start.times().madeS() == 0
+        && line.kind() != LineKind.UNASKED
+        && table.has(Feature.CAUTIOUS_GUESSES)
+        && table.hasShells(known, line)) {
+      table.change(known, line, state -> state.maybeStarted(start));
+    }
+  }
+
+  private void countStop(DeviceLines known, HeldRecord record) {
+    Report stop = record.report();
+    Line line = table.namesakes.counting(known, record.line(), stop.task());
+    if (!isNews(known, line, record)) {
+      return;
+    }
+    DeviceLines device = table.own(known.key);
+    Line counting = table.counting(device, line);
+    LineState state = table.stateOf(device, counting);
+    Doubts doubts = former.doubtsOn(device, line, state, stop);
+    if (doubts.cautious() && stop.times().madeS() != 0) {
+      var clock = DeviceClock.readFrom(line.box(), stop);
+      if (clock.agreesWith(device.clocks)) {
+        doubts = doubts.ofARecordMadeAfter(stop.arrivedAtMs() - DeviceClock.TIMELY_MS);
+      } else if (state.showsStopToBeTimely(line.kind(), stop, doubts)) {
+        device.clocks = clock.replacingItsBoxIn(device.clocks);
+      }
+      if (doubts.task() == Doubts.Task.A_FORMER_SHELLS && !state.count().hasAShellFor(stop)) {
+        former.addStop(line, stop.task());
+      }
+    }
+    table.put(device, counting, state.stop(line.kind(), stop, doubts));
+  }
+
+  private void countRestart(DeviceLines device, HeldRecord record) {
+    if (isFirstCopy(record)) {
+      endShellsBefore(device, record);
+    }
+  }
+
+  private void endShellsBefore(DeviceLines device, HeldRecord record) {
+    Report restart = record.report();
+    long madeS = restart.times().madeS();
+    long afterMs = DeviceClock.lastMomentBefore(madeS, record.line().box(), device.clocks);
+    for (TrackedLine tracked : table.lines.of(device)) {
+      Line line = tracked.line();
+      if (line.box().equals(record.line().box())) {
+        LineState state = table.stateOf(tracked);
+        table.put(
+            device,
+            line,
+            state.restarted(madeS, afterMs, restart.arrivedAtMs(), former.doubtsOn(device, line)));
+      }
+    }
+  }
+
+  /** Devices also report local accounts, whose shells are none of this shard's business. */
+  private boolean isNews(DeviceLines device, Line line, HeldRecord record) {
+    boolean ours =
+        table.lines.get(device, line) != null
+            || (isAPrincipals(line) && numbering.isInReach(device, line));
+    return ours && isFirstCopy(record);
+  }
+
+  private boolean isAPrincipals(Line line) {
+    return table.mirror.view().estate().accounts().get(line.user()) != null;
+  }
+
+  /**
+   * A network keeps a record's id mixed with its box's address, and a single device keeps it plain.
+   * Each looks for the other form too, since a box may have joined or left a network meanwhile.
+   */
+  private boolean isFirstCopy(HeldRecord record) {
+    String name = record.line().device();
+    String box = record.line().box();
+    long plain = record.report().id();
+    long mixed = plain ^ Digest.of(record.address()).high();
+    return !records.contains(name, box.isEmpty() ? mixed : plain)
+        && records.add(name, box.isEmpty() ? plain : mixed);
+  }
+
+  /** The boxes of a network have many clocks, so their starts are known only by their ids. */
+  private boolean isRecent(DeviceLines device, Line line, Report start) {
+    long startS = line.box().isEmpty() ? start.times().madeS() : 0;
+    StartTimes times = device.starts().in(records.generation());
+    boolean recent = !times.mayBeForgotten(startS);
+    device.setStarts(recent ? times.after(startS) : times);
+    return recent;
+  }
+}
