@@ -80,6 +80,30 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/local-marks:
+    post:
+      operationId: lockHere
+      summary: Lock principals, devices or groups in this server's region alone, all or nothing. It works in a cut, and past the ceiling. For admins and responders.
+      description: Each mark is of kind lock. The bearer may also be a job's key. The reply takes 4 s.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MarksRequest"}}}
+      responses:
+        "200":
+          description: The region's witness has committed the locks. The outcome is local, and never saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangeReply"}}}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/local-locks:
+    get:
+      operationId: localLocks
+      summary: The local locks of every region that answers. For admins, and the rights read, revoke and unlock. The bearer may also be a job's key.
+      responses:
+        "200":
+          description: The locks, each region's oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LocalLocksReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/changes:
     post:
       operationId: apply
@@ -446,7 +470,7 @@ components:
         marks: {type: array, minItems: 1, maxItems: 5000, items: {$ref: "#/components/schemas/MarkSpec"}}
     MarkSpec:
       type: object
-      description: Names exactly one subject. A principal, a device and a key can be locked.
+      description: Names exactly one subject or group. A principal, a device and a key can be locked.
       required: [kind]
       properties:
         kind:
@@ -460,8 +484,10 @@ components:
         sign_in: {type: string}
         key: {type: string}
         token: {type: string}
-        lock: {type: integer, description: "For an unlock, the index of the lock to release. By default, those that stood when the request arrived."}
+        lock: {type: integer, description: "For an unlock, the index of the lock to release, or the number of a local lock. By default, those that stood when the request arrived."}
         reason: {type: string}
+        group: {type: string, description: "To revoke or lock, each principal that is in this group now."}
+        device_group: {type: string, description: The same for devices.}
     ResealRequest:
       type: object
       required: [request_id]
@@ -643,10 +669,28 @@ components:
       type: object
       required: [outcome]
       properties:
-        outcome: {type: string, enum: [saved, checked]}
+        outcome: {type: string, enum: [saved, checked, local]}
         index: {type: integer, description: Where in the directory it took effect.}
         diff: {$ref: "#/components/schemas/Diff"}
         detail: {type: string}
+        region: {type: string, description: The one that enforces a local lock.}
+        members: {type: array, description: The ids of the subjects in the groups that were named., items: {type: string}}
+    LocalLocksReply:
+      type: object
+      required: [locks, unanswered]
+      properties:
+        locks: {type: array, items: {$ref: "#/components/schemas/LocalLockRow"}}
+        unanswered: {type: array, description: Regions that may have others., items: {type: string}}
+    LocalLockRow:
+      type: object
+      required: [lock, region, subject, sign_in, at, state]
+      properties:
+        lock: {type: integer, description: What an unlock names to lift it.}
+        region: {type: string}
+        subject: {type: string}
+        sign_in: {type: string, description: Its author's.}
+        at: {type: string, format: date-time}
+        state: {type: string, enum: [pending, held], description: "Whether it is to be saved or stays local, by the marks that this server has."}
     Diff:
       type: object
       required: [added, changed, removed, unchanged, entries]
@@ -707,7 +751,7 @@ components:
       required: [index, cause]
       properties:
         index: {type: integer, description: "What an unlock names. For a wrong-code lock it is a number above every mark index."}
-        cause: {type: string, enum: [operator, wrong-codes]}
+        cause: {type: string, pattern: "^(operator|wrong-codes|local:.+)$", description: "A local lock names its region, and is listed if that region answers."}
     ListReply:
       type: object
       required: [records, index, state]
@@ -927,6 +971,7 @@ components:
         confirmation_age_ms: {type: integer, description: Absent if the region is unreachable or was never confirmed.}
         ceiling_left_ms: {type: integer}
         processes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        local_locks: {type: integer, description: "How many stand in the region, if any."}
     Node:
       type: object
       required: [id, role, state]

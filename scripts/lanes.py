@@ -47,6 +47,7 @@ NEEDS = {
     "PlatformsIT": Need(8, 60),
     "RightsAndReadsIT": Need(8, 65),
     "AuditIT": Need(8, 55),
+    "LocalLockIT": Need(8, 70),
     "PowerLossIT": Need(8, 55),
     "ExportIT": Need(8, 45),
     "LabCommandIT": Need(8, 45),

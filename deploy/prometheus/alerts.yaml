@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "No revocation can be saved through any server. 'latchkey status' shows the directory's members."
 
+      - alert: LatchkeyLocalLockHeld
+        expr: max by (region) (latchkey_state{state="current"} * ignoring (region, state) group_left latchkey_local_locks) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} has a local lock that the directory will not save. 'latchkey status' lists it."
+
       - alert: LatchkeyRegionCut
         expr: max by (region) (latchkey_state{state="cut"}) == 1
         for: 1m

@@ -14,6 +14,8 @@ tests:
       - {series: 'latchkey_redemptions_total{instance="a",outcome="already_used"}', values: 0 1x5}
       - {series: 'latchkey_disconnects_total{instance="a",outcome="nak"}', values: 0 1x5}
       - {series: 'latchkey_cannot_revoke{instance="a"}', values: 0 1x5}
+      - {series: 'latchkey_state{instance="c",region="central",state="current"}', values: 1x6}
+      - {series: 'latchkey_local_locks{instance="c"}', values: 1x6}
       - {series: 'latchkey_member_unwell{instance="a",member="n"}', values: 0 1x5}
       - {series: 'latchkey_export_lag_seconds{instance="a",sink="kafka"}', values: 290+60x6}
     promql_expr_test:
@@ -22,6 +24,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="LatchkeyRegionCut"}', value: 1}
           - {labels: '{alertname="LatchkeyCannotRevoke"}', value: 1}
+          - {labels: '{alertname="LatchkeyLocalLockHeld"}', value: 1}
           - {labels: '{alertname="LatchkeyMemberUnwell"}', value: 1}
           - {labels: '{alertname="LatchkeyCeilingNear"}', value: 1}
           - {labels: '{alertname="LatchkeyServerRefusing"}', value: 1}

@@ -32,6 +32,8 @@ public record AuditQuery(
           "floor_override",
           "invite",
           "list_logins",
+          "local_lock",
+          "lock_here",
           "mark",
           "mint",
           "read_estate",

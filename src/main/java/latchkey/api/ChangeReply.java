@@ -2,6 +2,7 @@ package latchkey.api;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param index where in the directory it took effect, if saved
  * @param diff for changes of the estate, what differs
  * @param detail why it was refused, or is unknown
+ * @param region the one that enforces a local lock
+ * @param members the ids of the subjects in the groups that were named
  */
 public record ChangeReply(
-    Outcome outcome, @Nullable Long index, @Nullable Diff diff, @Nullable String detail) {
+    Outcome outcome,
+    @Nullable Long index,
+    @Nullable Diff diff,
+    @Nullable String detail,
+    @Nullable String region,
+    @Nullable List<String> members) {
   public ChangeReply {
     requireNonNull(outcome);
+  }
+
+  public ChangeReply(
+      Outcome outcome, @Nullable Long index, @Nullable Diff diff, @Nullable String detail) {
+    this(outcome, index, diff, detail, null, null);
   }
 }

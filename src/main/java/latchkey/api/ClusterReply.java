@@ -28,6 +28,7 @@ public record ClusterReply(
    *
    * @param state "current", "cut", "stale" or "unreachable"
    * @param confirmationAgeMs also absent if the region was never confirmed
+   * @param localLocks how many stand there, if any
    */
   public record Region(
       String name,
@@ -35,7 +36,8 @@ public record ClusterReply(
       @Nullable Long markIndex,
       @Nullable Long confirmationAgeMs,
       @Nullable Long ceilingLeftMs,
-      List<Node> processes) {}
+      List<Node> processes,
+      @Nullable Integer localLocks) {}
 
   /**
    * One process.

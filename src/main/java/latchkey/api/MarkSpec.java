@@ -3,10 +3,11 @@ package latchkey.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One mark to write. It names exactly one subject.
+ * One mark to write. It names exactly one subject or group.
  *
  * @param kind {@code revoke}, {@code lock}, {@code unlock} or {@code logout}
  * @param lock for an unlock, the index of the lock to release; if absent, the standing ones
+ * @param group of principals
  */
 public record MarkSpec(
     String kind,
@@ -16,8 +17,9 @@ public record MarkSpec(
     @Nullable String key,
     @Nullable String token,
     @Nullable Long lock,
-    @Nullable String reason) {
-
+    @Nullable String reason,
+    @Nullable String group,
+    @Nullable String deviceGroup) {
   public static MarkSpec of(
       String kind, SubjectKind subject, String name, @Nullable String reason) {
     return new MarkSpec(
@@ -28,12 +30,30 @@ public record MarkSpec(
         subject == SubjectKind.KEY ? name : null,
         subject == SubjectKind.TOKEN ? name : null,
         null,
-        reason);
+        reason,
+        null,
+        null);
+  }
+
+  public static MarkSpec ofGroup(
+      String kind, boolean ofDevices, String name, @Nullable String reason) {
+    return new MarkSpec(
+        kind,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        reason,
+        ofDevices ? null : name,
+        ofDevices ? name : null);
   }
 
   /** This unlock, limited to the lock written at that index. */
   public MarkSpec releasing(long lockIndex) {
-    return new MarkSpec(kind, principal, device, signIn, key, token, lockIndex, reason);
+    return new MarkSpec(
+        kind, principal, device, signIn, key, token, lockIndex, reason, group, deviceGroup);
   }
 
   /** What this mark gives in the field for that kind of subject. */

@@ -12,7 +12,9 @@ public enum Outcome {
   /** It may or may not apply. Ask again with the same request id. */
   UNKNOWN,
   /** A dry run: it is valid, and nothing was written. */
-  CHECKED;
+  CHECKED,
+  /** One region has committed it, and the directory may not have it. */
+  LOCAL;
 
   @JsonValue
   public String word() {

@@ -7,7 +7,7 @@ public final class Urgency {
   /** A client offers this by ALPN, beside HTTP/1.1, on a connection for such requests. */
   public static final String PROTOCOL = "latchkey-urgent";
 
-  public static final Set<String> PATHS = Set.of("/v1/marks", "/readyz");
+  public static final Set<String> PATHS = Set.of("/v1/marks", "/v1/local-marks", "/readyz");
 
   private Urgency() {}
 }

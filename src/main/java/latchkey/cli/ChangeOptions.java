@@ -16,6 +16,7 @@ import latchkey.api.Outcome;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
+import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +32,9 @@ final class ChangeOptions {
       @Nullable Long index,
       @Nullable Diff diff,
       @Nullable String detail,
-      @Nullable Enforcement enforcement) {}
+      @Nullable Enforcement enforcement,
+      @Nullable String region,
+      @Nullable List<String> members) {}
 
   /** One request for a change. */
   interface Submission {
@@ -40,7 +43,7 @@ final class ChangeOptions {
 
   /** Asks how far a change that was saved at this index has come. */
   interface FollowUp {
-    Enforcement ask(Client client, String credential, long index);
+    Enforcement ask(Client client, String credential, long index, List<String> members);
   }
 
   @Option(
@@ -54,18 +57,35 @@ final class ChangeOptions {
 
   /** Sends the change, prints what became of it, and returns the exit code. */
   int submit(Submission submission) throws IOException {
-    return submit(submission, null);
+    return submit(submission, null, "");
   }
 
-  /** The follow-up cannot change the exit code, and in text the outcome is printed before it. */
-  int submit(Submission submission, @Nullable FollowUp followUp) throws IOException {
+  /** The same for a local lock. */
+  int submitHere(Submission submission) throws IOException {
+    String requestId = requireNonNullElse(retryId, Client.newRequestId());
+    try (Connection connection = connect()) {
+      return print(
+          Connection.await(
+              submission.send(connection.client(), connection.keyOrCredential(), requestId)),
+          requestId,
+          null);
+    }
+  }
+
+  /**
+   * The follow-up cannot change the exit code, and in text the outcome is printed before it.
+   *
+   * @param ifStale what to do instead, where a region past the ceiling signs no key in
+   */
+  int submit(Submission submission, @Nullable FollowUp followUp, String ifStale)
+      throws IOException {
     String requestId = requireNonNullElse(retryId, Client.newRequestId());
     try (Connection connection = connect()) {
       String credential;
       try {
         credential = connection.credential();
       } catch (NoAnswerException | ProblemException e) {
-        return unsent(e);
+        return unsent(e, ifStale);
       }
       Client client = connection.client();
       ChangeReply reply = Connection.await(submission.send(client, credential, requestId));
@@ -73,7 +93,10 @@ final class ChangeOptions {
       if (followUp == null || index == null) {
         return print(reply, requestId, null);
       }
-      Supplier<Enforcement> question = () -> followUp.ask(client, credential, index);
+      Supplier<Enforcement> question =
+          () ->
+              followUp.ask(
+                  client, credential, index, requireNonNullElse(reply.members(), List.of()));
       if (output.isJson()) {
         return print(reply, requestId, answerTo(question));
       }
@@ -88,10 +111,18 @@ final class ChangeOptions {
 
   /** The same for a change that was never sent, because a request before it failed. */
   int unsent(RuntimeException failure) {
+    return unsent(failure, "");
+  }
+
+  private int unsent(RuntimeException failure, String ifStale) {
     if (!Client.anotherServerMayDo(failure)) {
       throw failure;
     }
-    var reply = new ChangeReply(Outcome.REFUSED, null, null, failure.getMessage());
+    boolean stale =
+        failure instanceof ProblemException told
+            && told.problem().code().equals(Refusal.STALE.code());
+    String detail = failure.getMessage() + (stale && !ifStale.isEmpty() ? " " + ifStale : "");
+    var reply = new ChangeReply(Outcome.REFUSED, null, null, detail);
     return print(reply, requireNonNullElse(retryId, Client.newRequestId()), null);
   }
 
@@ -119,14 +150,28 @@ final class ChangeOptions {
     String verdict =
         switch (outcome) {
           case SAVED -> "Saved at index " + reply.index() + ".";
+          case LOCAL ->
+              "Locked in %s only. This is a local lock, which its servers enforce. It becomes an ordinary lock once the region reaches the directory, if you still have the right."
+                  .formatted(reply.region());
           case CHECKED -> "This was a dry run. Nothing was changed.";
           case REFUSED -> "Refused: " + reply.detail();
           case UNKNOWN ->
               "Unknown: %s%nRun the same command again with --retry %s"
                   .formatted(reply.detail(), requestId);
         };
+    if (reply.members() != null) {
+      verdict += "%nThe groups hold: %s".formatted(String.join(" ", reply.members()));
+    }
     output.report(
-        new Report(outcome, requestId, reply.index(), reply.diff(), reply.detail(), enforcement),
+        new Report(
+            outcome,
+            requestId,
+            reply.index(),
+            reply.diff(),
+            reply.detail(),
+            enforcement,
+            reply.region(),
+            reply.members()),
         reply.diff() == null || output.isJson() ? verdict : describe(reply.diff()) + verdict);
     Stream.ofNullable(reply.diff())
         .flatMap(diff -> Stream.ofNullable(diff.warnings()))
@@ -141,7 +186,7 @@ final class ChangeOptions {
 
   static int exitCode(Outcome outcome) {
     return switch (outcome) {
-      case SAVED, CHECKED -> 0;
+      case SAVED, CHECKED, LOCAL -> 0;
       case REFUSED -> 3;
       case UNKNOWN -> 4;
     };

@@ -58,6 +58,11 @@ final class Connection implements AutoCloseable {
     return SeenLines.ofCluster(ca);
   }
 
+  /** For local locks, which take a job's key itself: past the ceiling none signs in. */
+  String keyOrCredential() throws IOException {
+    return key != null ? key : credential();
+  }
+
   TokenReply mint(String device) throws IOException {
     return await(client.mint(credential(), device));
   }

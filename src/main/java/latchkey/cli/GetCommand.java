@@ -22,7 +22,8 @@ import tools.jackson.databind.JsonNode;
 /** {@code latchkey get}. */
 @Command(
     description = "List what is configured, or who is locked. No secret is shown.",
-    footer = "%nExits 0, 1 on an error, or 4 if the locks for wrong codes could not be listed.")
+    footer =
+        "%nExits 0, 1 on an error, or 4 if some local locks, or those for wrong codes, could not be listed.")
 final class GetCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 4;
 

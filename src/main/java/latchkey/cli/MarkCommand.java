@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import latchkey.api.LocalLocksReply;
 import latchkey.api.MarkSpec;
 import latchkey.api.MarksRequest;
 import latchkey.api.SubjectKind;
@@ -27,11 +29,22 @@ abstract class MarkCommand implements Callable<Integer> {
                 + " (default: unless --json).")
     private @Nullable Boolean report;
 
-    @Override
-    ChangeOptions.@Nullable FollowUp followUp(List<MarkSpec> marks) {
-      return requireNonNullElse(report, !change.printsJson())
-          ? (client, credential, index) -> Enforcement.of(client, credential, marks, index)
-          : null;
+    int end(String kind) throws IOException {
+      List<MarkSpec> marks = marks(kind);
+      ChangeOptions.FollowUp followUp =
+          (client, credential, index, members) ->
+              Enforcement.of(client, credential, withoutGroups(marks, kind, members), index);
+      return change.submit(
+          marking(marks),
+          requireNonNullElse(report, !change.printsJson()) ? followUp : null,
+          LocalLocksReply.HINT);
+    }
+
+    private List<MarkSpec> withoutGroups(List<MarkSpec> marks, String kind, List<String> members) {
+      return Stream.concat(
+              marks.stream().filter(mark -> mark.group() == null && mark.deviceGroup() == null),
+              members.stream().map(member -> markOn(kind, member)))
+          .toList();
     }
   }
 
@@ -40,8 +53,8 @@ abstract class MarkCommand implements Callable<Integer> {
       footer = ChangeOptions.EXIT_CODES)
   static final class Revoke extends Ending {
     @Override
-    MarkSpec mark(SubjectKind subject, String name) {
-      return MarkSpec.of("revoke", subject, name, reason);
+    public Integer call() throws IOException {
+      return end("revoke");
     }
   }
 
@@ -49,68 +62,80 @@ abstract class MarkCommand implements Callable<Integer> {
       description = "Revoke a principal, device or key, and bar anything new until an unlock.",
       footer = ChangeOptions.EXIT_CODES)
   static final class Lock extends Ending {
+    @Option(
+        names = "--here",
+        description =
+            "Lock principals or devices only in the region of the server that answers, even if it is cut off. Exits 0 once that region enforces it.")
+    private boolean here;
+
     @Override
-    MarkSpec mark(SubjectKind subject, String name) {
-      return MarkSpec.of("lock", subject, name, reason);
+    public Integer call() throws IOException {
+      if (!here) {
+        return end("lock");
+      }
+      List<MarkSpec> marks = marks("lock");
+      return change.submitHere(
+          (client, credential, id) -> client.lockHere(credential, new MarksRequest(id, marks)));
     }
   }
 
   @Command(
-      description = "Release a lock, or a wrong-code lock. What it ended stays ended.",
+      description = "Release a lock, a wrong-code lock or a local lock. What it ended stays ended.",
       footer = ChangeOptions.EXIT_CODES)
   static final class Unlock extends MarkCommand {
     @Option(
         names = "--lock",
         paramLabel = "INDEX",
-        description = "Release only the lock saved at this index.")
+        description =
+            "Release only the lock saved at this index, or the local lock of this number.")
     private @Nullable Long lock;
 
     @Override
-    MarkSpec mark(SubjectKind subject, String name) {
-      MarkSpec mark = MarkSpec.of("unlock", subject, name, reason);
-      return lock == null ? mark : mark.releasing(lock);
+    public Integer call() throws IOException {
+      return change.submit(
+          marking(
+              marks("unlock").stream()
+                  .map(mark -> lock == null ? mark : mark.releasing(lock))
+                  .toList()));
     }
   }
 
   @Parameters(
       arity = "1..*",
       paramLabel = "SUBJECT",
-      description = "A principal's name, device:NAME, or the id of a sign-in, key or token.")
+      description =
+          "A principal's name, device:NAME, or the id of a sign-in, key or token. To revoke or lock, also group:NAME for principals and device-group:NAME for devices.")
   private List<String> subjects = new ArrayList<>();
 
   @Option(names = "--reason", paramLabel = "TEXT", description = "For the audit log.")
-  @Nullable String reason;
+  private @Nullable String reason;
 
   @Mixin final ChangeOptions change = new ChangeOptions();
 
-  abstract MarkSpec mark(SubjectKind subject, String name);
-
-  @Override
-  public Integer call() throws IOException {
-    List<MarkSpec> marks = subjects.stream().map(this::markOn).toList();
-    return change.submit(
-        (client, credential, id) -> client.mark(credential, new MarksRequest(id, marks)),
-        followUp(marks));
+  List<MarkSpec> marks(String kind) {
+    return subjects.stream().map(subject -> markOn(kind, subject)).toList();
   }
 
-  ChangeOptions.@Nullable FollowUp followUp(List<MarkSpec> marks) {
-    return null;
+  static ChangeOptions.Submission marking(List<MarkSpec> marks) {
+    return (client, credential, id) -> client.mark(credential, new MarksRequest(id, marks));
   }
 
-  private MarkSpec markOn(String subject) {
+  MarkSpec markOn(String kind, String subject) {
     String[] parts = subject.split(":", 2);
     if (parts.length == 1) {
-      return mark(SubjectKind.PRINCIPAL, subject);
+      return MarkSpec.of(kind, SubjectKind.PRINCIPAL, subject, reason);
     }
     return switch (parts[0]) {
-      case "principal" -> mark(SubjectKind.PRINCIPAL, parts[1]);
-      case "device" -> mark(SubjectKind.DEVICE, parts[1]);
-      case "sign-in" -> mark(SubjectKind.SIGN_IN, subject);
-      case "key" -> mark(SubjectKind.KEY, subject);
-      case "token" -> mark(SubjectKind.TOKEN, subject);
+      case "principal" -> MarkSpec.of(kind, SubjectKind.PRINCIPAL, parts[1], reason);
+      case "device" -> MarkSpec.of(kind, SubjectKind.DEVICE, parts[1], reason);
+      case "sign-in" -> MarkSpec.of(kind, SubjectKind.SIGN_IN, subject, reason);
+      case "key" -> MarkSpec.of(kind, SubjectKind.KEY, subject, reason);
+      case "token" -> MarkSpec.of(kind, SubjectKind.TOKEN, subject, reason);
+      case "group" -> MarkSpec.ofGroup(kind, false, parts[1], reason);
+      case "device-group" -> MarkSpec.ofGroup(kind, true, parts[1], reason);
       default ->
           throw new IllegalArgumentException(
-              "a subject is a name, or starts with device:, sign-in:, key: or token:");
+              "a subject is a name, or starts with device:, group:, device-group:, sign-in:, key: or token:");
     };
   }
 }

@@ -1,6 +1,7 @@
 package latchkey.cli;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.concurrent.Callable;
 import latchkey.api.ClusterReply;
 import latchkey.api.LevelReply;
 import latchkey.client.Client;
+import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,11 +38,31 @@ final class StatusCommand implements Callable<Integer> {
           waitSeconds == null
               ? Connection.await(connection.client().cluster(connection.credential()))
               : new Settling(connection).await(Duration.ofSeconds(waitSeconds));
-      output.report(reply, describe(reply));
+      output.report(reply, output.isJson() ? "" : describe(reply) + localLocks(reply, connection));
     } catch (ProblemException e) {
       throw new IllegalStateException(whyUnseen(e), e);
     }
     return 0;
+  }
+
+  /** A caller who may not list them sees only their number. */
+  private static String localLocks(ClusterReply cluster, Connection connection) throws IOException {
+    if (cluster.regions().stream().allMatch(region -> region.localLocks() == null)) {
+      return "";
+    }
+    try {
+      return Connection.await(connection.client().localLocks(connection.keyOrCredential()))
+          .locks()
+          .stream()
+          .map(
+              it ->
+                  "%nLocal lock %d on %s in %s, by %s at %s: %s."
+                      .formatted(
+                          it.lock(), it.subject(), it.region(), it.signIn(), it.at(), it.state()))
+          .collect(joining());
+    } catch (NoAnswerException | ProblemException e) {
+      return "%nThe local locks cannot be listed: %s".formatted(e.getMessage());
+    }
   }
 
   /** A server that does not serve signs no key in, just when its state is wanted most. */
@@ -61,6 +83,9 @@ final class StatusCommand implements Callable<Integer> {
             .append(region.markIndex())
             .append(", ")
             .append(confirmation(region));
+      }
+      if (region.localLocks() != null) {
+        text.append(", local locks: ").append(region.localLocks());
       }
       text.append('\n');
       for (ClusterReply.Node node : region.processes()) {

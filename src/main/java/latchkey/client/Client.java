@@ -35,6 +35,7 @@ import latchkey.api.Json;
 import latchkey.api.LevelReply;
 import latchkey.api.LineSpec;
 import latchkey.api.ListReply;
+import latchkey.api.LocalLocksReply;
 import latchkey.api.LocksReply;
 import latchkey.api.LoginsQuery;
 import latchkey.api.LoginsReply;
@@ -189,6 +190,16 @@ public final class Client {
 
   public CompletableFuture<ChangeReply> mark(String credential, MarksRequest request) {
     return change(post("/v1/marks", credential, request));
+  }
+
+  /** Locks in the region of the server that answers. A job's key will do for the credential. */
+  public CompletableFuture<ChangeReply> lockHere(String credential, MarksRequest request) {
+    return change(post("/v1/local-marks", credential, request));
+  }
+
+  /** A job's key will do for the credential. */
+  public CompletableFuture<LocalLocksReply> localLocks(String credential) {
+    return call(get("/v1/local-locks", credential), LocalLocksReply.class);
   }
 
   public CompletableFuture<ChangeReply> apply(String credential, ChangesRequest request) {

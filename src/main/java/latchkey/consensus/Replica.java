@@ -75,6 +75,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private long queuedBytes;
   private long lastBatch;
   private long appendedAtMs = Long.MIN_VALUE / 2;
+  private long ledAtMs = Long.MIN_VALUE / 2;
   private boolean flushDue;
   private boolean spacingAwaited;
   private boolean elected;
@@ -116,6 +117,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   /** Changes whenever this member gains or loses the lead. */
   public long reign() {
     return reign;
+  }
+
+  /** Whatever any leader had committed by this time, on the monotonic clock, is applied here. */
+  public long ledAtMs() {
+    return ledAtMs;
   }
 
   public long term() {
@@ -222,6 +228,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     Batch waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
     if (waiting != null) {
       servingReign = reign;
+      ledAtMs = waiting.appendedAtMs();
       commits.add(waiting.appendedAtMs(), loop.monotonicMs());
       for (Offered offered : waiting.offers()) {
         Object result = offered.command() == null ? Done.DONE : results.remove();

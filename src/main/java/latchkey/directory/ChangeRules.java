@@ -13,6 +13,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.model.Target;
 
 /** What a change must satisfy. Each check throws {@link Refused}. */
 public final class ChangeRules {
@@ -45,18 +46,9 @@ public final class ChangeRules {
     return Authority.of(view.estate(), by.principal());
   }
 
-  /** An id is taken on trust, since what it names may be inside a cut region. A name is not. */
-  public static boolean isKnown(Subject subject, Estate estate) {
-    return switch (subject.kind()) {
-      case PRINCIPAL -> estate.accounts().get(subject.principal()) != null;
-      case DEVICE -> estate.devices().get(subject.device()) != null;
-      case KEY, SIGN_IN, TOKEN -> true;
-    };
-  }
-
   static void checkKnown(Subject subject, Estate estate) {
-    if (!isKnown(subject, estate)) {
-      throw new Refused(Refusal.UNKNOWN_SUBJECT, "The directory has no " + subject.id() + ".");
+    if (!estate.mayHave(subject)) {
+      throw Target.unknown(List.of(new Target.One(subject)));
     }
   }
 
@@ -74,9 +66,13 @@ public final class ChangeRules {
 
   /** With no admin who can sign in, nothing could ever be revoked again. */
   public static void checkAnAdminRemains(View view) {
-    if (view.estate().accounts().values().noneMatch(account -> isUsableAdmin(account, view))) {
+    if (!hasAnAdmin(view)) {
       throw new Refused(Refusal.CONFLICT, "No admin could sign in after this. Add another first.");
     }
+  }
+
+  static boolean hasAnAdmin(View view) {
+    return view.estate().accounts().values().anyMatch(account -> isUsableAdmin(account, view));
   }
 
   private static boolean isUsableAdmin(Account account, View view) {

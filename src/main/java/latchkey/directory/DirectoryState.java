@@ -21,6 +21,7 @@ import latchkey.model.Account;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
+import latchkey.model.LocalLock;
 import latchkey.model.Mark;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -152,6 +153,17 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
               origin,
               by -> checkMayEdit(by, List.of(edits)),
               () -> publish(new Delta.Edited(edits)));
+      case Proposal.SaveLocalLocks(Digest attempt, List<LocalLock> locks) ->
+          changes.once(
+              attempt,
+              attempt,
+              nowMs,
+              () -> publish(new Delta.Marked(LocalLockRules.saving(locks, view()))));
+      case Proposal.LiftLocalLocks(Proposal.WriteMarks asked, List<LocalLock> locks) ->
+          change(
+              asked.origin(),
+              by -> ChangeRules.checkMayMark(by, asked.marks(), view(), nowMs),
+              () -> write(LocalLockRules.lifting(asked.marks(), locks, view())));
       case Proposal.Stage stage -> stage(stage);
       case Proposal.SwitchOn switchOn -> switchOn(switchOn);
       case Proposal.SpendCode spend ->
@@ -202,6 +214,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private Saved write(List<Mark> marks) {
     var codeUnlocks = new ArrayList<String>();
     for (Mark mark : marks) {
+      if (LocalLock.isNumber(mark.lock()) && Feature.LOCAL_LOCKS.isOnAt(level())) {
+        LocalLockRules.checkLifts(mark);
+        continue;
+      }
       if (mark.kind() != Mark.Kind.UNLOCK) {
         ChangeRules.checkKnown(mark.subject(), view().estate());
         continue;

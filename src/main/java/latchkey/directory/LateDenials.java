@@ -52,7 +52,7 @@ record LateDenials(
                     .filter(late -> !late.equals(Known.account(late.name(), view.estate())))
                     .map(late -> Subject.principal(late.name())),
                 devices.stream().map(Subject::device))
-            .filter(subject -> ChangeRules.isKnown(subject, view.estate()))
+            .filter(subject -> view.estate().mayHave(subject))
             .map(subject -> new Mark(Mark.Kind.LOCK, subject, 0));
     return Stream.concat(marks.stream(), locks)
         .distinct()

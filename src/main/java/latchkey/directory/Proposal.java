@@ -5,6 +5,7 @@ import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
 import latchkey.model.Invitation;
+import latchkey.model.LocalLock;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
 import latchkey.wire.Since;
@@ -63,6 +64,14 @@ public sealed interface Proposal {
 
   /** The same, for a bulk change. */
   record SwitchOnPlan(long basis, SwitchOn change) implements Proposal {}
+
+  /** Saves those that {@link LocalLockRules} allows, if there are any. Gives {@link Saved}. */
+  @Since(3)
+  record SaveLocalLocks(Digest attempt, List<LocalLock> locks) implements Proposal {}
+
+  /** The change, whose unlocks name each of these. Gives {@link Saved}. */
+  @Since(3)
+  record LiftLocalLocks(WriteMarks change, List<LocalLock> locks) implements Proposal {}
 
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}

@@ -116,6 +116,15 @@ public final class Estate {
     return who == null || where == null ? Policy.NO_ROLE : policy.privilege(who.principal(), where);
   }
 
+  /** An id is taken on trust, since what it names may be inside a cut region. A name is not. */
+  public boolean mayHave(Subject subject) {
+    return switch (subject.kind()) {
+      case PRINCIPAL -> accounts.get(subject.principal()) != null;
+      case DEVICE -> devices.get(subject.device()) != null;
+      case KEY, SIGN_IN, TOKEN -> true;
+    };
+  }
+
   public boolean isAdmin(String principal) {
     Account account = accounts.get(principal);
     return account != null && account.principal().admin();

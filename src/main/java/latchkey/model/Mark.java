@@ -7,7 +7,8 @@ import latchkey.wire.Since;
  * A revocation, a lock, an unlock or a job's logout.
  *
  * @param lock for an unlock, the index of the lock that it releases; otherwise 0. In a request to a
- *     server, 0 means whichever locks stand when the request arrives.
+ *     server, 0 means whichever locks stand when the request arrives. In the feed, a lock or a
+ *     revocation may name the {@link LocalLock} that it settles.
  */
 public record Mark(Kind kind, Subject subject, long lock) {
   public static final int MAX_PER_CHANGE = 5000;
@@ -34,7 +35,7 @@ public record Mark(Kind kind, Subject subject, long lock) {
     if ((kind == Kind.LOCK || kind == Kind.UNLOCK) && subject.kind().isCredential()) {
       throw Refused.invalid("A sign-in or a token can be revoked, but not locked or unlocked.");
     }
-    if (lock < 0 || (kind != Kind.UNLOCK && lock != 0)) {
+    if (lock < 0 || (kind != Kind.UNLOCK && lock != 0 && !LocalLock.isNumber(lock))) {
       throw Refused.invalid("Only an unlock names a lock, by its index.");
     }
   }

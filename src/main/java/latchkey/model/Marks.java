@@ -35,6 +35,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   /** Starts the id of a logout, so that it never stands in for a revocation of its sign-in. */
   private static final String LOGOUT = "logout:";
 
+  /** Starts the id under which the end of a local lock is noted. No subject's id does. */
+  private static final String SETTLED = "local:";
+
   public static Marks of(long horizon, List<Standing> standings, Fingerprints credentials) {
     var table = NONE.standings.edit();
     standings.forEach(standing -> table.put(standing.subjectId(), standing));
@@ -61,6 +64,19 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
         .values()
         .filter(standing -> standing.revokedAt() == FOR_GOOD)
         .map(standing -> Subject.ofId(standing.subjectId()));
+  }
+
+  /**
+   * The index at which the local lock was saved or lifted, or 0. The horizon drops this note only
+   * together with its author's sign-in, so no lock is saved twice.
+   */
+  public long settledAt(LocalLock lock) {
+    Standing standing = standings.get(SETTLED + lock.number());
+    return standing == null ? 0 : standing.revokedAt();
+  }
+
+  public boolean settles(LocalLock lock) {
+    return settledAt(lock) != 0;
   }
 
   /** Why this sign-in cannot be used now, or null. Its logins outlive its expiry, not its marks. */
@@ -167,6 +183,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
         String id = mark.subject().id();
         Standing old = Objects.requireNonNullElse(table.get(id), new Standing(id, 0, 0));
         table.put(id, marked(old, mark, index));
+      }
+      if (mark.kind().revokes() && mark.lock() != 0) {
+        table.put(SETTLED + mark.lock(), new Standing(SETTLED + mark.lock(), index, 0));
       }
     }
     return new Marks(horizon, table.done(), credentials.with(revoked, index));

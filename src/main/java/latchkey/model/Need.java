@@ -10,6 +10,7 @@ public enum Need {
   READ(AdminRight.READ),
   READ_DEVICES(AdminRight.READ, AdminRight.INVENTORY),
   READ_LOCKS(AdminRight.READ, AdminRight.UNLOCK),
+  READ_LOCAL_LOCKS(AdminRight.READ, AdminRight.REVOKE, AdminRight.UNLOCK),
   REVOKE(AdminRight.REVOKE),
   UNLOCK(AdminRight.UNLOCK),
   MARK(AdminRight.REVOKE, AdminRight.UNLOCK),

@@ -131,6 +131,7 @@ public final class Authorizer {
         .require(endMs - core.loop.monotonicMs())
         .thenCompose(
             _ -> {
+              core.localLocks().checkClear(line.user(), line.device());
               Rights rights = rightsOn(line);
               StoreCommand.FromServer exec =
                   Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
@@ -163,8 +164,12 @@ public final class Authorizer {
 
   /** No login exists yet, and a yes opens nothing: the device still asks for a token. */
   private Authorization lookUp(Line line) {
+    Refusal lockedHere = core.localLocks().against(line);
     View view = core.view();
     Rights rights = view.estate().rights(line.user(), line.device());
+    if (rights != null && lockedHere != null) {
+      return new Authorization.Deny(lockedHere);
+    }
     if (rights != null && view.marks().lockOn(Subject.principal(line.user())) != 0) {
       return new Authorization.Deny(Refusal.LOCKED);
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -21,6 +22,8 @@ import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
 import latchkey.model.LoginName;
 import latchkey.model.Names;
 import latchkey.model.Refusal;
@@ -58,6 +61,7 @@ public final class Broker {
   private final Logins logins;
   private final Authorizer authorizer;
   private final Changes changes;
+  private final LocalLocking localLocking;
   private final Enrolments enrolments;
   private final Roster roster;
   private final Backups backups;
@@ -87,7 +91,8 @@ public final class Broker {
     spreading = new Spreading(core.loop, portsOpen);
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
-    changes = new Changes(core);
+    localLocking = new LocalLocking(core, signIns);
+    changes = new Changes(core, localLocking);
     backups = new Backups(core, changes);
     enrolments = new Enrolments(core, signIns, changes);
     roster = new Roster(core, signIns, cache);
@@ -106,10 +111,11 @@ public final class Broker {
       Mirror mirror,
       Hashing passwords,
       BooleanSupplier portsOpen) {
+    var core = new Core(around, keyring, audit, mirror, portsOpen);
     var broker =
         new Broker(
-            new Core(around, keyring, audit, mirror, portsOpen),
-            new LineCache(around.loop(), mirror.touches()),
+            core,
+            new LineCache(around.loop(), mirror.touches(), core::localLocks),
             passwords,
             portsOpen,
             new CompletableFuture<>());
@@ -148,6 +154,15 @@ public final class Broker {
 
   public Changes changes() {
     return changes;
+  }
+
+  /** The worker looks through the estate for groups. */
+  public Marking marking(Executor worker) {
+    return new Marking(core, signIns, changes, worker);
+  }
+
+  public LocalLocking localLocking() {
+    return localLocking;
   }
 
   public Roster roster() {
@@ -338,9 +353,19 @@ public final class Broker {
 
   private final class Leaseholder implements Follower.Owner {
     private final Wellness wellness;
+    private final LocalLockSaver saver = new LocalLockSaver(core);
 
     Leaseholder(Wellness wellness) {
       this.wellness = wellness;
+    }
+
+    @Override
+    public void heardOf(List<LocalLock> locks) {
+      LocalLocks before = core.localLocks();
+      core.enforce(before.with(locks, core.view().marks()));
+      if (core.localLocks() != before) {
+        cache.forgetLocked();
+      }
     }
 
     @Override
@@ -351,6 +376,7 @@ public final class Broker {
     @Override
     public CompletableFuture<?> accept(Page page) {
       core.mirror.accept(page);
+      core.enforce(core.localLocks().unsettledBy(core.view().marks()));
       arrivals.reached(core.mirror.index());
       core.progress.recheck();
       return completedFuture(Done.DONE);
@@ -363,6 +389,7 @@ public final class Broker {
       core.pressure.heard(renewal.backlogMs());
       spreading.heard(renewal.overShare());
       wellness.renewed();
+      saver.progressed();
       // Past the ceiling no other server would do better, and a closed port refuses nothing.
       if (core.lease.standing() != Standing.UNSURE) {
         opening.complete(null);

@@ -2,7 +2,9 @@ package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.directory.CodeLocks;
 import latchkey.directory.Locks;
@@ -21,6 +24,7 @@ import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
+import latchkey.model.LocalLock;
 import latchkey.model.Mark;
 import latchkey.model.Names;
 import latchkey.model.Need;
@@ -59,11 +63,13 @@ public final class Changes {
   private static final long CATCH_UP_MS = 5000;
 
   private final Core core;
+  private final LocalLocking localLocking;
 
   /** Requests that may have been saved. A retry that cannot get through leaves them unknown. */
   private final Set<Digest> inDoubt = new LinkedHashSet<>();
 
-  Changes(Core core) {
+  Changes(Core core, LocalLocking localLocking) {
+    this.localLocking = localLocking;
     this.core = core;
   }
 
@@ -81,6 +87,7 @@ public final class Changes {
     Digest content = Digest.of(MARKS.encode(new MarkList(marks)));
     boolean unlocks = marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK);
     Stake stake = unlocks ? Stake.CHANGE : Stake.RESCUE;
+    var lifted = new ArrayList<LocalLock>();
     CompletableFuture<Saved> result =
         change(
             stake,
@@ -92,8 +99,10 @@ public final class Changes {
               return arrival
                   .waitFor(core.directory.checkReach())
                   .thenCompose(majority -> checkLevel(marks, majority))
+                  .thenCompose(_ -> localLocking.unlockedBy(marks, arrival))
+                  .thenAccept(lifted::addAll)
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
-                  .thenApply(named -> new Proposal.WriteMarks(origin, named));
+                  .thenApply(named -> proposalOf(origin, named, lifted));
             },
             _ -> completedFuture(true));
     var marksKept =
@@ -103,9 +112,43 @@ public final class Changes {
                     failure == null || Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME
                         ? auditEach(by, marks, reasons, requestId, saved, stake)
                         : completedFuture(null))
-            .thenCompose(kept -> kept.thenAccept(_ -> {}));
+            .thenCompose(kept -> kept.thenAccept(_ -> {}))
+            .thenCombine(
+                result.thenCompose(saved -> auditLifts(by, lifted, requestId, saved)),
+                (_, _) -> Done.DONE);
     return audited(result, stake, by, requestId, "marks", marks.size(), source)
         .thenCombine(marksKept, (saved, _) -> saved);
+  }
+
+  private static Proposal proposalOf(
+      Proposal.Origin origin, List<Mark> marks, List<LocalLock> lifted) {
+    if (lifted.isEmpty()) {
+      return new Proposal.WriteMarks(origin, marks);
+    }
+    // An unlock that found no ordinary lock would be refused if its subject has been removed.
+    Set<Subject> subjects = lifted.stream().map(LocalLock::subject).collect(toSet());
+    Stream<Mark> others =
+        marks.stream().filter(mark -> !namesNoLock(mark) || !subjects.contains(mark.subject()));
+    List<Mark> all =
+        Stream.concat(others, lifted.stream().map(LocalLock::unlock)).distinct().toList();
+    return new Proposal.LiftLocalLocks(new Proposal.WriteMarks(origin, all), lifted);
+  }
+
+  private CompletableFuture<?> auditLifts(
+      Optional<SignIn> by, List<LocalLock> lifted, String requestId, Saved saved) {
+    String signIn = by.orElseThrow().subject().id();
+    View view = core.view();
+    return CompletableFuture.allOf(
+        lifted.stream()
+            // A retry may have found locks that its first attempt did not lift.
+            .filter(
+                lock ->
+                    view.index() < saved.index() || view.marks().settledAt(lock) == saved.index())
+            .map(
+                lock ->
+                    new MarkRecord("revoke", lock.subject(), "", signIn, requestId)
+                        .write(core, Stake.CHANGE, saved.index(), lock.number()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> auditEach(
@@ -115,24 +158,15 @@ public final class Changes {
       String requestId,
       @Nullable Saved saved,
       Stake stake) {
+    String signIn = by.map(it -> it.subject().id()).orElse("");
+    long index = saved == null ? 0 : saved.index();
     var each = new CompletableFuture<?>[marks.size()];
     for (int i = 0; i < each.length; i++) {
+      Mark mark = marks.get(i);
       each[i] =
-          stake.record(
-              core,
-              "mark",
-              "kind",
-              Names.fold(marks.get(i).kind().name()),
-              "subject",
-              marks.get(i).subject().id(),
-              "reason",
-              reasons.get(i),
-              "sign_in",
-              by.map(signIn -> signIn.subject().id()).orElse(""),
-              "request_id",
-              requestId,
-              "index",
-              saved == null ? "" : Long.toString(saved.index()));
+          new MarkRecord(
+                  Names.fold(mark.kind().name()), mark.subject(), reasons.get(i), signIn, requestId)
+              .write(core, stake, index, 0);
     }
     return CompletableFuture.allOf(each);
   }
@@ -313,6 +347,7 @@ public final class Changes {
     Estate estate = core.view().estate();
     if (estate.accounts().get(by.principal()) != null && !Mark.allOwnedBy(marks, by.principal())) {
       Authority.of(estate, by.principal()).require(Need.MARK);
+      core.localLocks().checkClear(by.principal(), "");
     }
   }
 

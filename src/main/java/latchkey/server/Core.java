@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import latchkey.audit.Health;
@@ -19,6 +20,7 @@ import latchkey.model.Abbreviations;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.LocalLocks;
 import latchkey.model.LoginName;
 import latchkey.model.Platform;
 import latchkey.model.Refusal;
@@ -30,6 +32,7 @@ import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
 import latchkey.store.StoreClient;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of a server share. */
 final class Core {
@@ -49,6 +52,7 @@ final class Core {
   final Audit audit;
   final Mirror mirror;
   final Lease lease;
+  private final AtomicReference<LocalLocks> localLocks;
   final DirectoryClient directory;
   final StoreClient witness;
   final Map<Layout.Shard, StoreClient> shards = new LinkedHashMap<>();
@@ -72,6 +76,7 @@ final class Core {
     this.mirror = mirror;
     around.level().follow(mirror::level);
     lease = new Lease(loop, settings);
+    localLocks = new AtomicReference<>(LocalLocks.NONE);
     progress = new Gate(loop);
     turns = new Turns(loop);
     pressure = new Pressure(loop, portsOpen);
@@ -98,6 +103,7 @@ final class Core {
     keyring = other.keyring;
     mirror = other.mirror;
     lease = other.lease;
+    localLocks = other.localLocks;
     progress = other.progress;
     turns = other.turns;
     pressure = other.pressure;
@@ -109,6 +115,23 @@ final class Core {
 
   View view() {
     return mirror.view();
+  }
+
+  /** Read these after the lease, and before the view: a lock leaves them only once it is there. */
+  LocalLocks localLocks() {
+    return requireNonNull(localLocks.get());
+  }
+
+  /** Call it on the loop. */
+  void enforce(LocalLocks locks) {
+    localLocks.set(locks);
+  }
+
+  /** Why this sign-in cannot be used in this region now, or null. */
+  @Nullable Refusal againstUse(SignIn signIn) {
+    return localLocks().holds(signIn.principal())
+        ? Refusal.LOCKED
+        : view().marks().againstUse(signIn, lease.timeMs());
   }
 
   /** A known principal's name, or nothing: the rest may be a secret, typed at the wrong prompt. */

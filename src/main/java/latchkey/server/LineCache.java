@@ -2,10 +2,12 @@ package latchkey.server;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import latchkey.feed.Touches;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Line;
+import latchkey.model.LocalLocks;
 import latchkey.model.Prefix;
 import latchkey.model.Rights;
 import latchkey.runtime.Loop;
@@ -74,8 +76,10 @@ final class LineCache {
 
   private final Map<Line, Entry> entries = new ConcurrentHashMap<>();
   private final Touches touches;
+  private final Supplier<LocalLocks> localLocks;
 
-  LineCache(Loop loop, Touches touches) {
+  LineCache(Loop loop, Touches touches, Supplier<LocalLocks> localLocks) {
+    this.localLocks = localLocks;
     this.touches = touches;
     loop.every(LIFETIME_MS, () -> dropOld(loop.monotonicMs()));
   }
@@ -89,7 +93,7 @@ final class LineCache {
   }
 
   void put(Line line, LineSummary summary, long askedAtMs) {
-    if (summary.refusal().isPresent() || entries.size() >= MAX_LINES) {
+    if (summary.refusal().isPresent() || entries.size() >= MAX_LINES || isLocked(line)) {
       forget(line);
     } else {
       entries.computeIfAbsent(line, _ -> new Entry()).renew(summary, askedAtMs);
@@ -98,6 +102,15 @@ final class LineCache {
 
   void forget(Line line) {
     entries.remove(line);
+  }
+
+  /** No locally locked line is ever here, so a cached command need not look for locks. */
+  void forgetLocked() {
+    entries.keySet().removeIf(this::isLocked);
+  }
+
+  private boolean isLocked(Line line) {
+    return localLocks.get().against(line) != null;
   }
 
   private void dropOld(long nowMs) {

@@ -112,6 +112,7 @@ final class LineReads {
     var asked =
         core.lease
             .require(leftMs(oldest))
+            .thenRun(() -> batch.forEach(this::denyIfLocked))
             .thenCompose(_ -> shard.liveLines(core.mirror.index(), lines, leftMs(oldest)));
     core.held(oldest.cameAtMs(), shard, asked)
         .whenComplete(
@@ -128,11 +129,18 @@ final class LineReads {
             });
   }
 
+  private void denyIfLocked(Read read) {
+    Refusal locked = core.localLocks().against(read.line());
+    if (locked != null && read.answer() != null) {
+      read.answer().completeExceptionally(new Refused(locked));
+    }
+  }
+
   private void answer(Read read, Optional<LineSummary> live, long askedAtMs) {
     CompletableFuture<LineSummary> answer = read.answer();
     live.ifPresentOrElse(
         summary -> cache.put(read.line(), summary, askedAtMs), () -> cache.forget(read.line()));
-    if (answer != null) {
+    if (answer != null && !answer.isDone()) {
       live.ifPresentOrElse(answer::complete, () -> confirm(read, answer));
     }
   }

@@ -201,7 +201,14 @@ public final class Logins {
             standing -> {
               var redeem =
                   new StoreCommand.Redeem(
-                      hash, request, line, standing, lifetimeMs, Optional.of(sender), record);
+                      hash,
+                      request,
+                      line,
+                      standing,
+                      lifetimeMs,
+                      Optional.of(sender),
+                      record,
+                      Optional.ofNullable(core.localLocks().against(line)));
               long leftMs = startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
               return shard.decide(core.mirror.index(), () -> redeem, Redemption.class, leftMs);
             })

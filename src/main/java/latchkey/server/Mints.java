@@ -109,6 +109,7 @@ public final class Mints {
     }
 
     CompletableFuture<Issue> atItsHome() {
+      core.localLocks().checkClear(signIn.principal(), deviceName);
       View view = core.view();
       Refusal refusal = view.marks().againstUse(signIn, core.lease.timeMs());
       Device device = view.estate().devices().get(deviceName);

@@ -42,6 +42,10 @@ public final class SignIns {
       "The user, password or code is wrong, the code was used already, or the user is locked."
           + " Check them, and try a new code. Several wrong codes lock a user: wait, or ask an admin.";
 
+  private static final String INSTEAD_OF_A_CODE =
+      " No code signs in here meanwhile. Sign in at a server of another region, or use a sign-in or a job's key that you already have."
+          + " With an admin's, latchkey lock --here shuts somebody out of this region.";
+
   /** A few seconds of hashing may wait. It is the first work to be held back in an overload. */
   private static final Throttle.Limits HASHING = new Throttle.Limits(4, 256, 2, 5000, 3000);
 
@@ -62,7 +66,10 @@ public final class SignIns {
   public CompletableFuture<SignedIn> withKey(String key, String source) {
     Optional<JobKey> parsed = JobKey.parse(key);
     return issued(
-        core.loop.call(() -> core.lease.require(Core.HOLD_MS)).thenApply(_ -> trade(parsed)),
+        core.loop
+            .call(() -> core.lease.require(Core.HOLD_MS))
+            .thenApply(_ -> trade(parsed))
+            .thenApply(this::unlessLockedHere),
         "key",
         parsed.map(known -> known.subject().id()).orElse(""),
         "source",
@@ -102,6 +109,8 @@ public final class SignIns {
     return switch (refused.refusal()) {
       case BAD_CREDENTIALS, CODE_LOCKED, LOCKED ->
           new Refused(Refusal.BAD_CREDENTIALS, WRONG_OR_LOCKED);
+      case NO_MAJORITY, STALE ->
+          new Refused(refused.refusal(), refused.getMessage() + INSTEAD_OF_A_CODE);
       default -> refused;
     };
   }
@@ -158,7 +167,7 @@ public final class SignIns {
   /** The sign-in, unless this server knows it to be dead; then it throws {@link Refused}. */
   private SignIn authenticate(String credential) {
     SignIn signIn = core.signInOf(credential);
-    Refusal refusal = core.view().marks().againstUse(signIn, core.lease.timeMs());
+    Refusal refusal = core.againstUse(signIn);
     if (refusal != null) {
       throw new Refused(refusal);
     }
@@ -204,7 +213,14 @@ public final class SignIns {
                 core.auditRefusal(refusal, event, "sign_in", by.subject().id(), "source", source));
   }
 
-  private SignIn trade(Optional<JobKey> parsed) {
+  private SignIn unlessLockedHere(SignIn signIn) {
+    if (core.localLocks().holds(signIn.principal())) {
+      throw new Refused(Refusal.LOCKED);
+    }
+    return signIn;
+  }
+
+  SignIn trade(Optional<JobKey> parsed) {
     JobKey key = parsed.orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS));
     View view = core.view();
     if (view.index() == 0) {
@@ -261,16 +277,16 @@ public final class SignIns {
                     .checkReach()
                     .thenCompose(
                         majority ->
-                            right && enrolment.isPresent()
-                                ? spend(name, enrolment.get(), code, requestId, majority)
-                                : refuseAsSlowly()));
+                            !right || enrolment.isEmpty()
+                                ? refuseAsSlowly(Refusal.BAD_CREDENTIALS)
+                                : core.localLocks().holds(name)
+                                    ? refuseAsSlowly(Refusal.LOCKED)
+                                    : spend(name, enrolment.get(), code, requestId, majority)));
   }
 
   /** Waits for one commit, as a spend does, so that neither time nor a cut shows the difference. */
-  private CompletableFuture<SignIn> refuseAsSlowly() {
-    return core.directory
-        .checkMajority()
-        .thenCompose(_ -> failedFuture(new Refused(Refusal.BAD_CREDENTIALS)));
+  private CompletableFuture<SignIn> refuseAsSlowly(Refusal why) {
+    return core.directory.checkMajority().thenCompose(_ -> failedFuture(new Refused(why)));
   }
 
   /** Runs slow hashing on its own pool, in its sender's turn, and continues on the loop. */

@@ -11,6 +11,8 @@ import latchkey.consensus.Surroundings;
 import latchkey.feed.Download;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
+import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
 import latchkey.model.Standing;
 
 /** Keeps a mirror up with its region's witness. Servers do this, and the other shards' leaders. */
@@ -22,6 +24,9 @@ public final class Follower {
 
     /** The mirror has all that the reply to a poll sent at this time named. */
     void renewed(Renewal renewal, long sentAtMs);
+
+    /** These stand in the region. They come before any renewal that rests on them. */
+    default void heardOf(List<LocalLock> locks) {}
 
     /** The mirror holds changes that the witness never had, or lacks some below its own index. */
     void diverged();
@@ -55,6 +60,7 @@ public final class Follower {
 
   private long sentAtMs;
   private boolean caughtUp;
+  private long locksHeard = LocalLocks.NONE.fingerprint();
 
   public Follower(Surroundings around, StoreClient witness, Mirror mirror, Owner owner) {
     this.around = around;
@@ -107,7 +113,7 @@ public final class Follower {
   private StoreRequest attempt() {
     sentAtMs = around.loop().monotonicMs();
     return new StoreRequest.Poll(
-        mirror.index(), owner.isPatient(), owner.standing(), owner.strain(), caughtUp);
+        mirror.index(), owner.isPatient(), owner.standing(), owner.strain(), caughtUp, locksHeard);
   }
 
   private CompletableFuture<?> accept(Page page) {
@@ -127,12 +133,19 @@ public final class Follower {
   private void renewAsFarAsMet() {
     while (!unmet.isEmpty() && unmet.element().renewal().markIndex() <= mirror.index()) {
       Answered met = unmet.remove();
-      caughtUp = true;
+      caughtUp |= met.renewal().leaseMs() > 0;
       owner.renewed(met.renewal(), met.sentAtMs());
     }
   }
 
   private CompletableFuture<?> take(Renewal renewal) {
+    renewal
+        .localLocks()
+        .ifPresent(
+            list -> {
+              owner.heardOf(list.locks());
+              locksHeard = LocalLocks.fingerprintOf(list.locks());
+            });
     return renewal.news().deltas().isEmpty()
         ? completedFuture(Done.DONE)
         : owner.accept(renewal.news());

@@ -17,7 +17,8 @@ public record RegionReport(
     long confirmationAgeMs,
     List<Server> servers,
     @Since(2) long ledForMs,
-    @Since(2) long ceilingMs) {
+    @Since(2) long ceilingMs,
+    @Since(3) int localLocks) {
   /** How much longer until every live server has polled this leader. 0 or less once they have. */
   public long incompleteForMs() {
     return Server.SILENT_MS - ledForMs;

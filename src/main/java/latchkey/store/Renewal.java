@@ -1,5 +1,6 @@
 package latchkey.store;
 
+import java.util.Optional;
 import latchkey.feed.Page;
 import latchkey.wire.Since;
 
@@ -16,6 +17,7 @@ import latchkey.wire.Since;
  * @param timeMs the witness's time when it replied
  * @param backlogMs how late the region's work is
  * @param overShare whether the follower answers well over its share of the region's commands
+ * @param localLocks for a server that has not heard this very list
  */
 public record Renewal(
     long markIndex,
@@ -25,4 +27,5 @@ public record Renewal(
     boolean cut,
     long timeMs,
     @Since(3) long backlogMs,
-    @Since(3) boolean overShare) {}
+    @Since(3) boolean overShare,
+    @Since(3) Optional<LockList> localLocks) {}

@@ -16,6 +16,8 @@ import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.Refusal;
+import latchkey.model.SignIn;
+import latchkey.model.Target;
 import latchkey.store.shells.Bequest;
 
 /**
@@ -81,6 +83,17 @@ public final class StoreClient {
   /** Of a witness. */
   public CompletableFuture<RegionReport> report() {
     return group.call(new StoreRequest.Report(), RegionReport.class, READ_TIMEOUT_MS);
+  }
+
+  /** Of a witness. */
+  public CompletableFuture<TakenLocks> lockHere(SignIn by, String requestId, List<Target> targets) {
+    return group.call(
+        new StoreRequest.LockHere(by, requestId, targets), TakenLocks.class, POLL_TIMEOUT_MS);
+  }
+
+  /** Of a witness. */
+  public CompletableFuture<LockList> localLocks() {
+    return group.call(new StoreRequest.ListLocks(), LockList.class, READ_TIMEOUT_MS);
   }
 
   /** Of a witness. */

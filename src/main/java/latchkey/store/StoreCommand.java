@@ -8,7 +8,9 @@ import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.LocalLock;
 import latchkey.model.Prefix;
+import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.store.shells.Inherited;
@@ -73,6 +75,7 @@ public sealed interface StoreCommand {
    * @param request a hash of all that makes two requests the same
    * @param standing the sender's, and no better than the shard can back with its marks
    * @param record its audit record if it opens a login, for a {@link Deposit}
+   * @param locked why a local lock of the sender's region forbids the login
    */
   record Redeem(
       Digest hash,
@@ -81,7 +84,8 @@ public sealed interface StoreCommand {
       Standing standing,
       long loginLifetimeMs,
       @Since(2) Optional<Sender> sender,
-      @Since(3) Bytes record)
+      @Since(3) Bytes record,
+      @Since(3) Optional<Refusal> locked)
       implements FromServer {
     public Redeem(
         Digest hash,
@@ -90,11 +94,20 @@ public sealed interface StoreCommand {
         Standing standing,
         long loginLifetimeMs,
         Optional<Sender> sender) {
-      this(hash, request, line, standing, loginLifetimeMs, sender, Deposit.NO_RECORD);
+      this(
+          hash,
+          request,
+          line,
+          standing,
+          loginLifetimeMs,
+          sender,
+          Deposit.NO_RECORD,
+          Optional.empty());
     }
 
     Redeem unsure() {
-      return new Redeem(hash, request, line, Standing.UNSURE, loginLifetimeMs, sender, record);
+      return new Redeem(
+          hash, request, line, Standing.UNSURE, loginLifetimeMs, sender, record, locked);
     }
 
     public static long depositId(Digest hash) {
@@ -198,4 +211,8 @@ public sealed interface StoreCommand {
    */
   @Since(3)
   record Settle(long[] kept, long overdueAfterMs) implements StoreCommand {}
+
+  /** Gives {@link Done}, or takes none of them. */
+  @Since(3)
+  record TakeLocks(List<LocalLock> locks) implements StoreCommand {}
 }

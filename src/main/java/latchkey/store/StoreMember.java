@@ -122,8 +122,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Fetch _ -> shard.isWitness() && caller.kind() != Identity.Kind.DIRECTORY;
-      case StoreRequest.Report _ -> shard.isWitness() && server;
-      case StoreRequest.CountGuess _, StoreRequest.Tell _ -> ownWitness && server;
+      case StoreRequest.Report _, StoreRequest.ListLocks _ -> shard.isWitness() && server;
+      case StoreRequest.CountGuess _, StoreRequest.Tell _, StoreRequest.LockHere _ ->
+          ownWitness && server;
       case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;
     };
   }
@@ -150,6 +151,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());
+      case StoreRequest.LockHere lock ->
+          new LocalLockDesk(replica, state, around.settings().stalenessCeiling().toMillis())
+              .take(lock);
+      case StoreRequest.ListLocks() ->
+          replica.barrier().thenApply(_ -> new LockList(state.localLocks().all()));
       case StoreRequest.Tell(ServerNote note) ->
           replica.isLeader()
               ? completedFuture(witness().told(caller, note))

@@ -5,7 +5,9 @@ import latchkey.feed.Want;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.SignIn;
 import latchkey.model.Standing;
+import latchkey.model.Target;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 
@@ -22,14 +24,16 @@ sealed interface StoreRequest {
    * Gives a {@link Renewal}.
    *
    * @param patient whether the witness may hold the poll until it has something new
-   * @param caughtUp whether the follower has, in this run, reached the index that a reply named
+   * @param caughtUp whether the follower has, in this run, met a reply that gave a lease
+   * @param locksHeard the {@link LocalLocks#fingerprint} of the last list that it was sent
    */
   record Poll(
       long markIndex,
       boolean patient,
       Standing standing,
       @Since(3) Strain strain,
-      @Since(3) boolean caughtUp)
+      @Since(3) boolean caughtUp,
+      @Since(3) long locksHeard)
       implements StoreRequest {}
 
   /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */
@@ -72,4 +76,12 @@ sealed interface StoreRequest {
   /** Gives {@link Stranded}, for the deposits that were decided in these times. */
   @Since(3)
   record FindStranded(long fromMs, long untilMs) implements StoreRequest {}
+
+  /** Gives {@link TakenLocks}. */
+  @Since(3)
+  record LockHere(SignIn by, String requestId, List<Target> targets) implements StoreRequest {}
+
+  /** Gives a {@link LockList}. */
+  @Since(3)
+  record ListLocks() implements StoreRequest {}
 }

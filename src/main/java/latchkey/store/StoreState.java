@@ -10,6 +10,8 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
 import latchkey.model.Place;
 import latchkey.store.shells.Holdings;
 import latchkey.store.shells.Inheritance;
@@ -26,6 +28,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   final Tokens tokens = new Tokens(mirror, this::lines);
   final Deposits deposits = new Deposits();
   final Outages outages = new Outages();
+  private final KeptLocks localLocks = new KeptLocks(mirror);
   private final PromiseKeeper promises = new PromiseKeeper();
   private final Predicate<Place> isHome;
   private Lines lines = new FirstLevelLines(mirror);
@@ -43,6 +46,10 @@ final class StoreState implements StateMachine<StoreCommand> {
     return lines instanceof CountedLines counted
         ? List.of(tokens.unspentHeld, tokens.receiptsHeld, counted.shells.weights())
         : List.of(tokens.unspentHeld, tokens.receiptsHeld);
+  }
+
+  LocalLocks localLocks() {
+    return localLocks.standing();
   }
 
   Lines lines() {
@@ -98,6 +105,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.FromServer other -> lines.apply(other, nowMs);
       case StoreCommand.Inherit inherit ->
           ((CountedLines) lines).inherit(inherit, tokens.newestMint(), nowMs);
+      case StoreCommand.TakeLocks(List<LocalLock> locks) -> done(() -> localLocks.take(locks));
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
       case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep, level()));
       case StoreCommand.Accept(Page page) -> done(() -> accept(page));
@@ -176,7 +184,8 @@ final class StoreState implements StateMachine<StoreCommand> {
         lines.freeze(),
         promises.freeze(),
         outages.freeze(),
-        deposits.freeze());
+        deposits.freeze(),
+        localLocks.freeze());
   }
 
   @Override
@@ -196,11 +205,13 @@ final class StoreState implements StateMachine<StoreCommand> {
     promises.restore(in);
     outages.restore(in, version - 1);
     deposits.restore(in, version - 1);
+    localLocks.restore(in, version - 1);
     migrateIfDue();
   }
 
   private void accept(Page page) {
     mirror.accept(page);
+    localLocks.dropSettled();
     migrateIfDue();
   }
 

@@ -260,8 +260,8 @@ final class Tokens {
   private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem) {
     Refusal refusal =
         redeem.standing() == Standing.STALE ? Refusal.STALE : againstNow(token.minted());
-    if (refusal != null) {
-      return refusal;
+    if (refusal != null || redeem.locked().isPresent()) {
+      return redeem.locked().orElse(refusal);
     }
     return lines.get().admits(redeem.line(), token.minted(), token.number(), token.nameNumber())
         ? null

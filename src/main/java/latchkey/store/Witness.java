@@ -15,6 +15,8 @@ import latchkey.feed.Fetched;
 import latchkey.feed.Publisher;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
+import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
@@ -45,6 +47,7 @@ final class Witness {
   private final Gate news;
 
   private long newsSeen;
+  private LocalLocks locksSeen = LocalLocks.NONE;
   private long ledReign = -1;
   private long ledSinceMs;
 
@@ -80,8 +83,9 @@ final class Witness {
       ledSinceMs = loop.monotonicMs();
       notes.clear();
     }
-    if (newsSeen != newsCount()) {
+    if (newsSeen != newsCount() || locksSeen != state.localLocks()) {
       newsSeen = newsCount();
+      locksSeen = state.localLocks();
       news.recheck();
     }
   }
@@ -110,7 +114,13 @@ final class Witness {
             ? completedFuture(Done.DONE)
             : replica.barrier();
     return news.await(
-            () -> !replica.isLeader() || behind || eager || newsCount() != seen, MAX_HOLD_MS)
+            () ->
+                !replica.isLeader()
+                    || behind
+                    || eager
+                    || newsCount() != seen
+                    || lacksLocks(caller, poll),
+            MAX_HOLD_MS)
         .thenCompose(_ -> complete)
         .thenCompose(_ -> backLease())
         .thenApply(
@@ -118,19 +128,43 @@ final class Witness {
                 new Renewal(
                     state.mirror.index(),
                     publisher.deltas(poll.markIndex(), newsBytes),
-                    rounds.leaseEndMs() - arrivedAtMs,
+                    leaseEndMs(caller, poll) - arrivedAtMs,
                     confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
                     rounds.isCut(confirmationAgeMs()),
                     replica.nowMs(),
                     backlogMs(),
-                    strain.isOverShare(caller, loop.monotonicMs())));
+                    strain.isOverShare(caller, loop.monotonicMs()),
+                    lacksLocks(caller, poll)
+                        ? Optional.of(new LockList(state.localLocks().all()))
+                        : Optional.empty()));
   }
 
-  /** Only the region's present leader can say that the region is cut, and not just itself. */
+  /**
+   * Only the region's present leader can say that the region is cut, and not just itself, or that
+   * it has no more local locks.
+   */
   private CompletableFuture<?> backLease() {
-    return replica.isLeader() && rounds.isLeaseConfirmed()
+    boolean ledLately = rounds.leaseEndMs() <= replica.ledAtMs() + LocalLock.LIST_HOLDS_MS;
+    return replica.isLeader() && rounds.isLeaseConfirmed() && ledLately
         ? completedFuture(Done.DONE)
         : replica.barrier();
+  }
+
+  /** A server that has yet to learn the feature level cannot be told of local locks. */
+  private long leaseEndMs(Identity caller, StoreRequest.Poll poll) {
+    boolean untold =
+        caller.kind() == Identity.Kind.SERVER
+            && poll.locksHeard() == 0
+            && !state.localLocks().all().isEmpty();
+    return untold
+        ? Long.MIN_VALUE / 2
+        : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
+  }
+
+  private boolean lacksLocks(Identity caller, StoreRequest.Poll poll) {
+    return caller.kind() == Identity.Kind.SERVER
+        && poll.locksHeard() != 0
+        && poll.locksHeard() != state.localLocks().fingerprint();
   }
 
   long backlogMs() {
@@ -176,7 +210,13 @@ final class Witness {
             confirmationAgeMs() >= ceilingMs,
             rounds.isCut(confirmationAgeMs()));
     return new RegionReport(
-        standing, state.mirror.index(), confirmationAgeMs(), listed, now - ledSinceMs, ceilingMs);
+        standing,
+        state.mirror.index(),
+        confirmationAgeMs(),
+        listed,
+        now - ledSinceMs,
+        ceilingMs,
+        state.localLocks().all().size());
   }
 
   private long confirmationAgeMs() {

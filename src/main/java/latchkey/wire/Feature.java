@@ -32,6 +32,8 @@ public enum Feature {
   /** A shard holds the audit record of a mint or a login until the audit log has it. */
   DEPOSITS(3),
 
+  /** A region's witness takes locks of its own, and the directory settles them. */
+  LOCAL_LOCKS(3),
   /** A job's logout expires its logins, and bars nothing. */
   JOB_LOGOUT(3),
 

@@ -16,16 +16,16 @@ class StatusCommandTest {
   void aRegionIsConfirmedOrNeverWasOrDidNotSay() {
     var regions =
         List.of(
-            new Region("west", "cut", 7L, 90_000L, 14_310_000L, List.of()),
-            new Region("central", "stale", 0L, null, 0L, List.of()),
-            new Region("east", "unreachable", null, null, null, List.of()));
+            new Region("west", "cut", 7L, 90_000L, 14_310_000L, List.of(), 2),
+            new Region("central", "stale", 0L, null, 0L, List.of(), null),
+            new Region("east", "unreachable", null, null, null, List.of(), null));
 
     assertThat(
             StatusCommand.describe(
                     new ClusterReply("west-server-0", regions, new LevelReply(1, 2), null, null))
                 .lines())
         .containsExactly(
-            "west: cut, mark index 7, confirmed 1m30s ago, 3h58m to the ceiling",
+            "west: cut, mark index 7, confirmed 1m30s ago, 3h58m to the ceiling, local locks: 2",
             "central: stale, mark index 0, never confirmed",
             "east: unreachable",
             "Feature level 1. Level 2 is due: once every process runs the new release, run 'latchkey upgrade'.",
@@ -77,7 +77,7 @@ class StatusCommandTest {
   }
 
   private static ClusterReply cluster(boolean canSave, Node... nodes) {
-    var west = new Region("west", "current", 7L, 100L, 14_310_000L, List.of(nodes));
+    var west = new Region("west", "current", 7L, 100L, 14_310_000L, List.of(nodes), null);
     return new ClusterReply("s", List.of(west), null, null, canSave);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
@@ -45,7 +46,8 @@ class WellnessTest {
   private void renew(long leaseMs, long confirmationAgeMs, boolean cut) {
     var news = new Page.Deltas(0, List.of());
     lease.renew(
-        new Renewal(0, news, leaseMs, confirmationAgeMs, cut, 0, 0, false), loop.monotonicMs());
+        new Renewal(0, news, leaseMs, confirmationAgeMs, cut, 0, 0, false, Optional.empty()),
+        loop.monotonicMs());
     wellness.renewed();
   }
 }

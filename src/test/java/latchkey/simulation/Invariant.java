@@ -1,6 +1,6 @@
 package latchkey.simulation;
 
-/** What must hold in every run. P1 to P12 are the promises. */
+/** What must hold in every run. Those with a number are promises. */
 public enum Invariant {
   P1_A_TOKEN_REDEEMS_ONCE,
   P2_A_RESEND_GETS_THE_SAME_ANSWER,
@@ -20,6 +20,10 @@ public enum Invariant {
   P10_A_FLOOD_STALLS_NO_LOGIN,
   P11_NO_COMMITTED_ENTRY_IS_LOST,
   P12_ONE_BAD_MEMBER_COSTS_NO_ANSWER,
+  P15_A_LOCAL_LOCK_IS_NEVER_LIFTED,
+  P15_THE_LOCALLY_LOCKED_ARE_DENIED,
+  P15_A_LOCAL_LOCK_IS_SAVED_ONCE,
+  P15_ITS_AUTHOR_IS_JUDGED_AGAIN,
   REPLICAS_AGREE,
   LIFETIMES_HOLD,
   A_LINE_ENDS_WITH_ITS_SHELLS,

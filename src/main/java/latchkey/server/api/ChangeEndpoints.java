@@ -26,7 +26,6 @@ import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
 import latchkey.api.LocksReply;
-import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.ResealRequest;
 import latchkey.api.SubjectKind;
@@ -36,7 +35,6 @@ import latchkey.feed.View;
 import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
-import latchkey.model.Mark;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -46,6 +44,7 @@ import latchkey.model.Subject;
 import latchkey.server.Arrival;
 import latchkey.server.Broker;
 import latchkey.server.Changes;
+import latchkey.server.LocalLocking;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
@@ -79,8 +78,15 @@ final class ChangeEndpoints implements AutoCloseable {
   }
 
   List<Endpoint> all() {
+    var marks = new MarkCalls(broker, markWorker);
     return List.of(
-        Endpoint.post("/v1/marks", this::marksLimit, call -> on(markWorker, () -> mark(call))),
+        Endpoint.post(
+            "/v1/marks", this::marksLimit, call -> on(markWorker, () -> marks.mark(call))),
+        Endpoint.post(
+            "/v1/local-marks",
+            this::localLocksLimit,
+            call -> on(markWorker, () -> marks.lockHere(call))),
+        Endpoint.get("/v1/local-locks", marks::localLocks),
         Endpoint.post(
             "/v1/changes",
             call -> admit(call, Need.EDIT_DEVICES, CHANGES_BYTES),
@@ -99,6 +105,13 @@ final class ChangeEndpoints implements AutoCloseable {
         : Bodies.SMALL_BYTES;
   }
 
+  /** Its witness judges the author, whose sign-in may have expired past the ceiling. */
+  private int localLocksLimit(Call call) {
+    return call.mayExceed(Bodies.SMALL_BYTES) && broker.localLocking().mayLock(call.bearer())
+        ? ADMINS_MARKS_BYTES
+        : Bodies.SMALL_BYTES;
+  }
+
   private int admit(Call call, Need need, int bodyLimit) {
     try {
       broker.signIns().admit(call.bearer(), need, "change", call.source());
@@ -106,32 +119,6 @@ final class ChangeEndpoints implements AutoCloseable {
     } catch (Refused refused) {
       throw Bodies.withOutcome(refused);
     }
-  }
-
-  private CompletableFuture<ChangeReply> mark(Call call) {
-    String credential = call.bearer();
-    MarksRequest request = Bodies.read(call.body(), MarksRequest.class);
-    var marks = new ArrayList<Mark>();
-    var reasons = new ArrayList<String>();
-    var flaws = new Flaws();
-    flaws.each(
-        "/marks",
-        request.marks(),
-        (spec, _) -> {
-          marks.add(Specs.mark(spec));
-          reasons.add(Specs.reason(spec));
-        });
-    flaws.rejectIfAny();
-    return broker
-        .changes()
-        .mark(
-            credential,
-            Specs.requestId(request.requestId()),
-            marks,
-            reasons,
-            call.source(),
-            Bodies.arrival(call, broker))
-        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), null, null));
   }
 
   private CompletableFuture<ChangeReply> apply(Call call) {
@@ -266,8 +253,16 @@ final class ChangeEndpoints implements AutoCloseable {
     return broker
         .signIns()
         .judge(call.bearer(), Need.READ_LOCKS)
-        .thenCompose(_ -> broker.changes().locksOn(subjectIn(call.query())))
-        .thenApplyAsync(ChangeEndpoints::reply, markWorker);
+        .thenApply(_ -> subjectIn(call.query()))
+        .thenCompose(
+            subject ->
+                broker
+                    .changes()
+                    .locksOn(subject)
+                    .thenCombineAsync(
+                        broker.localLocking().everywhere(),
+                        (locks, local) -> reply(subject, locks, local),
+                        markWorker));
   }
 
   private static Subject subjectIn(Map<String, List<String>> query) {
@@ -280,12 +275,23 @@ final class ChangeEndpoints implements AutoCloseable {
     throw Refused.invalid("Give exactly one of the parameters principal, device and key.");
   }
 
-  private static Reply reply(Locks locks) {
+  private static Reply reply(Subject subject, Locks locks, LocalLocking.Listing local) {
     var both =
         Stream.of(
             new LocksReply.Lock(locks.byOperator(), LocksReply.BY_OPERATOR),
             new LocksReply.Lock(locks.byWrongCodes(), LocksReply.BY_WRONG_CODES));
-    return Bodies.reply(new LocksReply(both.filter(lock -> lock.index() != 0).toList()));
+    var all = new ArrayList<>(both.filter(lock -> lock.index() != 0).toList());
+    local
+        .byRegion()
+        .forEach(
+            (region, standing) ->
+                standing.stream()
+                    .filter(lock -> lock.subject().equals(subject))
+                    .forEach(
+                        lock ->
+                            all.add(
+                                new LocksReply.Lock(lock.number(), LocksReply.LOCAL_IN + region))));
+    return Bodies.reply(new LocksReply(all));
   }
 
   private static CompletableFuture<Reply> on(

@@ -56,7 +56,7 @@ record ClusterPicture(
     }
     RegionReport report = survey.regions().get(name);
     if (report == null) {
-      return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes);
+      return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes, null);
     }
     report.servers().forEach(server -> nodes.add(server(server, name)));
     long ceilingMs =
@@ -68,7 +68,8 @@ record ClusterPicture(
         report.markIndex(),
         ConfirmationAge.isNever(report.confirmationAgeMs()) ? null : report.confirmationAgeMs(),
         ceilingLeftMs,
-        nodes);
+        nodes,
+        report.localLocks() == 0 ? null : report.localLocks());
   }
 
   private Node member(String id, String role) {

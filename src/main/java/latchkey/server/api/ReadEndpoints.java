@@ -35,6 +35,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.runtime.Throttle;
 import latchkey.server.Broker;
+import latchkey.server.LocalLocking;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Reply;
@@ -146,6 +147,7 @@ final class ReadEndpoints implements AutoCloseable {
               Paging paging = Paging.of(Parameters.of(call, "after", "limit"));
               int most = paging.limit() + 1;
               Map<String, Object> about = reader.about();
+              var local = broker.localLocking().everywhere();
               return broker
                   .changes()
                   .codeLocksAfter(paging.after(), most)
@@ -158,6 +160,12 @@ final class ReadEndpoints implements AutoCloseable {
                                 + (refused == null ? "" : refused.getMessage()));
                         return new CodeLocks(List.of());
                       })
+                  .thenCombine(
+                      local,
+                      (byCodes, listing) -> {
+                        noteUnanswered(listing, about);
+                        return byCodes;
+                      })
                   .thenCompose(
                       byCodes ->
                           audited(
@@ -166,9 +174,21 @@ final class ReadEndpoints implements AutoCloseable {
                               () ->
                                   paging.reply(
                                       rows.locks(
-                                          reader.view().marks(), byCodes, paging.after(), most),
+                                          reader.view().marks(),
+                                          byCodes,
+                                          local.resultNow(),
+                                          paging.after(),
+                                          most),
                                       about)));
             });
+  }
+
+  private static void noteUnanswered(LocalLocking.Listing listing, Map<String, Object> about) {
+    if (!listing.unanswered().isEmpty()) {
+      String note =
+          "Local locks in " + String.join(" and ", listing.unanswered()) + " may be missing.";
+      about.merge("missing", note, (earlier, _) -> earlier + " " + note);
+    }
   }
 
   /** Anyone may ask about themselves. */

@@ -28,6 +28,7 @@ import latchkey.model.Platforms;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
 import latchkey.model.Table;
+import latchkey.server.LocalLocking;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of each list, in order of name. None holds a secret. For one thread. */
@@ -118,7 +119,8 @@ final class Rows {
    *
    * @param byWrongCodes the first as many of those after the last page
    */
-  Stream<Map<String, Object>> locks(Marks marks, CodeLocks byWrongCodes, String after, int most) {
+  Stream<Map<String, Object>> locks(
+      Marks marks, CodeLocks byWrongCodes, LocalLocking.Listing local, String after, int most) {
     var locks = new TreeMap<String, List<LocksReply.Lock>>();
     standings
         .after(after, marks.standings(), standing -> standing.lockedAt() != 0)
@@ -131,6 +133,19 @@ final class Rows {
           lock.number(),
           LocksReply.BY_WRONG_CODES);
     }
+    local
+        .byRegion()
+        .forEach(
+            (region, standing) ->
+                standing.stream()
+                    .filter(lock -> lock.subject().id().compareTo(after) > 0)
+                    .forEach(
+                        lock ->
+                            add(
+                                locks,
+                                lock.subject().id(),
+                                lock.number(),
+                                LocksReply.LOCAL_IN + region)));
     return locks.entrySet().stream()
         .limit(most)
         .map(

@@ -1,6 +1,5 @@
 package latchkey.server.api;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import latchkey.api.DeviceSpec;
@@ -37,7 +37,9 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Role;
 import latchkey.model.Subject;
+import latchkey.model.Target;
 import latchkey.model.Totp;
+import latchkey.server.Marking;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +90,7 @@ final class Specs {
     return id;
   }
 
-  static String reason(MarkSpec spec) {
+  private static String reason(MarkSpec spec) {
     String reason = requireNonNullElse(spec.reason(), "");
     if (reason.length() > MAX_REASON_LENGTH) {
       throw Refused.invalid("A reason has at most " + MAX_REASON_LENGTH + " characters.");
@@ -96,20 +98,28 @@ final class Specs {
     return reason;
   }
 
-  static Mark mark(MarkSpec spec) {
-    List<SubjectKind> named =
-        Arrays.stream(SubjectKind.values()).filter(kind -> spec.named(kind) != null).toList();
+  static Marking.Asked mark(MarkSpec spec) {
+    var named = new ArrayList<Target>();
+    for (SubjectKind kind : SubjectKind.values()) {
+      Optional.ofNullable(spec.named(kind))
+          .ifPresent(name -> named.add(new Target.One(subject(kind, name))));
+    }
+    Optional.ofNullable(spec.group())
+        .ifPresent(name -> named.add(new Target.Group(false, Slugs.group(name))));
+    Optional.ofNullable(spec.deviceGroup())
+        .ifPresent(name -> named.add(new Target.Group(true, Slugs.group(name))));
     if (named.size() != 1) {
       throw Refused.invalid(
-          "A mark names exactly one of principal, device, sign_in, key and token.");
+          "A mark names exactly one of principal, device, sign_in, key, token, group and device_group.");
     }
     if (spec.lock() != null && spec.lock() < 1) {
       throw Refused.invalid("'lock' is the index that the lock was saved at.");
     }
-    return new Mark(
+    return new Marking.Asked(
         choice(Mark.Kind.values(), spec.kind()),
-        subject(named.getFirst(), requireNonNull(spec.named(named.getFirst()))),
-        requireNonNullElse(spec.lock(), 0L));
+        named.getFirst(),
+        requireNonNullElse(spec.lock(), 0L),
+        reason(spec));
   }
 
   static Device knownDevice(View view, @Nullable String name) {

@@ -40,6 +40,11 @@ public final class BrokerMetrics {
           gauge.call(broker.pressure().regionMs() / 1000.0, "region");
         },
         "of");
+    Series.gauge(
+        metrics,
+        "latchkey_local_locks",
+        "Local locks that this server enforces, and the directory has not saved.",
+        () -> broker.localLocking().here().all().size());
     registerLease(metrics, broker, region);
   }
 

@@ -106,6 +106,10 @@ class ApiIT {
     assertThat(call(200, "/v1/audit?user=job-0", admin, null).get("records")).isNotEmpty();
     String question = "{'user': 'job-0', 'device': '" + device() + "', 'command': 'reload'}";
     assertThat(call(200, "/v1/explanations", admin, question).get("rule").asInt()).isEqualTo(1);
+    String here = marks("here", "{'kind': 'lock', 'principal': 'job-1'}");
+    assertThat(call(200, "/v1/local-marks", admin, here).get("outcome").asString())
+        .isEqualTo("local");
+    assertThat(call(200, "/v1/local-locks", admin, null).get("unanswered")).isEmpty();
     call(200, "/v1/upgrades", admin, "{'dry_run': true}");
     for (RecordKind kind : RecordKind.values()) {
       assertThat(call(200, "/v1/" + kind.plural(), admin, null).get("records")).isNotEmpty();

@@ -118,6 +118,7 @@ final class CallTable {
           get("/v1/grants?snapshot=new", READERS),
           get("/v1/locked", LOCK_READERS),
           get("/v1/locks?principal=target", LOCK_READERS),
+          get("/v1/local-locks", adminsAnd(AUDITOR, UNLOCKER, RESPONDER, FOUR_RIGHTS)),
           get("/v1/logins", READERS),
           get("/v1/audit?user=target&limit=1", READERS),
           new Row(
@@ -131,6 +132,10 @@ final class CallTable {
           mark("{'kind': 'revoke', 'key': 'key:0000000000000001:target'}", RESPONDERS),
           mark("{'kind': 'revoke', 'principal': 'other-admin'}", ADMINS),
           mark("{'kind': 'revoke', 'sign_in': 'sign-in:0000000000000001:other-admin'}", ADMINS),
+          new Row(
+              "/v1/local-marks",
+              "{'request_id': '$ID', 'marks': [{'kind': 'lock', 'principal': 'target'}]}",
+              RESPONDERS),
           mark("{'kind': 'lock', 'principal': 'target'}", RESPONDERS),
           mark("{'kind': 'lock', 'principal': 'other-admin'}", RESPONDERS),
           mark("{'kind': 'lock', 'device': 'east-ios-0'}", RESPONDERS),

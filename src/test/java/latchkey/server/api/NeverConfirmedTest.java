@@ -68,7 +68,7 @@ class NeverConfirmedTest {
         new Survey(
             Map.of(),
             Map.of(),
-            Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs)),
+            Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs, 0)),
             false);
     return new ClusterPicture(layout, SETTINGS, Level.NEWEST, survey, Map.of())
         .seenFrom("east-server-0", "east", Health.Room.OK)

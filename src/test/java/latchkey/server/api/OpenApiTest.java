@@ -18,6 +18,7 @@ import latchkey.api.ExplainRequest;
 import latchkey.api.InvitationReply;
 import latchkey.api.InvitationRequest;
 import latchkey.api.ListReply;
+import latchkey.api.LocalLocksReply;
 import latchkey.api.LocksReply;
 import latchkey.api.LoginsReply;
 import latchkey.api.MarksRequest;
@@ -59,6 +60,7 @@ class OpenApiTest {
         BackupReply.class,
         ChangeReply.class,
         LocksReply.class,
+        LocalLocksReply.class,
         LoginsReply.class,
         CloseRequest.class,
         ExplainRequest.class,

@@ -32,6 +32,7 @@ import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Role;
 import latchkey.model.Subject;
+import latchkey.server.LocalLocking;
 import latchkey.simulation.world.Population;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -153,7 +154,12 @@ class RowsTest {
                       .filter(name -> ("principal:" + name).compareTo(after) > 0)
                       .limit(2)
                       .map(name -> new CodeLocks.Lock(name, 99));
-              return rows.locks(marks, new CodeLocks(byCodes.toList()), after, 2);
+              return rows.locks(
+                  marks,
+                  new CodeLocks(byCodes.toList()),
+                  new LocalLocking.Listing(Map.of(), List.of()),
+                  after,
+                  2);
             });
 
     assertThat(listed.stream().map(row -> name(row) + row.findValues("index")))

@@ -19,12 +19,14 @@ public final class Checker {
   private final Truth truth;
   private final ServerWatch servers;
   private final ChangeCheck changes;
+  private final LocalLockCheck localLocks;
 
   /** Starts watching. Each change must be made through {@link Canaries}. */
   public Checker(World world) {
     this.world = world;
     truth = new Truth(world);
-    servers = new ServerWatch(world, truth);
+    localLocks = new LocalLockCheck(world);
+    servers = new ServerWatch(world, truth, localLocks);
     changes = new ChangeCheck(world, truth, world.tally());
     world.network().onChange(this::sample);
     keepSampling();
@@ -42,6 +44,7 @@ public final class Checker {
     var judge = new Judge(world, truth, revocations, new Moves(history), world.tally());
     var bars = new Bars(judge);
     changes.checkHistory();
+    localLocks.checkHistory(judge);
     history.changes.forEach(
         change -> change.attempts.forEach(attempt -> judge.servedInPeace(attempt, change)));
     new CommandCheck(judge, bars).checkHistory();

@@ -11,6 +11,7 @@ import latchkey.model.Subject;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.LockHere;
 import latchkey.simulation.world.Move;
 import latchkey.simulation.world.Shell;
 
@@ -28,18 +29,34 @@ final class Revocations {
   }
 
   private final List<SavedMark> marks = new ArrayList<>();
+  private final List<LockHere> localLocks;
 
   /** They kill sign-ins and unspent tokens, and no shell. */
   private final Map<Subject, SavedMark> logouts = new HashMap<>();
 
   /** Each change must be saved or refused by now. */
   Revocations(History history) {
+    localLocks = history.localLocks;
+    for (LockHere lock : localLocks) {
+      if (!lock.settledAt.isEmpty() && LocalLockCheck.liftOf(lock, history) == null) {
+        marks.add(
+            new SavedMark(
+                new Mark(Mark.Kind.LOCK, lock.subject, 0),
+                lock.settledAt.first(),
+                lock.firstSentMs()));
+      }
+    }
     for (Change change : history.changes) {
       for (Mark mark : change.marks) {
         if (change.isLogout() && change.saved() != null) {
           logouts.put(mark.subject(), new SavedMark(mark, change.index(), change.firstSentMs()));
         } else if (!mark.subject().principal().equals(Canaries.NOBODY) && change.saved() != null) {
-          marks.add(new SavedMark(mark, change.index(), change.firstSentMs()));
+          boolean lifts = localLocks.stream().anyMatch(lock -> lock.unlock().equals(mark));
+          marks.add(
+              new SavedMark(
+                  lifts ? Mark.revoke(mark.subject()) : mark,
+                  change.index(),
+                  change.firstSentMs()));
         }
       }
     }
@@ -115,11 +132,22 @@ final class Revocations {
 
   /** By a lock that had been sent by then, and was not released up to this index. */
   boolean mayLock(Subject subject, long index, long byMs) {
-    return any(
-        lock ->
-            lock.is(Mark.Kind.LOCK, subject)
-                && lock.sentMs <= byMs
-                && !any(unlock -> releases(unlock, lock) && unlock.index <= index));
+    return mayLockLocally(subject, index, byMs)
+        || any(
+            lock ->
+                lock.is(Mark.Kind.LOCK, subject)
+                    && lock.sentMs <= byMs
+                    && !any(unlock -> releases(unlock, lock) && unlock.index <= index));
+  }
+
+  /** By a local lock that had been sent by then, and was not settled up to this index. */
+  boolean mayLockLocally(Subject subject, long index, long byMs) {
+    return localLocks.stream()
+        .anyMatch(
+            lock ->
+                lock.subject.equals(subject)
+                    && lock.firstSentMs() <= byMs
+                    && !lock.isSettledUpTo(index));
   }
 
   /** Whether each mark that was sent after this time has an index beyond the epoch. */

@@ -28,11 +28,13 @@ final class ServerWatch {
   private final World world;
   private final Truth truth;
   private final Tally tally;
+  private final LocalLockCheck localLocks;
   private final Map<Server, Watched> watched = new HashMap<>();
   private final long[] dueIndex = new long[Layout.REGIONS];
   private final long[] enforcedIndex = new long[Layout.REGIONS];
 
-  ServerWatch(World world, Truth truth) {
+  ServerWatch(World world, Truth truth, LocalLockCheck localLocks) {
+    this.localLocks = localLocks;
     this.world = world;
     this.truth = truth;
     tally = world.tally();
@@ -56,6 +58,7 @@ final class ServerWatch {
   }
 
   private void look(Server server) {
+    localLocks.look(server);
     Broker.Status status = server.status();
     boolean serves = status.standing().serves();
     int region = server.region().number();

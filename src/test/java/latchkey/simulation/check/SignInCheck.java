@@ -112,6 +112,11 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
       boolean once =
           rival.code().equals(signIn.code())
               ? attempt.outcome() == STALE
+                  || (attempt.outcome() == LOCKED
+                      && revocations.mayLockLocally(
+                          Subject.principal(signIn.code().engineer()),
+                          attempt.markIndex(),
+                          attempt.endedMs()))
                   || forgotten
                   || rival.attempt().value().equals(attempt.value())
               : !attempt.outcome().isYes();

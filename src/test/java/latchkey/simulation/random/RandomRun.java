@@ -42,7 +42,9 @@ public final class RandomRun {
     /** Every kind, of which a third move devices. */
     MIXED,
     /** The same kinds, but each moves devices, and more often. */
-    MOVING
+    MOVING,
+    /** The same kinds, but each has local locks. */
+    LOCKING
   }
 
   private static final long FAULTS_MS = 60_000;
@@ -102,6 +104,7 @@ public final class RandomRun {
 
     stage.tell("the faults end");
     recover();
+    Responders.settle(world);
     tempt(boxes);
     checker.checkHistory();
     return this;
@@ -125,6 +128,9 @@ public final class RandomRun {
     operators.start();
     new Closers(stage, boxes).start();
     new Movers(stage, boxes, operators).start(mode);
+    if (mode == Mode.LOCKING) {
+      new Responders(stage, operators).start();
+    }
     if (stalls) {
       new Stalls(stage).start();
     }

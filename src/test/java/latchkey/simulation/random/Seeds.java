@@ -13,7 +13,7 @@ import latchkey.simulation.Tally;
 /** Runs a range of seeds in parallel. For a single seed, it also tells the story of the run. */
 public final class Seeds {
   private static final String USAGE =
-      "Usage: scripts/simulate.sh [--moving] FIRST_SEED [COUNT [THREADS]]";
+      "Usage: scripts/simulate.sh [--moving | --locking] FIRST_SEED [COUNT [THREADS]]";
 
   /** After this many failures, the rest of the range would tell nothing new. */
   private static final int ENOUGH_FAILURES = 20;
@@ -47,9 +47,13 @@ public final class Seeds {
   }
 
   public static void main(String[] words) {
-    boolean moving = words.length > 0 && words[0].equals("--moving");
-    RandomRun.Mode mode = moving ? RandomRun.Mode.MOVING : RandomRun.Mode.MIXED;
-    String[] args = Arrays.copyOfRange(words, moving ? 1 : 0, words.length);
+    RandomRun.Mode mode =
+        switch (words.length == 0 ? "" : words[0]) {
+          case "--moving" -> RandomRun.Mode.MOVING;
+          case "--locking" -> RandomRun.Mode.LOCKING;
+          default -> RandomRun.Mode.MIXED;
+        };
+    String[] args = Arrays.copyOfRange(words, mode == RandomRun.Mode.MIXED ? 0 : 1, words.length);
     if (args.length < 1 || args.length > 3 || !Stream.of(args).allMatch(Seeds::isNumber)) {
       System.err.println(USAGE);
       System.exit(2);

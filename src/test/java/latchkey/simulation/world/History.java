@@ -11,6 +11,7 @@ import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
 import latchkey.model.SignIn;
+import latchkey.model.Subject;
 import latchkey.server.Mints.MintedToken;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.tacacs.Caller;
@@ -40,6 +41,7 @@ public final class History {
   public final List<Close> closes = new ArrayList<>();
   public final List<Move> moves = new ArrayList<>();
   public final List<Change> changes = new ArrayList<>();
+  public final List<LockHere> localLocks = new ArrayList<>();
 
   /** From when every server had the level at which shells are counted on evidence. */
   public long upgradedMs;
@@ -124,6 +126,12 @@ public final class History {
   public Change marks(List<Mark> marks) {
     changes.add(new Change(nextNumber(), marks, List.of()));
     return changes.getLast();
+  }
+
+  /** Send it at once, to a server of that region. */
+  public LockHere lockHere(Subject subject, SignIn author, Region region) {
+    localLocks.add(new LockHere(nextNumber(), subject, author, region));
+    return localLocks.getLast();
   }
 
   public Change edits(List<Edit> edits) {

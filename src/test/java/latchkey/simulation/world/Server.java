@@ -69,6 +69,18 @@ public final class Server extends Node {
     var keeper = new Snapshots(snapshots, seal, new PrometheusRegistry());
     var mirror = new Mirror();
     mirror.jumpTo(keeper.restore());
+    mirror.listen(
+        new Mirror.Listener() {
+          @Override
+          public void stepped(View view, byte[] delta) {
+            jumped(view);
+          }
+
+          @Override
+          public void jumped(View view) {
+            world.history().localLocks.forEach(lock -> lock.see(view));
+          }
+        });
     keeper.follow(mirror, around.loop(), around.settings().snapshotInterval(), otherThread);
     broker =
         Broker.start(
@@ -134,6 +146,10 @@ public final class Server extends Node {
   /** Reads the busy lines, as a real server does before it opens its ports. */
   public Attempt<List<Line>> preload() {
     return ask(broker -> broker.preload(500), _ -> Outcome.DONE);
+  }
+
+  public boolean holds(LockHere lock) {
+    return broker.localLocking().here().all().stream().anyMatch(it -> it.number() == lock.number);
   }
 
   public Intake intake() {

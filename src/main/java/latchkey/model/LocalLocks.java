@@ -1,0 +1,106 @@
+package latchkey.model;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local locks that one process knows to stand in its region. Immutable.
+ *
+ * <p>Lists are only ever added to it, so an old or a deposed leader's list takes nothing away. A
+ * lock leaves only when the process's own marks have settled it.
+ */
+public final class LocalLocks {
+  public static final LocalLocks NONE = new LocalLocks(List.of());
+
+  private final List<LocalLock> all;
+  private final Set<Long> numbers;
+  private final Set<String> principals;
+  private final Set<String> devices;
+  private final long fingerprint;
+
+  private LocalLocks(List<LocalLock> all) {
+    this.all = List.copyOf(all);
+    numbers = all.stream().map(LocalLock::number).collect(toSet());
+    principals = namesOf(all, Subject.Kind.PRINCIPAL);
+    devices = namesOf(all, Subject.Kind.DEVICE);
+    fingerprint = fingerprintOf(all);
+  }
+
+  /** The oldest first. */
+  public List<LocalLock> all() {
+    return all;
+  }
+
+  /** The same for two processes that know the same locks, and never 0. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
+  public static long fingerprintOf(List<LocalLock> locks) {
+    return 2 * locks.stream().mapToLong(LocalLock::number).sum() + 1;
+  }
+
+  public boolean holds(String principal) {
+    return principals.contains(principal);
+  }
+
+  /** Why the principal may do nothing on the device, or null. */
+  public @Nullable Refusal against(String principal, String device) {
+    if (all.isEmpty()) {
+      return null;
+    }
+    return holds(principal)
+        ? Refusal.LOCKED
+        : devices.contains(device) ? Refusal.DEVICE_LOCKED : null;
+  }
+
+  public @Nullable Refusal against(Line line) {
+    return against(line.user(), line.device());
+  }
+
+  /** Throws {@link Refused} if a lock is against the principal or the device. */
+  public void checkClear(String principal, String device) {
+    Refusal refusal = against(principal, device);
+    if (refusal != null) {
+      throw new Refused(refusal);
+    }
+  }
+
+  /** Those of these that are neither here nor settled, each once. */
+  public List<LocalLock> newAmong(List<LocalLock> locks, Marks marks) {
+    var seen = new HashSet<Long>();
+    return locks.stream()
+        .filter(lock -> !numbers.contains(lock.number()) && !marks.settles(lock))
+        .filter(lock -> seen.add(lock.number()))
+        .toList();
+  }
+
+  public LocalLocks with(List<LocalLock> locks, Marks marks) {
+    List<LocalLock> added = newAmong(locks, marks);
+    if (added.isEmpty()) {
+      return this;
+    }
+    var more = new ArrayList<>(all);
+    more.addAll(added);
+    return new LocalLocks(more);
+  }
+
+  public LocalLocks unsettledBy(Marks marks) {
+    return all.isEmpty() || all.stream().noneMatch(marks::settles)
+        ? this
+        : new LocalLocks(all.stream().filter(lock -> !marks.settles(lock)).toList());
+  }
+
+  private static Set<String> namesOf(List<LocalLock> locks, Subject.Kind kind) {
+    return locks.stream()
+        .map(LocalLock::subject)
+        .filter(subject -> subject.kind() == kind)
+        .map(subject -> kind == Subject.Kind.DEVICE ? subject.device() : subject.principal())
+        .collect(toSet());
+  }
+}

@@ -1,0 +1,31 @@
+package latchkey.server;
+
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Subject;
+
+/** The audit record of one mark. */
+record MarkRecord(String kind, Subject subject, String reason, String signIn, String requestId) {
+  /**
+   * @param index 0 unless it is known to be saved
+   * @param localLock the number of the local lock that it saves or lifts, or 0
+   */
+  CompletableFuture<?> write(Core core, Stake stake, long index, long localLock) {
+    return stake.record(
+        core,
+        "mark",
+        "kind",
+        kind,
+        "subject",
+        subject.id(),
+        "reason",
+        reason,
+        "sign_in",
+        signIn,
+        "request_id",
+        requestId,
+        "index",
+        index == 0 ? "" : Long.toString(index),
+        "local_lock",
+        localLock == 0 ? "" : Long.toString(localLock));
+  }
+}

@@ -1,0 +1,144 @@
+package latchkey.server.api;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import latchkey.api.ChangeReply;
+import latchkey.api.LocalLocksReply;
+import latchkey.api.MarksRequest;
+import latchkey.api.Outcome;
+import latchkey.directory.LocalLockRules;
+import latchkey.model.LocalLock;
+import latchkey.model.Mark;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+import latchkey.model.Target;
+import latchkey.server.Broker;
+import latchkey.server.LocalLocking;
+import latchkey.server.Marking;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Reply;
+import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that write marks and local locks. Those with a body are called on the worker. */
+record MarkCalls(Broker broker, Executor worker) {
+  CompletableFuture<ChangeReply> mark(Call call) {
+    String credential = call.bearer();
+    MarksRequest request = Bodies.read(call.body(), MarksRequest.class);
+    List<Marking.Asked> asked = askedIn(request, _ -> {});
+    return broker
+        .marking(worker)
+        .mark(
+            credential,
+            Specs.requestId(request.requestId()),
+            asked,
+            call.source(),
+            Bodies.arrival(call, broker))
+        .thenApply(
+            marked ->
+                new ChangeReply(
+                    Outcome.SAVED,
+                    marked.saved().index(),
+                    null,
+                    null,
+                    null,
+                    idsOf(marked.members())))
+        .exceptionallyCompose(failure -> failedFuture(pointingHere(failure, asked)));
+  }
+
+  CompletableFuture<ChangeReply> lockHere(Call call) {
+    String credential = call.bearer();
+    MarksRequest request = Bodies.read(call.body(), MarksRequest.class);
+    List<Marking.Asked> asked =
+        askedIn(
+            request,
+            each -> {
+              if (each.kind() != Mark.Kind.LOCK || !canBeLocal(each)) {
+                throw Refused.invalid(
+                    "A local lock is of kind lock, on a principal, a device or a group.");
+              }
+            });
+    List<Target> targets = asked.stream().map(Marking.Asked::target).toList();
+    List<String> reasons = asked.stream().map(Marking.Asked::reason).toList();
+    return broker
+        .localLocking()
+        .lock(credential, Specs.requestId(request.requestId()), targets, reasons, call.source())
+        .thenApply(
+            taken ->
+                new ChangeReply(
+                    Outcome.LOCAL,
+                    null,
+                    null,
+                    null,
+                    broker.region(),
+                    idsOf(taken.membersOf(targets))));
+  }
+
+  CompletableFuture<Reply> localLocks(Call call) {
+    return broker.localLocking().list(call.bearer()).thenApplyAsync(this::reply, worker);
+  }
+
+  private Reply reply(LocalLocking.Listing listing) {
+    var locks = new ArrayList<LocalLocksReply.LocalLockRow>();
+    listing
+        .byRegion()
+        .forEach(
+            (region, standing) -> {
+              var pending = new HashSet<>(LocalLockRules.savable(standing, broker.view()));
+              for (LocalLock lock : standing) {
+                locks.add(
+                    new LocalLocksReply.LocalLockRow(
+                        lock.number(),
+                        region,
+                        lock.subject().id(),
+                        lock.by().subject().id(),
+                        Instant.ofEpochMilli(lock.atMs()).toString(),
+                        pending.contains(lock) ? "pending" : "held"));
+              }
+            });
+    return Bodies.reply(new LocalLocksReply(locks, listing.unanswered()));
+  }
+
+  private static List<Marking.Asked> askedIn(MarksRequest request, Consumer<Marking.Asked> check) {
+    var asked = new ArrayList<Marking.Asked>();
+    var flaws = new Flaws();
+    flaws.each(
+        "/marks",
+        request.marks(),
+        (spec, _) -> {
+          asked.add(Specs.mark(spec));
+          check.accept(asked.getLast());
+        });
+    flaws.rejectIfAny();
+    if (asked.isEmpty() || asked.size() > Mark.MAX_PER_CHANGE) {
+      throw Refused.invalid("A request holds 1 to " + Mark.MAX_PER_CHANGE + " marks.");
+    }
+    return asked;
+  }
+
+  private Throwable pointingHere(Throwable failure, List<Marking.Asked> asked) {
+    Refused refused = Refused.in(failure);
+    return refused != null
+            && refused.refusal() == Refusal.NO_MAJORITY
+            && Feature.LOCAL_LOCKS.isOnAt(broker.view().level())
+            && asked.stream().anyMatch(each -> each.kind().revokes() && canBeLocal(each))
+        ? new Refused(refused.refusal(), refused.getMessage() + " " + LocalLocksReply.HINT)
+        : failure;
+  }
+
+  private static boolean canBeLocal(Marking.Asked asked) {
+    return !(asked.target() instanceof Target.One(Subject subject)) || LocalLock.canBeOn(subject);
+  }
+
+  private static @Nullable List<String> idsOf(List<Subject> members) {
+    return members.isEmpty() ? null : members.stream().map(Subject::id).toList();
+  }
+}

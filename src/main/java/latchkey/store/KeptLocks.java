@@ -1,0 +1,66 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import latchkey.directory.LocalLockRules;
+import latchkey.feed.Mirror;
+import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+import latchkey.wire.FrozenPart;
+
+/** The region's local locks, in its witness's state. */
+final class KeptLocks {
+  private static final int MAX_LOCKS = 10_000;
+  private static final Codec<LocalLock> CODEC = Codec.of(LocalLock.class);
+
+  private final Mirror mirror;
+  private LocalLocks locks = LocalLocks.NONE;
+
+  KeptLocks(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  LocalLocks standing() {
+    return locks;
+  }
+
+  /** All or nothing. */
+  void take(List<LocalLock> asked) {
+    List<LocalLock> added = locks.newAmong(asked, mirror.view().marks());
+    LocalLocks after = locks.with(added, mirror.view().marks());
+    if (after.all().size() > MAX_LOCKS) {
+      throw new Refused(
+          Refusal.CONFLICT, "A region holds at most " + MAX_LOCKS + " local locks at a time.");
+    }
+    if (added.stream().anyMatch(lock -> mirror.view().estate().isAdmin(lock.subject().principal()))
+        && !LocalLockRules.leaveAnAdmin(after.all(), mirror.view())) {
+      throw new Refused(Refusal.CONFLICT, "No admin could act in this region after this.");
+    }
+    locks = after;
+  }
+
+  /** Call it whenever the mirror has moved. */
+  void dropSettled() {
+    locks = locks.unsettledBy(mirror.view().marks());
+  }
+
+  FrozenPart freeze() {
+    List<LocalLock> frozen = locks.all();
+    return (out, level) -> {
+      if (Feature.LOCAL_LOCKS.isOnAt(level)) {
+        CODEC.writeAll(frozen, out, level);
+      }
+    };
+  }
+
+  /** After the mirror. */
+  void restore(DataInputStream in, int level) throws IOException {
+    List<LocalLock> stored = Feature.LOCAL_LOCKS.isOnAt(level) ? CODEC.readAll(in) : List.of();
+    locks = LocalLocks.NONE.with(stored, mirror.view().marks());
+  }
+}

@@ -1,0 +1,83 @@
+package latchkey.store;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import latchkey.consensus.Replica;
+import latchkey.feed.View;
+import latchkey.model.Authority;
+import latchkey.model.LocalLock;
+import latchkey.model.Need;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.model.Target;
+
+/**
+ * How the witness's leader takes a request for local locks. They only deny, so their author is
+ * judged with no lease, by the newest marks that the region has.
+ */
+record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceilingMs) {
+  CompletableFuture<TakenLocks> take(StoreRequest.LockHere request) {
+    return replica
+        .barrier()
+        .thenApply(_ -> judge(request))
+        .thenCompose(
+            taken ->
+                replica.submit(new StoreCommand.TakeLocks(taken.locks())).thenApply(_ -> taken));
+  }
+
+  /** A retry is answered even if its author has been shut out since, perhaps by these locks. */
+  private TakenLocks judge(StoreRequest.LockHere request) {
+    View view = state.mirror.view();
+    TakenLocks taken;
+    try {
+      taken = locksOf(request, view);
+    } catch (Refused unknown) {
+      checkAuthor(request.by(), view);
+      throw unknown;
+    }
+    if (!state.localLocks().newAmong(taken.locks(), view.marks()).isEmpty()) {
+      checkAuthor(request.by(), view);
+    }
+    return taken;
+  }
+
+  private TakenLocks locksOf(StoreRequest.LockHere request, View view) {
+    List<List<Subject>> subjects = Target.subjectsOf(request.targets(), view.estate());
+    var seen = new HashSet<Subject>();
+    var locks = new ArrayList<LocalLock>();
+    var places = LongStream.builder();
+    for (int place = 0; place < subjects.size(); place++) {
+      for (Subject subject : subjects.get(place)) {
+        if (seen.add(subject)) {
+          locks.add(LocalLock.of(request.requestId(), subject, request.by(), replica.nowMs()));
+          places.add(place);
+        }
+      }
+    }
+    return new TakenLocks(locks, places.build().toArray());
+  }
+
+  private void checkAuthor(SignIn by, View view) {
+    Refusal refusal =
+        state.localLocks().holds(by.principal())
+            ? Refusal.LOCKED
+            : view.marks().againstUse(by, signInTimeMs());
+    if (refusal != null) {
+      throw new Refused(refusal);
+    }
+    Authority.of(view.estate(), by.principal()).require(Need.REVOKE);
+  }
+
+  /** Nobody can sign in past the ceiling, so for this one request no sign-in expires there. */
+  private long signInTimeMs() {
+    long confirmedAtMs = state.confirmedAtMs();
+    return confirmedAtMs == 0
+        ? replica.nowMs()
+        : Math.min(replica.nowMs(), confirmedAtMs + ceilingMs);
+  }
+}

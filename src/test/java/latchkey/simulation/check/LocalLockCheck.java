@@ -1,0 +1,185 @@
+package latchkey.simulation.check;
+
+import static latchkey.simulation.Invariant.EVERY_REFUSAL_HAS_A_CAUSE;
+import static latchkey.simulation.Invariant.P15_A_LOCAL_LOCK_IS_NEVER_LIFTED;
+import static latchkey.simulation.Invariant.P15_A_LOCAL_LOCK_IS_SAVED_ONCE;
+import static latchkey.simulation.Invariant.P15_ITS_AUTHOR_IS_JUDGED_AGAIN;
+import static latchkey.simulation.Invariant.P15_THE_LOCALLY_LOCKED_ARE_DENIED;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import latchkey.model.Mark;
+import latchkey.model.Subject;
+import latchkey.simulation.Tally;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Change;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.LockHere;
+import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** P15, at each step of each server and in what its clients were told. */
+final class LocalLockCheck {
+  private static final long DENY_MS = 2000;
+
+  /** A run of a server, and a lock that it has held or that its region held before it started. */
+  private record Owed(Server server, long run, LockHere lock) {}
+
+  private final World world;
+  private final History history;
+  private final Tally tally;
+  private final Set<Owed> owed = new HashSet<>();
+
+  LocalLockCheck(World world) {
+    this.world = world;
+    history = world.history();
+    tally = world.tally();
+  }
+
+  /** The change that lifted it, or null. */
+  static Change liftOf(LockHere lock, History history) {
+    return savedWith(lock.unlock(), history);
+  }
+
+  void look(Server server) {
+    long nowMs = world.scheduler().nowMs();
+    for (LockHere lock : history.localLocks) {
+      Supplier<String> evidence =
+          () -> "%s is %s at %d ms, with %s".formatted(server, server.status(), nowMs, lock);
+      if (server.holds(lock)) {
+        tally.check(EVERY_REFUSAL_HAS_A_CAUSE, server.region() == lock.region, evidence);
+        owed.add(new Owed(server, server.runs(), lock));
+        world.servers(lock.region).forEach(any -> owed.add(new Owed(any, any.runs() + 1, lock)));
+      }
+      boolean due =
+          lock.takenMs() <= nowMs - DENY_MS || owed.contains(new Owed(server, server.runs(), lock));
+      if (due && server.region() == lock.region && server.status().standing().serves()) {
+        tally.check(
+            P15_A_LOCAL_LOCK_IS_NEVER_LIFTED,
+            server.holds(lock) || lock.isSettledUpTo(server.view().index()),
+            evidence);
+      }
+    }
+  }
+
+  void checkHistory(Judge judge) {
+    for (LockHere lock : history.localLocks) {
+      lock.attempts.forEach(attempt -> check(attempt, lock, judge));
+      checkOutcome(lock);
+      if (lock.takenMs() != Shell.NEVER) {
+        checkRequests(lock, judge);
+      }
+    }
+  }
+
+  private void check(Attempt<?> attempt, LockHere lock, Judge judge) {
+    judge.servedInPeace(attempt, lock);
+    if (attempt.outcome().isDecided() && !attempt.outcome().isYes()) {
+      boolean cause =
+          switch (attempt.outcome()) {
+            case REVOKED -> revocationOfAuthor(lock) != null || isBehindTheHorizon(lock);
+            case UNKNOWN_SUBJECT ->
+                !history.moves.isEmpty() && lock.subject.kind() == Subject.Kind.DEVICE;
+            default -> false;
+          };
+      judge.hasCause(attempt, cause, lock);
+    }
+  }
+
+  private void checkOutcome(LockHere lock) {
+    Change lift = liftOf(lock, history);
+    Change revocation = revocationOfAuthor(lock);
+    long settledAt = lock.settledAt.isEmpty() ? Long.MAX_VALUE : lock.settledAt.first();
+    boolean revokedFirst = revocation != null && revocation.index() < settledAt;
+    if (lock.settledAt.isEmpty() && lock.takenMs() == Shell.NEVER) {
+      return;
+    }
+    boolean saved = !lock.settledAt.isEmpty() && lift == null;
+    boolean once = lock.settledAt.size() <= 1 && (lift == null || lift.index() == settledAt);
+    tally.check(
+        P15_A_LOCAL_LOCK_IS_SAVED_ONCE,
+        once && (saved || revokedFirst || isBehindTheHorizon(lock)),
+        lock::toString);
+    if (revokedFirst) {
+      tally.check(P15_ITS_AUTHOR_IS_JUDGED_AGAIN, !saved, () -> lock + " after " + revocation);
+    }
+  }
+
+  /** Nothing is granted in the region until the lock has been lifted, or saved and unlocked. */
+  private void checkRequests(LockHere lock, Judge judge) {
+    long freedMs =
+        history.changes.stream()
+            .filter(change -> change.saved() != null && lock.isSettledUpTo(change.index()))
+            .filter(change -> change.marks.stream().anyMatch(mark -> unlocks(mark, lock)))
+            .mapToLong(Change::firstSentMs)
+            .min()
+            .orElse(Shell.NEVER);
+    requestsUnder(lock.subject)
+        .filter(
+            attempt -> attempt.server().region() == lock.region && attempt.outcome().isDecided())
+        .filter(
+            attempt -> attempt.beganMs() >= lock.takenMs() + DENY_MS && attempt.endedMs() < freedMs)
+        .filter(attempt -> !lock.isSettledUpTo(attempt.markIndex()))
+        .forEach(attempt -> judge.denied(P15_THE_LOCALLY_LOCKED_ARE_DENIED, attempt, lock));
+  }
+
+  private Stream<Attempt<?>> requestsUnder(Subject subject) {
+    var requests = new ArrayList<Attempt<?>>();
+    history.keySignIns.stream()
+        .filter(it -> it.job().equals(subject.principal()))
+        .forEach(it -> requests.add(it.attempt()));
+    // A retry gets the sign-in that its first attempt got (P3), whatever has killed it since.
+    var codes = new HashSet<History.Code>();
+    history.codeSignIns.stream()
+        .sorted(Comparator.comparingLong(it -> it.attempt().beganMs()))
+        .filter(it -> it.code().engineer().equals(subject.principal()) && codes.add(it.code()))
+        .forEach(it -> requests.add(it.attempt()));
+    history.mints.stream()
+        .filter(mint -> hits(subject, mint))
+        .forEach(mint -> requests.add(mint.attempt()));
+    for (Login login : history.logins) {
+      // A lock on a device is on its name, which a box that moves leaves behind.
+      boolean moved = history.moves.stream().anyMatch(move -> move.boxes.contains(login.box()));
+      if (hits(subject, login.mint()) && !(moved && subject.kind() == Subject.Kind.DEVICE)) {
+        if (login.copies.size() == 1) {
+          requests.addAll(login.copies);
+        }
+        login.shells.forEach(shell -> requests.addAll(shell.commands));
+        login.shells.forEach(shell -> requests.addAll(shell.execs));
+      }
+    }
+    return requests.stream();
+  }
+
+  private static boolean hits(Subject subject, History.Mint mint) {
+    return subject.principal().equals(mint.signIn().principal())
+        || subject.device().equals(mint.device().name());
+  }
+
+  private static boolean unlocks(Mark mark, LockHere lock) {
+    return mark.kind() == Mark.Kind.UNLOCK && mark.subject().equals(lock.subject);
+  }
+
+  private Change revocationOfAuthor(LockHere lock) {
+    return savedWith(Mark.revoke(lock.author.subject()), history);
+  }
+
+  /** Marks on its author may have been dropped, so nobody can vouch for them. */
+  private boolean isBehindTheHorizon(LockHere lock) {
+    return world.servers().stream()
+        .anyMatch(server -> server.view().marks().horizon() > lock.author.epoch());
+  }
+
+  private static Change savedWith(Mark mark, History history) {
+    return history.changes.stream()
+        .filter(change -> change.saved() != null && change.marks.contains(mark))
+        .findFirst()
+        .orElse(null);
+  }
+}

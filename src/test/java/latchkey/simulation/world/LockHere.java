@@ -1,0 +1,85 @@
+package latchkey.simulation.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import latchkey.feed.View;
+import latchkey.model.LocalLock;
+import latchkey.model.Mark;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.model.Target;
+import latchkey.store.TakenLocks;
+
+/** One local lock under one request id, each attempt to take it, and what became of it. */
+public final class LockHere {
+  public final Subject subject;
+  public final SignIn author;
+  public final Region region;
+  public final long number;
+  public final List<Attempt<TakenLocks>> attempts = new ArrayList<>();
+
+  /** Each index at which any server's view has said that it was saved or lifted. */
+  public final SortedSet<Long> settledAt = new TreeSet<>();
+
+  private final String requestId;
+  private final LocalLock lock;
+
+  LockHere(long serial, Subject subject, SignIn author, Region region) {
+    this.subject = subject;
+    this.author = author;
+    this.region = region;
+    requestId = "here-" + serial;
+    lock = LocalLock.of(requestId, subject, author, 0);
+    number = lock.number();
+  }
+
+  public Attempt<TakenLocks> sendTo(Server server) {
+    return sendTo(server, author.credential(Population.KEYRING));
+  }
+
+  /** With another credential of the same principal, such as a job's key. */
+  public Attempt<TakenLocks> sendTo(Server server, String credential) {
+    List<Target> targets = List.of(new Target.One(subject));
+    attempts.add(
+        server.ask(
+            broker ->
+                broker.localLocking().lock(credential, requestId, targets, List.of(""), "desk"),
+            _ -> Outcome.DONE));
+    return attempts.getLast();
+  }
+
+  public Mark unlock() {
+    return lock.unlock();
+  }
+
+  public long firstSentMs() {
+    return attempts.getFirst().sentMs();
+  }
+
+  /** When it was first reported as local, or never. */
+  public long takenMs() {
+    return attempts.stream()
+        .filter(attempt -> attempt.outcome().isYes())
+        .mapToLong(Attempt::endedMs)
+        .min()
+        .orElse(Shell.NEVER);
+  }
+
+  public boolean isSettledUpTo(long index) {
+    return !settledAt.isEmpty() && settledAt.first() <= index;
+  }
+
+  void see(View view) {
+    if (view.marks().settles(lock)) {
+      settledAt.add(view.marks().settledAt(lock));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "%s on %s in %s, settled at %s: %s"
+        .formatted(requestId, subject.id(), region, settledAt, attempts);
+  }
+}
