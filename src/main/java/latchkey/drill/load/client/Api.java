@@ -110,16 +110,17 @@ public final class Api {
     }
 
     void ask(int server) {
-      long giveUpUs = stage.nowUs() + MICROSECONDS.convert(request.timeout());
-      connections.get(server).use(() -> send(server, giveUpUs));
+      long askedUs = stage.nowUs();
+      connections.get(server).use(() -> send(server, askedUs));
     }
 
-    private boolean send(int server, long giveUpUs) {
+    /** A try that never gets a connection lasts from when it began to wait for one. */
+    private boolean send(int server, long askedUs) {
       long sentUs = stage.nowUs();
-      if (sentUs >= giveUpUs) {
-        stage
-            .reactor()
-            .after(0, () -> heard(server, sentUs, 0, new Heard<>(Answer.NOT_SENT, 0, "", null)));
+      long waitedUs = sentUs - askedUs;
+      if (waitedUs >= MICROSECONDS.convert(request.timeout())) {
+        var unsent = new Heard<T>(Answer.NOT_SENT, 0, "", null);
+        stage.reactor().after(0, () -> heard(server, askedUs, waitedUs, unsent));
         return false;
       }
       transport
