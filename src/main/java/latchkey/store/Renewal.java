@@ -10,7 +10,7 @@ import latchkey.wire.Since;
  * <p>Its durations run from when the poll arrived. The follower counts them from when it sent the
  * poll, which was earlier, so no delay or pause can stretch them.
  *
- * @param news the first deltas that the follower lacks, if they are few
+ * @param news the first page of the deltas that the follower lacks
  * @param leaseMs 0 or less for no lease
  * @param confirmationAgeMs of the region's newest confirmation
  * @param cut whether rounds are finishing without a majority

@@ -28,7 +28,6 @@ final class Witness {
   private record Polled(Standing standing, long markIndex, long atMs, int level) {}
 
   private static final long MAX_HOLD_MS = 500;
-  private static final int NEWS_BYTES = 16 << 10;
   private static final long FORGET_SERVER_MS = 3_600_000;
 
   private final Loop loop;
@@ -105,9 +104,6 @@ final class Witness {
     boolean behind = poll.markIndex() < state.mirror.index();
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
-    // Each poll costs a commit, and a server that is starting may be thousands of changes behind.
-    boolean starting = caller.kind() == Identity.Kind.SERVER && poll.standing() == Standing.UNSURE;
-    int newsBytes = starting ? Publisher.PAGE_BYTES : NEWS_BYTES;
     long seen = newsCount();
     CompletableFuture<?> complete =
         poll.caughtUp() || poll.standing().serves()
@@ -127,7 +123,7 @@ final class Witness {
             _ ->
                 new Renewal(
                     state.mirror.index(),
-                    publisher.deltas(poll.markIndex(), newsBytes),
+                    publisher.deltas(poll.markIndex(), Publisher.PAGE_BYTES),
                     leaseEndMs(caller, poll) - arrivedAtMs,
                     confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
                     rounds.isCut(confirmationAgeMs()),
