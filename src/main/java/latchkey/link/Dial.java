@@ -23,10 +23,12 @@ import java.util.function.Consumer;
  *
  * <p>Silence may be a cut or a slow peer. A cut wants short attempts, because TCP backs off, and a
  * slow peer wants a long one. So one attempt is kept throughout, and beside it a fresh one replaces
- * the last each second.
+ * the last each second. The time from a heal to a denial begins with a member's dial, so a member
+ * makes more attempts between those while none has connected, which costs the peer nothing.
  */
 final class Dial {
   private static final long RETRY_MS = 1000;
+  private static final long KNOCK_MS = 250;
 
   private final Credentials credentials;
   private final String processId;
@@ -78,13 +80,18 @@ final class Dial {
     if (result.isDone()) {
       return;
     }
-    if (!heardLately) {
-      keepOnly(1);
+    if (elapsedMs % RETRY_MS == 0) {
+      if (!heardLately) {
+        keepOnly(1);
+        resolveAndAttempt();
+      }
+      heardLately = false;
+    } else if (!attempts.isEmpty() && attempts.stream().noneMatch(Channel::isActive)) {
       resolveAndAttempt();
     }
-    heardLately = false;
-    elapsedMs += RETRY_MS;
-    Transport.BACKGROUND.schedule(this::tick, RETRY_MS, MILLISECONDS);
+    long waitMs = credentials.identity().kind() == Identity.Kind.SERVER ? RETRY_MS : KNOCK_MS;
+    elapsedMs += waitMs;
+    Transport.BACKGROUND.schedule(this::tick, waitMs, MILLISECONDS);
   }
 
   private void keepOnly(int count) {
