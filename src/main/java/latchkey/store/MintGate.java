@@ -16,9 +16,11 @@ import latchkey.store.shells.Holdings;
 
 /** What a shard's leader holds back before a mint reaches its log (P14). Call it on the loop. */
 public final class MintGate {
-  /** How mints are throttled, here and in servers. */
-  public static final Throttle.Limits LIMITS =
-      new Throttle.Limits(Throttle.Limits.ANY_NUMBER, 10_000, 20, 1500, 50);
+  /** How mints are throttled in servers. */
+  public static final Throttle.Limits LIMITS = waitingUpTo(1500);
+
+  /** P12's 2 s must also cover the way between regions, and a new leader's slow first commits. */
+  private static final Throttle.Limits FROM_OTHER_REGIONS = waitingUpTo(500);
 
   private static final long PROBE_GAP_MS = 20;
 
@@ -45,7 +47,7 @@ public final class MintGate {
     room = heapBytes / HEAP_BYTES_EACH;
     this.loop = loop;
     this.region = region;
-    fromOtherRegions = new Throttle(loop, LIMITS, regionBacklogMs);
+    fromOtherRegions = new Throttle(loop, FROM_OTHER_REGIONS, regionBacklogMs);
   }
 
   /** A region's own servers hear how late it is, and have already held back their mints. */
@@ -81,6 +83,10 @@ public final class MintGate {
   /** Of this member's loop. */
   long backlogMs() {
     return backlog.ms(loop.monotonicMs());
+  }
+
+  private static Throttle.Limits waitingUpTo(long patienceMs) {
+    return new Throttle.Limits(Throttle.Limits.ANY_NUMBER, 10_000, 20, patienceMs, 50);
   }
 
   private static boolean hasRoom(String principal, List<Holdings> kinds, long room) {
