@@ -30,6 +30,12 @@ final class AccessCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
+  static AccessCommand about(String subject) {
+    var command = new AccessCommand();
+    command.subject = subject;
+    return command;
+  }
+
   @Override
   public Integer call() throws IOException {
     Map<String, String> query = query();

@@ -28,11 +28,18 @@ public final class Main {
 
   /**
    * Loading the parser costs more than all the rest of a start. Hundreds of processes may start at
-   * once, and an engineer waits for each token, so their usual forms do without it.
+   * once, and an engineer waits for each token and each list of access, so their usual forms do
+   * without it.
    */
   private static @Nullable Callable<Integer> usualForm(String[] args) {
     if (args.length == 2 && args[0].equals("token") && !args[1].startsWith("-")) {
       return () -> TokenCommand.printFor(args[1]);
+    }
+    if (args.length == 1 && args[0].equals("access")) {
+      return new AccessCommand();
+    }
+    if (args.length == 2 && args[0].equals("access") && !args[1].startsWith("-")) {
+      return AccessCommand.about(args[1]);
     }
     if (args.length == 3
         && args[1].equals("--config")

@@ -72,6 +72,7 @@ public final class Rehearsal {
       run("status", "--lab", args[0]);
       String device = lab.file().devices().getFirst().name();
       run("token", "--lab", args[0], device);
+      run("access", "--lab", args[0], "device:" + device);
       run("lab", "--help");
       server.stop();
       runApart(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,18 @@ final class Rows {
   /** Who or what one subject shares a grant with, and how many there are on all pages. */
   record Access(Stream<Map<String, Object>> rows, LongSupplier total) {}
 
+  /** The groups on one side of some grants. More grants do not make a test cost more. */
+  private record Reach(Set<String> groups, boolean isEverything) {
+    static Reach of(List<Grant> grants, Function<Grant, List<String>> side) {
+      Set<String> groups = grants.stream().map(side).flatMap(List::stream).collect(toSet());
+      return new Reach(groups, groups.contains(Names.EVERYTHING));
+    }
+
+    boolean covers(List<String> held) {
+      return isEverything || !Collections.disjoint(groups, held);
+    }
+  }
+
   private final NameOrder<Account> accounts = new NameOrder<>(Rows::nameOf);
   private final NameOrder<Device> devices = new NameOrder<>(Device::name);
   private final NameOrder<Marks.Standing> standings = new NameOrder<>(Marks.Standing::subjectId);
@@ -84,8 +97,8 @@ final class Rows {
   /** The devices on which a grant gives the principal a role. */
   Access of(Principal principal, Estate estate, Marks marks, String after) {
     List<Grant> grants = grants(estate, grant -> grant.covers(principal));
-    Predicate<List<String>> reached = inAnyOf(grants, Grant::deviceGroups);
-    Predicate<Device> wanted = device -> reached.test(device.groups());
+    Reach reach = Reach.of(grants, Grant::deviceGroups);
+    Predicate<Device> wanted = device -> reach.covers(device.groups());
     return new Access(
         devices
             .after(after, estate.devices(), wanted)
@@ -94,15 +107,18 @@ final class Rows {
                     with(
                         Map.of("locked", isLocked(Subject.device(device.name()), marks)),
                         access(device.name(), estate, grants, grant -> grant.covers(device)))),
-        () -> estate.devices().values().filter(wanted).count());
+        () ->
+            reach.isEverything()
+                ? estate.devices().buckets().stream().mapToLong(Collection::size).sum()
+                : estate.devices().values().filter(wanted).count());
   }
 
   /** The principals to whom a grant gives a role on the device. */
   Access to(Device device, Estate estate, Marks marks, String after) {
     List<Grant> grants = grants(estate, grant -> grant.covers(device));
-    Predicate<List<String>> reached = inAnyOf(grants, Grant::principalGroups);
+    Reach reach = Reach.of(grants, Grant::principalGroups);
     Predicate<Account> wanted =
-        it -> it.principal().takesGrants() && reached.test(it.principal().groups());
+        it -> it.principal().takesGrants() && reach.covers(it.principal().groups());
     return new Access(
         accounts
             .after(after, estate.accounts(), wanted)
@@ -199,15 +215,6 @@ final class Rows {
     }
     return chosen(Shape.PLATFORM, wanted, choice, after)
         .map(row -> with(Map.of("shipped", !platforms.own().containsKey(row.get("name"))), row));
-  }
-
-  /** Whether a record with some groups is covered, at a cost that more grants do not add to. */
-  private static Predicate<List<String>> inAnyOf(
-      List<Grant> grants, Function<Grant, List<String>> side) {
-    Set<String> granted = grants.stream().map(side).flatMap(List::stream).collect(toSet());
-    return granted.contains(Names.EVERYTHING)
-        ? _ -> true
-        : groups -> !Collections.disjoint(granted, groups);
   }
 
   private static Map<String, Object> access(
