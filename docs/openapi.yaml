@@ -163,6 +163,18 @@ paths:
           description: The piece, which is sealed.
           content: {application/json: {schema: {$ref: "#/components/schemas/BackupPiece"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/growths:
+    post:
+      operationId: grow
+      summary: Give a region as many shards as are listed, once the new members are up. Repeat it to see how far the devices have moved. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/GrowthRequest"}}}
+      responses:
+        "200":
+          description: The region has those shards, unless waiting_for says what is in the way.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GrowthReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/locks:
     get:
       operationId: locks
@@ -498,6 +510,36 @@ components:
       type: object
       properties:
         dry_run: {type: boolean}
+    GrowthRequest:
+      type: object
+      required: [region, shards]
+      properties:
+        region: {type: string}
+        shards:
+          type: array
+          description: All of the region's shards, old and new, each with its three members.
+          items: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    Member:
+      type: object
+      required: [address]
+      properties:
+        address: {$ref: "#/components/schemas/Address"}
+        via: {type: object, description: "For some regions, what their processes dial instead.", additionalProperties: {$ref: "#/components/schemas/Address"}}
+    Address:
+      type: object
+      required: [host, port]
+      properties:
+        host: {type: string}
+        port: {type: integer}
+    GrowthReply:
+      type: object
+      description: Every device has moved once steps_done equals steps.
+      required: [shards, steps_done, steps, waiting_for]
+      properties:
+        shards: {type: integer}
+        steps_done: {type: integer}
+        steps: {type: integer}
+        waiting_for: {type: array, items: {type: string}, description: Why the shards that were asked for have not been added yet.}
     LevelReply:
       type: object
       description: An upgrade is due while the two differ.
@@ -972,6 +1014,7 @@ components:
         ceiling_left_ms: {type: integer}
         processes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         local_locks: {type: integer, description: "How many stand in the region, if any."}
+        growth: {$ref: "#/components/schemas/GrowthReply", description: Present while devices are moving to added shards.}
     Node:
       type: object
       required: [id, role, state]

@@ -40,6 +40,7 @@ NEEDS = {
     "unit": Need(8, 300),
     "MaintenanceIT": Need(16, 210),
     "OperatorCommandsIT": Need(8, 90),
+    "GrowIT": Need(8, 75),
     "UserCommandsIT": Need(8, 75),
     "RestoreIT": Need(8, 75),
     "InteropIT": Need(8, 60),

@@ -30,6 +30,7 @@ public record AuditQuery(
           "edit",
           "enrol",
           "floor_override",
+          "grow",
           "invite",
           "list_logins",
           "local_lock",

@@ -29,6 +29,7 @@ public record ClusterReply(
    * @param state "current", "cut", "stale" or "unreachable"
    * @param confirmationAgeMs also absent if the region was never confirmed
    * @param localLocks how many stand there, if any
+   * @param growth present while devices are moving to added shards
    */
   public record Region(
       String name,
@@ -37,7 +38,8 @@ public record ClusterReply(
       @Nullable Long confirmationAgeMs,
       @Nullable Long ceilingLeftMs,
       List<Node> processes,
-      @Nullable Integer localLocks) {}
+      @Nullable Integer localLocks,
+      @Nullable GrowthReply growth) {}
 
   /**
    * One process.

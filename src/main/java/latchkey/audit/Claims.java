@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * What each server's exporters have delivered, as a member remembers it. All that server's other
@@ -15,10 +16,10 @@ public final class Claims {
   public record Claim(String server, Optional<Ranges> delivered) {}
 
   private final Map<String, Claim> claims = new ConcurrentHashMap<>();
-  private final List<String> members;
+  private final Supplier<List<String>> members;
 
   /** Every server exports the records that these members write, and one delivery is enough. */
-  public Claims(List<String> members) {
+  public Claims(Supplier<List<String>> members) {
     this.members = members;
   }
 
@@ -40,7 +41,7 @@ public final class Claims {
   /** Those of these records that some exporter waits for. */
   public Ranges undelivered(Ranges records) {
     var awaited = new ArrayList<Ranges>();
-    Ranges ofMembers = Ranges.union(members.stream().map(records::ofServer).toList());
+    Ranges ofMembers = Ranges.union(members.get().stream().map(records::ofServer).toList());
     for (Claim claim : claims.values()) {
       if (claim.delivered().isPresent()) {
         awaited.add(records.ofServer(claim.server()).minus(claim.delivered().get()));

@@ -7,11 +7,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import latchkey.model.Layout;
 import latchkey.wire.Feature;
 
 /** Searches every region's store members, and merges what they find. */
-public record ClusterSearch(Layout layout, Channel channel) {
+public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
   /**
    * One page.
    *
@@ -29,7 +30,7 @@ public record ClusterSearch(Layout layout, Channel channel) {
     var results = new Results(search.limit());
     var silent = new TreeSet<String>();
     var complete = new LinkedHashMap<String, CompletableFuture<Boolean>>();
-    for (Layout.Region region : layout.regions()) {
+    for (Layout.Region region : layouts.get().regions()) {
       var part = new RegionSearch(channel, membersIn(region.name()), search, results, skipped);
       complete.put(region.name(), part.run().whenComplete((_, _) -> silent.addAll(part.silent())));
     }
@@ -65,10 +66,11 @@ public record ClusterSearch(Layout layout, Channel channel) {
   }
 
   private List<RemoteHolder> members() {
-    return layout.regions().stream().flatMap(it -> membersIn(it.name()).stream()).toList();
+    return layouts.get().regions().stream().flatMap(it -> membersIn(it.name()).stream()).toList();
   }
 
   private List<RemoteHolder> membersIn(String region) {
+    Layout layout = layouts.get();
     return layout.shards().stream()
         .filter(shard -> shard.region() == layout.indexOf(region))
         .flatMap(shard -> layout.members(shard).stream())

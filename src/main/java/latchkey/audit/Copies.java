@@ -2,7 +2,6 @@ package latchkey.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import latchkey.audit.Members.Member;
 import latchkey.link.Identity;
 import latchkey.model.Layout;
@@ -50,8 +50,7 @@ public final class Copies {
   private final Repair repair;
   private final List<Supplier<Ranges>> exporters = new CopyOnWriteArrayList<>();
 
-  /** Whose records this server exports. Members have no exporter, and very few records. */
-  private final List<String> exported = new ArrayList<>();
+  private final Supplier<List<String>> regionsMembers;
 
   private volatile Ranges exportable = Ranges.NONE;
   private volatile Ranges remembered = Ranges.NONE;
@@ -69,7 +68,7 @@ public final class Copies {
   public Copies(
       Identity self,
       String machine,
-      Layout layout,
+      Supplier<Layout> layout,
       Settings settings,
       Channel keeping,
       Channel watching,
@@ -83,9 +82,8 @@ public final class Copies {
     this.machine = machine;
     loop = watching.loop();
     startedMs = loop.monotonicMs();
-    claims = new Claims(layout.membersIn(self.region()));
-    exported.add(self.id());
-    exported.addAll(layout.membersIn(self.region()));
+    regionsMembers = () -> layout.get().membersIn(self.region());
+    claims = new Claims(regionsMembers);
     members =
         new Members(
             self, machine, layout, loop, watching.link(), searched ? claims::recall : _ -> {});
@@ -209,8 +207,10 @@ public final class Copies {
     return completedFuture(Batch.EMPTY);
   }
 
+  /** A server exports its members' records too. They have no exporter, and very few records. */
   private Ranges exportedOf(Ranges records) {
-    return Ranges.union(exported.stream().map(records::ofServer).toList());
+    var exported = Stream.concat(Stream.of(self.id()), regionsMembers.get().stream());
+    return Ranges.union(exported.map(records::ofServer).toList());
   }
 
   private Ranges unexported(Ranges records) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.link.Identity;
 import latchkey.link.Link;
@@ -177,21 +179,23 @@ final class Members {
   private final Loop loop;
   private final String ownMachine;
   private final boolean isStore;
-  final List<Member> all = new ArrayList<>();
+  private final Identity self;
+  private final Supplier<Layout> layouts;
+  private final Link link;
+  private int shardsKnown;
+
+  /** It is replaced when the region gains shards. */
+  volatile List<Member> all = List.of();
 
   /**
    * False if members share machines, as in a trial on one. Each process then counts as a machine.
    */
   private volatile boolean spread;
 
-  /**
-   * Processes start from different shards, to spread the load. Within a shard they all prefer the
-   * same member, so that the two others can commit without waiting behind its syncs.
-   */
   Members(
       Identity self,
       String machine,
-      Layout layout,
+      Supplier<Layout> layouts,
       Loop loop,
       Link link,
       Consumer<Claims.Claim> claims) {
@@ -199,17 +203,38 @@ final class Members {
     ownMachine = machine;
     isStore = self.kind() == Identity.Kind.STORE;
     this.loop = loop;
+    this.self = self;
+    this.layouts = layouts;
+    this.link = link;
+    followLayout();
+  }
+
+  /**
+   * Processes start from different shards, to spread the load. Within a shard they all prefer the
+   * same member, so that the two others can commit without waiting behind its syncs.
+   */
+  private void followLayout() {
+    Layout layout = layouts.get();
     var shards = new ArrayList<>(layout.shards());
     shards.removeIf(shard -> shard.region() != layout.indexOf(self.region()));
+    if (shards.size() == shardsKnown) {
+      return;
+    }
+    shardsKnown = shards.size();
+    var known = new HashMap<String, Member>();
+    all.forEach(member -> known.put(member.holder.id(), member));
     Collections.rotate(shards, self.id().hashCode());
-    shards.stream()
-        .flatMap(shard -> layout.members(shard).stream())
-        .filter(id -> !id.equals(self.id()))
-        .forEach(id -> all.add(new Member(new RemoteHolder(link, id))));
+    all =
+        shards.stream()
+            .flatMap(shard -> layout.members(shard).stream())
+            .filter(id -> !id.equals(self.id()))
+            .map(id -> known.computeIfAbsent(id, _ -> new Member(new RemoteHolder(link, id))))
+            .toList();
   }
 
   /** Asks each for its stock. Waits only for those that answered last time, and never fails. */
   CompletableFuture<?> poll(boolean forReports, Optional<Unshared> unshared) {
+    followLayout();
     var awaited = new ArrayList<CompletableFuture<?>>();
     for (Member member : all) {
       if (!member.silent) {

@@ -13,12 +13,12 @@ final class Shortfall {
   private List<Share> last = List.of();
   private Ranges lacking = Ranges.NONE;
 
-  /** The machines must come in the same order each time. */
+  /** The machines must come in the same order each time, unless there are more of them. */
   Ranges update(List<Share> shares) {
     Ranges doubtful = lacking;
     for (int i = 0; i < shares.size(); i++) {
       Share now = shares.get(i);
-      Share before = last.isEmpty() ? new Share(Ranges.NONE, false) : last.get(i);
+      Share before = last.size() != shares.size() ? new Share(Ranges.NONE, false) : last.get(i);
       doubtful =
           now.counts() == before.counts()
               ? doubtful.plus(now.held().minus(before.held())).plus(before.held().minus(now.held()))

@@ -88,6 +88,7 @@ final class Commands {
     all.put("upgrade", () -> new UpgradeCommand());
     all.put("backup", () -> new BackupCommand());
     all.put("restore", () -> new RestoreCommand());
+    all.put("grow", () -> new GrowCommand());
     all.put("logins", () -> new LoginsCommand());
     all.put("audit", () -> new AuditCommand());
     all.put("policy", () -> new PolicyCommand());

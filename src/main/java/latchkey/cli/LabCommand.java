@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import latchkey.lab.Filler;
 import latchkey.lab.FleetOptions;
@@ -82,6 +83,22 @@ final class LabCommand {
     } else {
       folder.open().heal(region);
     }
+  }
+
+  @Command(description = "Add shards to a region, and return once its devices have moved.")
+  void grow(
+      @Parameters(paramLabel = "REGION") String region,
+      @Option(
+              names = "--shards",
+              required = true,
+              paramLabel = "N",
+              description = "How many in all.")
+          int shards,
+      @Mixin Folder folder,
+      @Mixin Output output)
+      throws IOException, InterruptedException {
+    folder.open().grow(region, shards, output::warn);
+    output.report(Map.of("shards", shards), region + " has " + shards + " shards.");
   }
 
   @Command(description = "End processes with SIGKILL.")

@@ -11,6 +11,7 @@ import latchkey.api.ClusterReply;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
+import latchkey.lab.Grower;
 import latchkey.lab.Patience;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,9 @@ final class Settling {
     for (ClusterReply.Region region : cluster.regions()) {
       if (!READY.contains(region.state())) {
         obstacles.add(region.name() + " is " + region.state());
+      }
+      if (region.growth() != null) {
+        obstacles.add(region.name() + " is " + Grower.describe(region.growth()));
       }
       for (ClusterReply.Node node : region.processes()) {
         boolean counts = !node.role().equals("server") || node.id().equals(cluster.seenFrom());

@@ -13,6 +13,7 @@ import latchkey.api.LevelReply;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
+import latchkey.lab.Grower;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,6 +87,9 @@ final class StatusCommand implements Callable<Integer> {
       }
       if (region.localLocks() != null) {
         text.append(", local locks: ").append(region.localLocks());
+      }
+      if (region.growth() != null) {
+        text.append(", ").append(Grower.describe(region.growth()));
       }
       text.append('\n');
       for (ClusterReply.Node node : region.processes()) {

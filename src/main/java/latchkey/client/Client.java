@@ -29,6 +29,8 @@ import latchkey.api.ClusterReply;
 import latchkey.api.EnrolmentRequest;
 import latchkey.api.ExplainReply;
 import latchkey.api.ExplainRequest;
+import latchkey.api.GrowthReply;
+import latchkey.api.GrowthRequest;
 import latchkey.api.InvitationReply;
 import latchkey.api.InvitationRequest;
 import latchkey.api.Json;
@@ -225,6 +227,13 @@ public final class Client {
   public CompletableFuture<BackupReply.Piece> backupPiece(String credential, String id, int piece) {
     String path = "/v1/backup-pieces?piece=" + piece + parameter("backup", id);
     return call(get(path, credential), BackupReply.Piece.class);
+  }
+
+  /** Adds shards to a region once their members are up. Repeat it to see how far that has got. */
+  public CompletableFuture<GrowthReply> grow(String credential, GrowthRequest request) {
+    return call(
+        new Request("/v1/growths", credential, Json.write(request), BULK_TIMEOUT),
+        GrowthReply.class);
   }
 
   private Request get(String path, @Nullable String credential) {

@@ -3,6 +3,7 @@ package latchkey.config;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.stream.IntStream;
 import latchkey.linux.DurableFile;
 import latchkey.model.JobKey;
 import latchkey.model.Layout;
@@ -17,6 +18,15 @@ record Charter(String cluster, Layout layout, JobKey.Stored firstAdminKey) {
         yaml.get("cluster").text(),
         ProcessConfig.layout(yaml.get("regions")),
         DirectoryConfig.firstAdminKey(yaml));
+  }
+
+  /** Whether it has the same regions, and no fewer shards in any. */
+  boolean allows(Layout grown) {
+    return IntStream.range(0, Layout.REGIONS)
+        .allMatch(
+            at ->
+                grown.indexOf(layout.regions().get(at).name()) == at
+                    && grown.shardsIn(at) >= layout.shardsIn(at));
   }
 
   void write(Path file) throws IOException {

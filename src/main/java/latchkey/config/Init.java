@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import latchkey.consensus.raft.RaftLog;
 import latchkey.link.Identity;
 import latchkey.model.JobKey;
@@ -42,6 +43,20 @@ public final class Init {
     }
     for (Topology.Server server : topology.servers()) {
       Files.createDirectory(out.snapshotDir(server.identity().id()));
+    }
+  }
+
+  /**
+   * Writes a folder for each of these members that has none. They must be of shards that have never
+   * been added, since a formatted data directory passes for that of a member that has lost nothing.
+   */
+  public static void writeNewMembers(Topology topology, List<String> ids, ClusterFolder cluster)
+      throws IOException {
+    for (String id : ids) {
+      if (!Files.exists(cluster.dataDir(id), NOFOLLOW_LINKS)) {
+        Issuer.write(topology, cluster, List.of(id), cluster);
+        RaftLog.format(cluster.dataDir(id), Charter.read(cluster.charter()).cluster(), id);
+      }
     }
   }
 }

@@ -26,10 +26,10 @@ public final class Issuer {
     this.topology = topology;
     this.out = out;
     charter = Charter.read(cluster.charter());
-    if (!charter.layout().regions().equals(topology.layout().regions())) {
+    if (!charter.allows(topology.layout())) {
       throw new ConfigException(
           cluster.charter().toString(),
-          "the topology must keep these regions, in this order, with as many shards: "
+          "the topology must keep these regions, in this order, with at least as many shards: "
               + ProcessConfig.document(charter.layout()));
     }
     var keys = new ClusterKeys(cluster);
@@ -63,8 +63,7 @@ public final class Issuer {
   private void writeMember(Topology.Member member) throws IOException {
     String id = member.identity().id();
     writeLinkKeys(member.identity());
-    Map<String, Object> config =
-        ProcessConfig.document(topology, charter.cluster(), member.identity());
+    Map<String, Object> config = ProcessConfig.document(topology, charter, member.identity());
     config.put("listen", member.address().on(member.listen()).toString());
     config.put("data_dir", ClusterFolder.DATA);
     if (member.identity().kind() == Identity.Kind.DIRECTORY) {
@@ -82,8 +81,7 @@ public final class Issuer {
         Stream.concat(Stream.of(server.api().host()), server.names().stream()).toList();
     keys.add(authority.issueForApi(id, hosts));
     keys.add(keyring);
-    Map<String, Object> config =
-        ProcessConfig.document(topology, charter.cluster(), server.identity());
+    Map<String, Object> config = ProcessConfig.document(topology, charter, server.identity());
     config.putAll(ServerConfig.document(server, topology.serverOptions()));
     DurableFile.replace(out.config(id), Yaml.format(config));
   }

@@ -17,7 +17,9 @@ import latchkey.model.Settings;
  * What the configuration of every kind of process has.
  *
  * @param cluster a random id, which tells this cluster's stored data from another's
- * @param peers for each directory and store member, the address that this process dials
+ * @param layout as the cluster was founded
+ * @param peers for each directory and store member, the address that this process dials. The
+ *     directory has those of members that were added since this was written
  */
 public record ProcessConfig(
     Identity identity,
@@ -79,14 +81,14 @@ public record ProcessConfig(
   }
 
   /** The shared keys, as {@code init} writes them. */
-  static Map<String, Object> document(Topology topology, String cluster, Identity identity) {
+  static Map<String, Object> document(Topology topology, Charter charter, Identity identity) {
     var document = new LinkedHashMap<String, Object>();
     document.put("version", FORMAT_VERSION);
     document.put("role", role(identity.kind()));
     document.put("id", identity.id());
     document.put("region", identity.region());
-    document.put("cluster", cluster);
-    document.put("regions", document(topology.layout()));
+    document.put("cluster", charter.cluster());
+    document.put("regions", document(charter.layout()));
     var peers = new LinkedHashMap<String, String>();
     for (Topology.Member member : topology.members()) {
       peers.put(member.identity().id(), member.dialledFrom(identity.region()).toString());
@@ -121,6 +123,11 @@ public record ProcessConfig(
   private static Map<String, Endpoint> peers(Yaml yaml, Layout layout) {
     var members = new ArrayList<>(layout.directoryMembers());
     layout.shards().forEach(shard -> members.addAll(layout.members(shard)));
+    for (Layout.Shard added : Layout.POSSIBLE_SHARDS) {
+      if (!layout.has(added) && yaml.find(layout.members(added).getFirst()).isPresent()) {
+        members.addAll(layout.members(added));
+      }
+    }
     yaml.allowing(members.toArray(String[]::new));
     var peers = new LinkedHashMap<String, Endpoint>();
     members.forEach(id -> peers.put(id, yaml.get(id).as(Endpoint::parse)));

@@ -16,7 +16,8 @@ public record StoreConfig(
     Yaml yaml = Yaml.read(file);
     var process = ProcessConfig.read(yaml, Kind.STORE, "listen", "data_dir", "run_dir");
     Layout.Shard shard =
-        process.layout().shards().stream()
+        Layout.POSSIBLE_SHARDS.stream()
+            .filter(_ -> process.peers().containsKey(process.identity().id()))
             .filter(each -> process.layout().members(each).contains(process.identity().id()))
             .findFirst()
             .orElseThrow(() -> yaml.get("id").error("no shard has a member with this id"));

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import latchkey.link.Identity;
 import latchkey.model.Layout;
@@ -21,7 +22,11 @@ public record Topology(
     ServerOptions serverOptions) {
 
   /** The stores are in order of shard, then member. */
-  public record Region(String name, Member directory, List<Member> stores, List<Server> servers) {}
+  public record Region(String name, Member directory, List<Member> stores, List<Server> servers) {
+    public List<List<Member>> shards() {
+      return stores.stream().gather(Gatherers.windowFixed(3)).toList();
+    }
+  }
 
   /**
    * A directory or store member.

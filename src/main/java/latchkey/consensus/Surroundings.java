@@ -14,7 +14,7 @@ import latchkey.runtime.Loop;
  */
 public record Surroundings(
     Identity self,
-    Layout layout,
+    CurrentLayout layouts,
     Settings settings,
     Loop loop,
     Link link,
@@ -28,13 +28,18 @@ public record Surroundings(
       Loop loop,
       Link link,
       RandomGenerator random) {
-    this(self, layout, settings, loop, link, random, new CommittedLevel());
+    this(self, new CurrentLayout(layout), settings, loop, link, random, new CommittedLevel());
+  }
+
+  /** As it is now. Shards may be added at any time. */
+  public Layout layout() {
+    return layouts.get();
   }
 
   /** For requests that go before a level's commit, to processes that are known to support it. */
   public Surroundings sendingAt(int coming) {
     var fixed = new CommittedLevel();
     fixed.follow(() -> coming);
-    return new Surroundings(self, layout, settings, loop, link, random, fixed);
+    return new Surroundings(self, layouts, settings, loop, link, random, fixed);
   }
 }

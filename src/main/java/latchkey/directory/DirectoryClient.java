@@ -14,6 +14,7 @@ import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
+import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -153,6 +154,11 @@ public final class DirectoryClient {
     return Refused.ifUndecided(
         group.call(() -> new DirectoryRequest.Propose(proposal), reply, lane, DECISION_TIMEOUT_MS),
         Refusal.UNKNOWN_OUTCOME);
+  }
+
+  /** For an added shard, to say which steps of its growth have arrived, and which may begin. */
+  public CompletableFuture<Saved> advance(Growth growth) {
+    return group.call(new DirectoryRequest.Advance(growth), Saved.class, DECISION_TIMEOUT_MS);
   }
 
   /** Commits a feature level. This client must send at that level. */

@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import latchkey.model.Account;
+import latchkey.model.Growth;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 
@@ -26,4 +27,8 @@ sealed interface DirectoryCommand {
   /** Adds to a restore what a witness that it could not reach denies. */
   @Since(3)
   record Deny(LateDenials late) implements DirectoryCommand {}
+
+  /** An added shard says how far its growth has got. Gives {@link Saved}. */
+  @Since(3)
+  record Advance(Growth growth) implements DirectoryCommand {}
 }

@@ -19,6 +19,7 @@ import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.Service;
 import latchkey.model.Account;
+import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -66,6 +67,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     region = around.self().region();
     this.founding = founding;
     around.level().follow(state::level);
+    around.layouts().follow(() -> state.mirror().view().growths());
     List<String> members = around.layout().directoryMembers();
     peers = members.stream().filter(id -> !id.equals(around.self().id())).toList();
     group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
@@ -121,8 +123,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           caller.kind() == Identity.Kind.STORE;
       case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ ->
           layout.members(layout.witnessOf(caller.region())).contains(caller.id());
+      case DirectoryRequest.Advance(Growth growth) ->
+          growth.added().stream().anyMatch(shard -> layout.members(shard).contains(caller.id()));
       case DirectoryRequest.NoteShard note ->
-          layout.shards().contains(note.shard())
+          Layout.POSSIBLE_SHARDS.contains(note.shard())
               && layout.members(note.shard()).contains(caller.id());
       case DirectoryRequest.CheckMajority _,
           DirectoryRequest.CheckReach _,
@@ -165,6 +169,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
                       new DirectoryRequest.FoundRestore(
                           state.lastRestore().lacking(index), markIndex()));
       case DirectoryRequest.Deny(LateDenials late) -> deny(caller, late);
+      case DirectoryRequest.Advance(Growth growth) ->
+          replica
+              .submit(new DirectoryCommand.Advance(growth))
+              .thenCompose(saved -> appliedByAPeer((Saved) saved));
       case DirectoryRequest.Raise raise -> replica.barrier().thenCompose(_ -> raise(raise));
       case DirectoryRequest.Propose(Proposal proposal) ->
           replica

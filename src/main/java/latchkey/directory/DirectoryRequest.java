@@ -2,6 +2,7 @@ package latchkey.directory;
 
 import java.util.Optional;
 import latchkey.feed.Want;
+import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
@@ -87,4 +88,8 @@ sealed interface DirectoryRequest {
   /** Gives {@link Saved}. */
   @Since(3)
   record Deny(LateDenials late) implements DirectoryRequest {}
+
+  /** From a shard that this growth adds. Gives {@link Saved}. */
+  @Since(3)
+  record Advance(Growth growth) implements DirectoryRequest {}
 }

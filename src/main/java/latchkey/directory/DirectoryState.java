@@ -21,6 +21,7 @@ import latchkey.model.Account;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
+import latchkey.model.Growth;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
 import latchkey.model.Refusal;
@@ -97,6 +98,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Found(Account admin, int level) ->
           isFounded() ? Done.DONE : found(admin, level);
       case DirectoryCommand.Raise(int level) -> raise(level);
+      case DirectoryCommand.Advance(Growth growth) -> advance(growth);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
       // These hold even if they shut out the last admin, whom another restore can replace.
       case DirectoryCommand.Deny(LateDenials late) -> lastRestore.take(late, mirror);
@@ -169,6 +171,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case Proposal.SpendCode spend ->
           signIns.once(spend.attempt(), spend.attempt(), nowMs, () -> signIn(spend));
       case Proposal.Enrol enrol -> enrol(enrol);
+      case Proposal.Grow(SignIn by, Growth growth) -> grow(by, growth);
       case Proposal.ApplyPlan(long basis, Proposal.ApplyEdits change) ->
           unlessOvertaken(basis, change.origin(), change);
       case Proposal.SwitchOnPlan(long basis, Proposal.SwitchOn change) -> {
@@ -234,6 +237,26 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     Saved saved = publish(new Delta.Marked(marks));
     codeUnlocks.forEach(codes::unlock);
     return saved;
+  }
+
+  private Saved grow(SignIn by, Growth growth) {
+    ChangeRules.checkAdmin(by, view(), nowMs);
+    Growth latest = view().growths().latestIn(growth.region());
+    if (latest != null && latest.to() == growth.to()) {
+      return new Saved(view().index());
+    }
+    if (latest != null && (!latest.isFinished() || latest.to() != growth.from())) {
+      throw new Refused(
+          Refusal.CONFLICT, "The region is growing already. Try again once it has finished.");
+    }
+    return advance(growth.at(0, 0));
+  }
+
+  /** A directory that has lost state learns of a whole growth again in this way. */
+  private Saved advance(Growth growth) {
+    return view().growths().with(growth).equals(view().growths())
+        ? new Saved(view().index())
+        : publish(new Delta.Grown(growth));
   }
 
   private Done stage(Proposal.Stage stage) {

@@ -4,6 +4,7 @@ import java.util.List;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
+import latchkey.model.Growth;
 import latchkey.model.Invitation;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
@@ -72,6 +73,10 @@ public sealed interface Proposal {
   /** The change, whose unlocks name each of these. Gives {@link Saved}. */
   @Since(3)
   record LiftLocalLocks(WriteMarks change, List<LocalLock> locks) implements Proposal {}
+
+  /** Adds shards to a region, unless they are there already. Gives {@link Saved}. */
+  @Since(3)
+  record Grow(SignIn by, Growth growth) implements Proposal {}
 
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}

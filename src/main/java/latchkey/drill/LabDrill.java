@@ -123,16 +123,24 @@ public record LabDrill(
     List<LabFile.Region> regions = lab.file().regions();
     return Stream.of(
         meter(lab, "server", lab.file().servers().stream().map(LabFile.Server::id)),
-        meter(
-            lab,
+        new Meter(
             "store",
-            regions.stream().flatMap(it -> it.stores().stream()).map(LabFile.Member::id)),
+            () ->
+                pids(
+                    lab,
+                    lab.file().regions().stream()
+                        .flatMap(it -> it.stores().stream())
+                        .map(LabFile.Member::id))),
         meter(lab, "directory", regions.stream().map(it -> it.directory().id())),
         meter(lab, "relay", Stream.of(Keeper.ID)));
   }
 
   private static Meter meter(Lab lab, String role, Stream<String> members) {
     List<String> ids = members.toList();
-    return new Meter(role, () -> ids.stream().flatMap(id -> lab.pid(id).stream().boxed()).toList());
+    return new Meter(role, () -> pids(lab, ids.stream()));
+  }
+
+  private static List<Long> pids(Lab lab, Stream<String> ids) {
+    return ids.flatMap(id -> lab.pid(id).stream().boxed()).toList();
   }
 }

@@ -2,6 +2,7 @@ package latchkey.feed;
 
 import java.util.List;
 import latchkey.model.Edit;
+import latchkey.model.Growth;
 import latchkey.model.Mark;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
@@ -29,4 +30,8 @@ public sealed interface Delta {
   /** This feature level is committed. */
   @Since(2)
   record Raised(int level) implements Delta {}
+
+  /** A region has more shards, or more of its devices have moved to them. */
+  @Since(3)
+  record Grown(Growth growth) implements Delta {}
 }

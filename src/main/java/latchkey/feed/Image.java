@@ -12,6 +12,8 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Fingerprints;
+import latchkey.model.Growth;
+import latchkey.model.Growths;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
 import latchkey.model.Marks;
@@ -24,7 +26,8 @@ import latchkey.wire.Since;
  */
 public final class Image {
   private sealed interface Content {
-    record Horizon(long horizon, @Since(2) long chain) implements Content {}
+    record Horizon(long horizon, @Since(2) long chain, @Since(3) List<Growth> growths)
+        implements Content {}
 
     record Edits(List<Edit> edits) implements Content {}
 
@@ -64,7 +67,8 @@ public final class Image {
     index = view.index();
     level = view.level();
     Estate estate = view.estate();
-    parts.add(() -> new Content.Horizon(view.marks().horizon(), view.chain()));
+    parts.add(
+        () -> new Content.Horizon(view.marks().horizon(), view.chain(), view.growths().all()));
     addEdits(estate.accounts().buckets(), account -> account.edits().stream());
     addEdits(estate.devices().buckets(), device -> Stream.of(new Edit.PutDevice(device)));
     List<Edit> roles =
@@ -116,7 +120,7 @@ public final class Image {
     var lineages = new ArrayList<Lineage>();
     var vacated = new ArrayList<Lineage.Origin>();
     var former = new ArrayList<Lineage>();
-    var head = new Content.Horizon(0, Chain.UNKNOWN);
+    var head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
     for (Page.Part part : parts) {
       switch (CODEC.decode(part.bytes())) {
         case Content.Horizon content -> head = content;
@@ -138,7 +142,8 @@ public final class Image {
         editor.done().with(Lineages.of(lineages, vacated, former)),
         marks,
         staged,
-        head.chain());
+        head.chain(),
+        new Growths(head.growths()));
   }
 
   private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {

@@ -120,9 +120,10 @@ public final class Mirror {
 
   /**
    * A directory restored from before a level's commit does not take that level from its mirrors.
+   * Nor does one take back a growth, whose devices have moved.
    */
   public void jumpTo(View target) {
-    View next = target.atLeast(view.level());
+    View next = target.atLeast(view.level()).with(view.growths());
     collected.clear();
     touches.touchEverything(next.index());
     view = next;

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
+import latchkey.model.Growth;
+import latchkey.model.Growths;
 import latchkey.model.Lineages;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
@@ -32,7 +34,8 @@ public record View(
     Estate estate,
     Marks marks,
     Map<Long, List<List<Edit>>> staged,
-    long chain) {
+    long chain,
+    Growths growths) {
   public static final View EMPTY = new View(0, Level.FIRST, Estate.EMPTY, Marks.NONE, Map.of());
 
   /** A next view, and the marks that came with it, whether written or implied by an edit. */
@@ -40,7 +43,7 @@ public record View(
 
   public View(
       long index, int level, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
-    this(index, level, estate, marks, staged, Chain.UNKNOWN);
+    this(index, level, estate, marks, staged, Chain.UNKNOWN, Growths.NONE);
   }
 
   /**
@@ -48,14 +51,25 @@ public record View(
    * to this index are forgotten, so every credential from before it is dead.
    */
   public View renumbered(long newIndex) {
-    return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of());
+    return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of()).with(growths);
   }
 
   View withChain(long newChain) {
-    return new View(index, level, estate, marks, staged, newChain);
+    return new View(index, level, estate, marks, staged, newChain, growths);
+  }
+
+  /** This view, with these growths too. */
+  View with(Growths more) {
+    return new View(index, level, estate, marks, staged, chain, more.with(growths));
   }
 
   Step after(Delta delta, Drafts drafts) {
+    Step step = apartFromGrowths(delta, drafts);
+    Growths next = delta instanceof Delta.Grown(Growth growth) ? growths.with(growth) : growths;
+    return new Step(step.view().with(next), step.marks());
+  }
+
+  private Step apartFromGrowths(Delta delta, Drafts drafts) {
     return switch (delta) {
       case Delta.Marked(List<Mark> written) -> step(estate, written, staged);
       case Delta.Edited(List<Edit> edits) -> {
@@ -65,6 +79,7 @@ public record View(
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
       case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
+      case Delta.Grown _ -> step(estate, List.of(), staged);
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->
           new Step(
@@ -75,7 +90,7 @@ public record View(
 
   /** This view, at no lower a level than this one. */
   View atLeast(int least) {
-    return least <= level ? this : new View(index, least, estate, marks, staged, chain);
+    return least <= level ? this : new View(index, least, estate, marks, staged, chain, growths);
   }
 
   /**

@@ -20,10 +20,13 @@ import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
+import latchkey.config.ClusterFolder;
+import latchkey.config.Topology;
 
 /** What the lab asks of a cluster. It uses the API with the admin key, as any operator would. */
 final class Admin implements AutoCloseable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration GROWTH_LIMIT = Duration.ofMinutes(30);
   private static final int POLLS_AT_ONCE = 32;
 
   private final LabFile cluster;
@@ -85,6 +88,16 @@ final class Admin implements AutoCloseable {
                       return reply.outcome() == Outcome.SAVED ? reply.index() : null;
                     }),
         obstacle::get);
+  }
+
+  /** Returns once the cluster has the topology's shards. */
+  void grow(Topology topology, ClusterFolder folder, Grower.Listener listener)
+      throws IOException, InterruptedException {
+    Client client = client(cluster.servers());
+    String credential =
+        Patience.awaitValue(
+            GROWTH_LIMIT, () -> signIn(client), () -> "the admin key does not sign in");
+    new Grower(topology, folder, client, credential, listener).run(GROWTH_LIMIT);
   }
 
   /** The one of these members that says it leads, as seen from the first region that finds one. */

@@ -53,6 +53,13 @@ public final class Filler {
     return lab;
   }
 
+  static LabFile withStoresOf(Topology topology, ClusterFolder folder, LabFile lab) {
+    List<LabFile.Region> regions =
+        topology.regions().stream().map(region -> describe(region, folder)).toList();
+    return new LabFile(
+        lab.ca(), lab.adminKey(), regions, lab.engineers(), lab.jobs(), lab.devices());
+  }
+
   private static LabFile.Region describe(Topology.Region region, ClusterFolder folder) {
     return new LabFile.Region(
         region.name(),

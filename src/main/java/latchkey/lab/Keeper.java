@@ -5,8 +5,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import latchkey.lab.wan.Wan;
 
@@ -25,25 +25,22 @@ public final class Keeper {
   public static void main(String[] args) throws IOException {
     var folder = new LabFolder(Path.of(args[0]));
     Plan plan = Plan.read(folder);
-    var guards = new ArrayList<ServerSocket>();
-    for (int port : plan.guardPorts()) {
-      guards.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
-    }
+    var guards = new HashMap<Integer, ServerSocket>();
     Lab lab = Lab.open(folder.dir());
     try (var wan = new Wan(Duration.ofMillis(plan.wanRoundTripMs()))) {
-      for (Wan.Route route : plan.routes()) {
-        wan.open(route);
-      }
-      enforce(wan, folder, plan);
+      enforce(wan, folder, plan, guards);
     }
     lab.down();
-    for (ServerSocket guard : guards) {
+    for (ServerSocket guard : guards.values()) {
       guard.close();
     }
   }
 
   /** Returns when the owner has gone. */
-  private static void enforce(Wan wan, LabFolder folder, Plan plan) {
+  private static void enforce(
+      Wan wan, LabFolder folder, Plan first, Map<Integer, ServerSocket> guards) throws IOException {
+    Plan plan = first;
+    var routes = new HashSet<Wan.Route>();
     var board = new CutBoard(folder);
     var processes = new Processes(folder);
     var limits = new HashMap<String, Thread>();
@@ -51,6 +48,17 @@ public final class Keeper {
     while (plan.owner() == null || plan.owner().running()) {
       CutBoard.Wish wish = board.wish();
       if (wish.number() != enforced) {
+        plan = Plan.read(folder); // A lab that has grown posts its wish again.
+        for (int port : plan.guardPorts()) {
+          if (!guards.containsKey(port)) {
+            guards.put(port, new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+          }
+        }
+        for (Wan.Route route : plan.routes()) {
+          if (routes.add(route)) {
+            wan.open(route);
+          }
+        }
         wan.enforce(wish.cuts());
         board.confirm(wish);
         enforced = wish.number();

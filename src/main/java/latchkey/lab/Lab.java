@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import latchkey.config.Topology;
 import latchkey.lab.wan.Cuts;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,7 @@ public final class Lab implements AutoCloseable {
   private static final Object THREADS = new Object();
 
   private final LabFolder folder;
-  private final Plan plan;
+  private volatile Plan plan;
   private final Processes processes;
   private final CutBoard cuts;
   private final Thread downAtExit = new Thread(this::down, "lab-down");
@@ -121,11 +124,7 @@ public final class Lab implements AutoCloseable {
   }
 
   private void changeCuts(UnaryOperator<Cuts> change, String... regions) {
-    for (String region : regions) {
-      if (!REGIONS.contains(region)) {
-        throw new IllegalArgumentException("the lab's regions are " + REGIONS + ", not " + region);
-      }
-    }
+    Stream.of(regions).forEach(Lab::requireRegion);
     if (regions.length == 2 && regions[0].equals(regions[1])) {
       throw new IllegalArgumentException("a link joins two different regions");
     }
@@ -145,9 +144,53 @@ public final class Lab implements AutoCloseable {
         });
   }
 
+  private static void requireRegion(String region) {
+    if (!REGIONS.contains(region)) {
+      throw new IllegalArgumentException("the lab's regions are " + REGIONS + ", not " + region);
+    }
+  }
+
+  /** Gives the region this many shards, and returns once their devices have moved to them. */
+  public void grow(String region, int shards, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    requireRegion(region);
+    try (var ports = new Ports()) {
+      exclusively(
+          () -> {
+            requireUp();
+            try {
+              Planner.addShards(folder, region, shards, ports);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+      changeCuts(UnaryOperator.identity());
+    }
+    Topology topology = Topology.read(folder.topology());
+    LabFile grown = Filler.withStoresOf(topology, folder.cluster(), file());
+    try (var admin = new Admin(grown)) {
+      admin.grow(
+          topology,
+          folder.cluster(),
+          new Grower.Listener() {
+            @Override
+            public void toStart(List<Topology.Member> members) {
+              start(members.stream().map(it -> it.identity().id()).toList());
+              JsonFiles.write(LabFile.in(folder.dir()), grown);
+              file = grown;
+            }
+
+            @Override
+            public void progress(String text) {
+              progress.accept(text);
+            }
+          });
+    }
+  }
+
   /** SIGKILL. Returns once they are gone. A reboot also loses their memory-backed files. */
   public void kill(Collection<String> ids, boolean reboot) {
-    List<Plan.Launch> launches = ids.stream().map(plan::launch).toList();
+    List<Plan.Launch> launches = ids.stream().map(this::launchOf).toList();
     processes.kill(ids);
     for (Plan.Launch launch : launches) {
       if (reboot && launch.runDir() != null) {
@@ -158,24 +201,24 @@ public final class Lab implements AutoCloseable {
 
   /** Launches those of them that are not running, and does not wait for them to serve. */
   public void start(Collection<String> ids) {
-    ids.forEach(plan::launch);
+    ids.forEach(this::launchOf);
     exclusively(
         () -> {
           requireUp();
           ids.stream()
               .distinct()
               .filter(id -> processes.pid(id).isEmpty())
-              .forEach(id -> processes.launch(id, plan.launch(id).command()));
+              .forEach(id -> processes.launch(id, launchOf(id).command()));
         });
   }
 
   public void pause(Collection<String> ids) {
-    ids.forEach(plan::launch);
+    ids.forEach(this::launchOf);
     processes.setPaused(ids, true);
   }
 
   public void resume(Collection<String> ids) {
-    ids.forEach(plan::launch);
+    ids.forEach(this::launchOf);
     processes.setPaused(ids, false);
   }
 
@@ -205,7 +248,7 @@ public final class Lab implements AutoCloseable {
   }
 
   private Handicaps handicaps(String id) {
-    plan.launch(id);
+    launchOf(id);
     if (id.equals(Keeper.ID)) {
       throw new IllegalArgumentException("the keeper is no part of the cluster");
     }
@@ -215,13 +258,13 @@ public final class Lab implements AutoCloseable {
 
   /** Where the process keeps its audit records. */
   public Path auditDir(String id) {
-    plan.launch(id);
+    launchOf(id);
     return folder.cluster().auditDir(id);
   }
 
   /** Present while the process runs or is paused. */
   public OptionalLong pid(String id) {
-    plan.launch(id);
+    launchOf(id);
     return processes.pid(id).stream().mapToLong(Pid::number).findFirst();
   }
 
@@ -239,7 +282,7 @@ public final class Lab implements AutoCloseable {
 
   /** Waits until each of these servers is current, or serves through a cut. */
   public void awaitServing(Collection<String> serverIds, Duration patience) {
-    serverIds.forEach(plan::launch);
+    serverIds.forEach(this::launchOf);
     var servers = file().servers().stream().filter(each -> serverIds.contains(each.id())).toList();
     try (var admin = new Admin(file())) {
       admin.await(
@@ -256,6 +299,7 @@ public final class Lab implements AutoCloseable {
     exclusively(
         () -> {
           JsonFiles.write(downMark(), true);
+          plan = Plan.read(folder);
           // The keeper goes last, because it may be the caller.
           kill(
               plan.processes().keySet().stream().filter(id -> !id.equals(Keeper.ID)).toList(),
@@ -270,6 +314,14 @@ public final class Lab implements AutoCloseable {
   @Override
   public void close() {
     down();
+  }
+
+  /** Another process may have added it since the plan was read. */
+  private Plan.Launch launchOf(String id) {
+    if (!plan.processes().containsKey(id)) {
+      plan = Plan.read(folder);
+    }
+    return plan.launch(id);
   }
 
   private void requireUp() {

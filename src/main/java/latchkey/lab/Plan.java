@@ -1,8 +1,11 @@
 package latchkey.lab;
 
 import java.nio.file.Files;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import latchkey.config.Topology;
 import latchkey.lab.wan.Wan;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param guardPorts see {@link Ports}
  * @param owner the process with which the lab ends, if there is one
+ * @param memberJava how the command of a member that is added later begins
  */
 record Plan(
     Map<String, Launch> processes,
     List<Wan.Route> routes,
     long wanRoundTripMs,
     List<Integer> guardPorts,
-    @Nullable Pid owner) {
+    @Nullable Pid owner,
+    List<String> memberJava) {
 
   /**
    * How to run one process.
@@ -36,6 +41,19 @@ record Plan(
 
   void write(LabFolder folder) {
     JsonFiles.write(folder.plan(), this);
+  }
+
+  /** With the topology's routes, and these processes and guards too. */
+  Plan with(Topology topology, Map<String, Launch> added, List<Integer> guards) {
+    var all = new LinkedHashMap<>(processes);
+    all.putAll(added);
+    return new Plan(
+        all,
+        LabTopology.routes(topology),
+        wanRoundTripMs,
+        Stream.concat(guardPorts.stream(), guards.stream()).toList(),
+        owner,
+        memberJava);
   }
 
   Launch launch(String id) {

@@ -16,6 +16,7 @@ import latchkey.lab.JavaCommand.Cache;
 import latchkey.link.Identity;
 import latchkey.link.Identity.Kind;
 import latchkey.model.Settings;
+import latchkey.model.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Writes everything that a new lab needs on disk, as {@code init} would, and launches nothing. */
@@ -55,8 +56,37 @@ final class Planner {
     for (Identity process : cluster) {
       processes.put(process.id(), launch(process, lab, options, cluster.size()));
     }
-    new Plan(processes, LabTopology.routes(topology), roundTripMs, ports.guards(), owner)
+    List<String> memberJava =
+        command(
+            Map.of(),
+            "",
+            JavaCommand.forRole(options.isBrief() ? "command" : "member", Cache.GENERAL),
+            cpusEach(cluster.size()),
+            List.of());
+    new Plan(
+            processes, LabTopology.routes(topology), roundTripMs, ports.guards(), owner, memberJava)
         .write(lab);
+  }
+
+  /** Gives a running lab's topology this many shards in the region, and plans their members. */
+  static void addShards(LabFolder lab, String region, int shards, Ports ports) throws IOException {
+    Topology old = Topology.read(lab.topology());
+    if (shards < old.layout().shardsIn(old.layout().indexOf(region)) || shards > Token.MAX_SHARDS) {
+      throw new IllegalArgumentException(
+          "--shards takes as many as " + region + " has, or more, up to " + Token.MAX_SHARDS);
+    }
+    Topology topology =
+        Topology.read(
+            Files.writeString(lab.topology(), LabTopology.grown(old, region, shards, ports)));
+    Plan plan = Plan.read(lab);
+    List<Identity> added =
+        topology.processes().stream().filter(it -> !plan.processes().containsKey(it.id())).toList();
+    Init.writeNewMembers(topology, added.stream().map(Identity::id).toList(), lab.cluster());
+    var launches = new LinkedHashMap<String, Plan.Launch>();
+    for (Identity member : added) {
+      launches.put(member.id(), launch(member, lab, plan.memberJava()));
+    }
+    plan.with(topology, launches, ports.guards()).write(lab);
   }
 
   /**
@@ -70,21 +100,31 @@ final class Planner {
 
   private static Plan.Launch launch(
       Identity process, LabFolder lab, LabOptions options, int processes) throws IOException {
-    Path config = lab.cluster().config(process.id());
+
     String server = processes > CROWD ? "crowded" : "server";
     String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
     Cache cache = process.kind() == Kind.SERVER ? Cache.SERVER : Cache.GENERAL;
-    String role = ProcessConfig.role(process.kind());
-    var arguments = new ArrayList<>(InLab.flags(lab, process.id()));
-    arguments.addAll(List.of("latchkey.cli.Main", role, "--config", config.toString()));
-    return new Plan.Launch(
+    return launch(
+        process,
+        lab,
         command(
             options.pins(),
             process.id(),
             JavaCommand.forRole(flags, cache),
             cpusEach(processes),
-            arguments),
+            List.of()));
+  }
+
+  private static Plan.Launch launch(Identity process, LabFolder lab, List<String> java)
+      throws IOException {
+    Path config = lab.cluster().config(process.id());
+    String role = ProcessConfig.role(process.kind());
+    var arguments = new ArrayList<>(java);
+    arguments.addAll(InLab.flags(lab, process.id()));
+    arguments.addAll(List.of("latchkey.cli.Main", role, "--config", config.toString()));
+    return new Plan.Launch(
+        arguments,
         process.kind() == Kind.STORE ? StoreConfig.read(config).runDir().toString() : null);
   }
 

@@ -1,10 +1,14 @@
 package latchkey.link;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import latchkey.wire.Level;
+import org.jspecify.annotations.Nullable;
 
 /** The link over mutual TLS, with one connection for each peer and lane, dialled on first use. */
 public final class TlsLink implements Link, AutoCloseable {
@@ -12,7 +16,7 @@ public final class TlsLink implements Link, AutoCloseable {
 
   private final NettyLoop loop;
   private final Credentials credentials;
-  private final Map<String, InetSocketAddress> addresses;
+  private final Function<String, @Nullable InetSocketAddress> addresses;
   private final Map<Route, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Integer> levels = new ConcurrentHashMap<>();
 
@@ -22,16 +26,24 @@ public final class TlsLink implements Link, AutoCloseable {
    */
   public TlsLink(
       NettyLoop loop, Credentials credentials, Map<String, InetSocketAddress> addresses) {
+    this(loop, credentials, Map.copyOf(addresses)::get);
+  }
+
+  /** For addresses that may be added or changed, but never removed. Each dial asks again. */
+  public TlsLink(
+      NettyLoop loop,
+      Credentials credentials,
+      Function<String, @Nullable InetSocketAddress> addresses) {
     this.loop = loop;
     this.credentials = credentials;
-    this.addresses = Map.copyOf(addresses);
+    this.addresses = addresses;
   }
 
   @Override
   public CompletableFuture<byte[]> call(
       String processId, Lane lane, byte[] request, long timeoutMs) {
-    InetSocketAddress address = addresses.get(processId);
-    if (address == null) {
+    var route = new Route(processId, lane);
+    if (!peers.containsKey(route) && addresses.apply(processId) == null) {
       var reply = new CompletableFuture<byte[]>();
       var failure = new LinkException("no address is configured for " + processId);
       loop.execute(() -> reply.completeExceptionally(failure));
@@ -39,7 +51,7 @@ public final class TlsLink implements Link, AutoCloseable {
     }
     return peers
         .computeIfAbsent(
-            new Route(processId, lane),
+            route,
             _ ->
                 new Peer(
                     processId + " (" + lane + ")",
@@ -49,7 +61,7 @@ public final class TlsLink implements Link, AutoCloseable {
                         Dial.start(
                             credentials,
                             processId,
-                            address,
+                            requireNonNull(addresses.apply(processId)),
                             lane,
                             peer -> levels.put(processId, peer.level()))))
         .call(request, timeoutMs);

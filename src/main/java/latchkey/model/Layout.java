@@ -2,12 +2,24 @@ package latchkey.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** The three regions, their shards, and the ids of their members. The same in every process. */
-public record Layout(List<Region> regions) {
+/**
+ * The three regions, their shards, and the ids of their members.
+ *
+ * @param regions as the cluster was founded, and as every process's configuration has them
+ * @param growths the shards that were added since, as of some index of the directory
+ */
+public record Layout(List<Region> regions, Growths growths) {
   public static final int REGIONS = 3;
 
-  /** A region and the number of shards in its store. */
+  /** Those that a cluster has, and those that may yet be added. */
+  public static final List<Shard> POSSIBLE_SHARDS =
+      IntStream.range(0, REGIONS * Token.MAX_SHARDS)
+          .mapToObj(at -> new Shard(at / Token.MAX_SHARDS, at % Token.MAX_SHARDS))
+          .toList();
+
+  /** A region and the number of shards that its store was founded with. */
   public record Region(String name, int shards) {
     public Region {
       name = Names.label("region", name);
@@ -36,6 +48,11 @@ public record Layout(List<Region> regions) {
     }
   }
 
+  /** As founded. */
+  public Layout(List<Region> regions) {
+    this(regions, Growths.NONE);
+  }
+
   /** The region's place in the layout, or -1. */
   public int indexOf(String region) {
     for (int i = 0; i < regions.size(); i++) {
@@ -61,14 +78,22 @@ public record Layout(List<Region> regions) {
 
   private Shard homeOf(String device, String regionName) {
     int region = indexOf(regionName);
-    long spread = Integer.toUnsignedLong(device.hashCode() * 0x85ebca6b);
-    return new Shard(region, (int) ((spread * regions.get(region).shards()) >>> Integer.SIZE));
+    return new Shard(region, growths.homeOf(device, region, regions.get(region).shards()));
+  }
+
+  public int shardsIn(int region) {
+    Growth latest = growths.latestIn(region);
+    return latest == null ? regions.get(region).shards() : latest.to();
+  }
+
+  public boolean has(Shard shard) {
+    return shard.number() < shardsIn(shard.region());
   }
 
   public List<Shard> shards() {
     var shards = new ArrayList<Shard>();
     for (int region = 0; region < regions.size(); region++) {
-      for (int number = 0; number < regions.get(region).shards(); number++) {
+      for (int number = 0; number < shardsIn(region); number++) {
         shards.add(new Shard(region, number));
       }
     }

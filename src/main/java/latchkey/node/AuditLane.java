@@ -16,7 +16,7 @@ final class AuditLane {
 
   static Channel open(Node node, String name) {
     NettyLoop loop = node.own(new NettyLoop(name));
-    TlsLink link = node.own(new TlsLink(loop, node.credentials, node.addresses));
+    TlsLink link = node.own(new TlsLink(loop, node.credentials, node::addressOf));
     return new Channel(loop, link, node.around.level()::get);
   }
 
@@ -26,7 +26,7 @@ final class AuditLane {
     return new Copies(
         config.identity(),
         Boot.id(),
-        config.layout(),
+        node.around.layouts(),
         config.settings(),
         keeping,
         watching,

@@ -9,11 +9,14 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import latchkey.config.ProcessConfig;
+import latchkey.consensus.CommittedLevel;
+import latchkey.consensus.CurrentLayout;
 import latchkey.consensus.Surroundings;
 import latchkey.link.Credentials;
 import latchkey.link.Halt;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,7 @@ final class Node {
   final Credentials credentials;
   final Map<String, InetSocketAddress> addresses;
   final NettyLoop loop;
+  private final CurrentLayout layouts;
   final Surroundings around;
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -39,10 +43,17 @@ final class Node {
         config.peers().entrySet().stream()
             .collect(Collectors.toMap(Map.Entry::getKey, peer -> peer.getValue().unresolved()));
     loop = own(new NettyLoop("loop"));
-    TlsLink link = own(new TlsLink(loop, credentials, addresses));
+    layouts = new CurrentLayout(config.layout());
+    TlsLink link = own(new TlsLink(loop, credentials, this::addressOf));
     around =
         new Surroundings(
-            config.identity(), config.layout(), config.settings(), loop, link, new SecureRandom());
+            config.identity(),
+            layouts,
+            config.settings(),
+            loop,
+            link,
+            new SecureRandom(),
+            new CommittedLevel());
   }
 
   /** For a process that runs until it is told to stop. */
@@ -60,6 +71,17 @@ final class Node {
 
   String id() {
     return config.identity().id();
+  }
+
+  /** The configuration comes first, so that an added member can move as any other does. */
+  @Nullable InetSocketAddress addressOf(String member) {
+    InetSocketAddress configured = addresses.get(member);
+    return configured != null
+        ? configured
+        : layouts
+            .addressOf(member, config.identity().region())
+            .map(it -> InetSocketAddress.createUnresolved(it.host(), it.port()))
+            .orElse(null);
   }
 
   /** Parts close in the reverse of the order in which they were given. */

@@ -82,6 +82,7 @@ public final class Restoring implements AutoCloseable {
     node = Node.forCommand(config);
     around = node.around;
     around.level().follow(mirror::level);
+    around.layouts().follow(() -> mirror.view().growths());
   }
 
   public void takeBackup(Path file) throws IOException {
@@ -206,7 +207,7 @@ public final class Restoring implements AutoCloseable {
       audit.read(path).forEach(file -> notes.add("Part of " + file + " could not be read."));
     }
     var channel = new Channel(node.loop, around.link(), mirror::level);
-    Set<String> unanswered = audit.search(new ClusterSearch(config.layout(), channel));
+    Set<String> unanswered = audit.search(new ClusterSearch(around.layouts(), channel));
     if (!unanswered.isEmpty()) {
       notes.add("Audit records of " + String.join(", ", unanswered) + " may be missing.");
     }

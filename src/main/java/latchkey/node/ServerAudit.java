@@ -77,7 +77,7 @@ final class ServerAudit implements Trail, Retention {
                 copies::keep,
                 () -> copies.health().room(),
                 syslog));
-    search = new ClusterSearch(node.config.layout(), AuditLane.open(node, "audit-search"));
+    search = new ClusterSearch(node.around.layouts(), AuditLane.open(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
         node.own(

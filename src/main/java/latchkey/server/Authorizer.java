@@ -1,11 +1,10 @@
 package latchkey.server;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import latchkey.feed.View;
 import latchkey.model.Device;
@@ -35,14 +34,13 @@ public final class Authorizer {
   private final Core core;
   private final LineCache cache;
   private final Naming naming;
-  private final Map<Layout.Shard, LineReads> reads = new HashMap<>();
+  private final Map<Layout.Shard, LineReads> reads = new ConcurrentHashMap<>();
   private final LongAdder permits = new LongAdder();
 
   Authorizer(Core core, LineCache cache) {
     this.core = core;
     this.cache = cache;
     naming = new Naming(core);
-    core.shards.forEach((shard, client) -> reads.put(shard, new LineReads(core, client, cache)));
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
@@ -152,7 +150,8 @@ public final class Authorizer {
   }
 
   private LineReads readsOf(Device device) {
-    return requireNonNull(reads.get(core.around.layout().homeOf(device)));
+    return reads.computeIfAbsent(
+        core.around.layout().homeOf(device), it -> new LineReads(core, core.shard(it), cache));
   }
 
   private Authorization byLine(

@@ -177,6 +177,10 @@ public final class Broker {
     return new Upgrades(core);
   }
 
+  public Growing growing() {
+    return new Growing(core, changes);
+  }
+
   public Audit audit() {
     return core.audit;
   }
@@ -336,7 +340,12 @@ public final class Broker {
     wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
     new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
     openUnlessMoved(core.mirror.want());
-    core.depositors.values().forEach(Depositor::start);
+    startDepositors();
+  }
+
+  /** Call it again whenever shards may have been added. */
+  private void startDepositors() {
+    layout().shards().forEach(shard -> core.depositorOf(shard).start());
   }
 
   private void openUnlessMoved(Want before) {
@@ -377,6 +386,7 @@ public final class Broker {
     public CompletableFuture<?> accept(Page page) {
       core.mirror.accept(page);
       core.enforce(core.localLocks().unsettledBy(core.view().marks()));
+      startDepositors();
       arrivals.reached(core.mirror.index());
       core.progress.recheck();
       return completedFuture(Done.DONE);

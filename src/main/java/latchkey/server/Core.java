@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -55,19 +55,24 @@ final class Core {
   private final AtomicReference<LocalLocks> localLocks;
   final DirectoryClient directory;
   final StoreClient witness;
-  final Map<Layout.Shard, StoreClient> shards = new LinkedHashMap<>();
+  private final Map<Layout.Shard, StoreClient> shards;
 
   private final Abbreviations abbreviations = new Abbreviations();
 
   /** Rechecked whenever the mirror moves. */
   final Gate progress;
 
-  final Map<Layout.Shard, Depositor> depositors = new LinkedHashMap<>();
+  private final Map<Layout.Shard, Depositor> depositors;
+
+  /** The one that has the server's real audit log. */
+  private final Core owner;
+
   final Turns turns;
   final Pressure pressure;
 
   Core(
       Surroundings around, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
+    owner = this;
     this.around = around;
     this.loop = around.loop();
     this.settings = around.settings();
@@ -75,6 +80,7 @@ final class Core {
     this.audit = audit;
     this.mirror = mirror;
     around.level().follow(mirror::level);
+    around.layouts().follow(() -> mirror.view().growths());
     lease = new Lease(loop, settings);
     localLocks = new AtomicReference<>(LocalLocks.NONE);
     progress = new Gate(loop);
@@ -82,21 +88,15 @@ final class Core {
     pressure = new Pressure(loop, portsOpen);
     pressure.watch(turns::backlogMs);
     directory = new DirectoryClient(around);
-    around.layout().shards().forEach(shard -> shards.put(shard, new StoreClient(around, shard)));
-    witness = requireNonNull(shards.get(around.layout().witnessOf(around.self().region())));
-    shards.forEach(
-        (shard, client) ->
-            depositors.put(
-                shard,
-                new Depositor(
-                    this,
-                    client,
-                    shard.witness().equals(around.layout().witnessOf(around.self().region())))));
+    shards = new ConcurrentHashMap<>();
+    depositors = new ConcurrentHashMap<>();
+    witness = shard(around.layout().witnessOf(around.self().region()));
   }
 
   /** The same parts, but another audit log. */
   Core(Core other, Audit audit) {
     this.audit = audit;
+    owner = other.owner;
     around = other.around;
     loop = other.loop;
     settings = other.settings;
@@ -108,8 +108,8 @@ final class Core {
     turns = other.turns;
     pressure = other.pressure;
     directory = other.directory;
-    shards.putAll(other.shards);
-    depositors.putAll(other.depositors);
+    shards = other.shards;
+    depositors = other.depositors;
     witness = other.witness;
   }
 
@@ -149,11 +149,19 @@ final class Core {
   }
 
   Depositor depositorOf(Layout.Shard shard) {
-    return requireNonNull(depositors.get(shard));
+    return depositors.computeIfAbsent(
+        shard,
+        it ->
+            new Depositor(
+                owner, shard(it), it.region() == around.layout().indexOf(around.self().region())));
+  }
+
+  StoreClient shard(Layout.Shard shard) {
+    return shards.computeIfAbsent(shard, it -> new StoreClient(around, it));
   }
 
   StoreClient homeOf(Device device) {
-    return requireNonNull(shards.get(around.layout().homeOf(device)));
+    return shard(around.layout().homeOf(device));
   }
 
   /**

@@ -46,6 +46,7 @@ final class Depositor {
   private final boolean near;
 
   // These belong to the loop.
+  private boolean started;
   private boolean asking;
   private long askAtMs;
 
@@ -62,7 +63,12 @@ final class Depositor {
     this.near = near;
   }
 
+  /** Only the first call does anything. */
   void start() {
+    if (started) {
+      return;
+    }
+    started = true;
     askAtMs = core.loop.monotonicMs() + (near ? ASK_MS : FROM_AFAR_MS);
     core.loop.every(SETTLE_MS, this::settle);
   }

@@ -1,6 +1,5 @@
 package latchkey.server;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toSet;
@@ -238,7 +237,7 @@ public final class LocalLocking {
     Layout layout = core.around.layout();
     var reports = new LinkedHashMap<String, CompletableFuture<LockList>>();
     for (Layout.Region region : layout.regions()) {
-      StoreClient witness = requireNonNull(core.shards.get(layout.witnessOf(region.name())));
+      StoreClient witness = core.shard(layout.witnessOf(region.name()));
       reports.put(
           region.name(), core.failingAfter(LISTING_MS, Refusal.NO_STORE, witness.localLocks()));
     }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.model.Refused;
@@ -16,11 +17,11 @@ import latchkey.model.Refused;
 record LoginCursor(SortedMap<Integer, Long> after) {
   private static final Pattern PLACE = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,18})");
 
-  static LoginCursor parse(String text, int shards) {
+  static LoginCursor parse(String text, IntPredicate exists) {
     var after = new TreeMap<Integer, Long>();
     for (String place : text.split("-", -1)) {
       Matcher parts = PLACE.matcher(place);
-      if (!parts.matches() || Integer.parseInt(parts.group(1)) >= shards) {
+      if (!parts.matches() || !exists.test(Integer.parseInt(parts.group(1)))) {
         throw Refused.invalid("'after' takes the 'next' of an earlier page.");
       }
       after.put(Integer.valueOf(parts.group(1)), Long.valueOf(parts.group(2)));

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
+import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Names;
@@ -39,6 +40,8 @@ public final class Logins {
 
   private static final long LAST_MOMENT_MS = Core.DEVICE_PATIENCE_MS + 50;
 
+  private static final Redemption NOT_A_TOKEN = Redemption.refused(Refusal.NOT_A_TOKEN, "");
+
   private final Core core;
   private final LineCache cache;
   private final Naming naming;
@@ -60,32 +63,15 @@ public final class Logins {
       Asker asker, String password, byte[] protocolId, byte[] attributes) {
     long startMs = core.loop.monotonicMs();
     Token token = Token.parse(password).orElse(null);
-    StoreClient shard = token == null ? null : core.shards.get(token.shard());
-    CompletableFuture<Redemption> result;
-    if (token == null || shard == null) {
-      result = completedFuture(Redemption.refused(Refusal.NOT_A_TOKEN, ""));
-    } else {
-      Digest hash = token.hash();
-      // A receipt from the first feature level knows its request only by the name of that time.
-      String name =
-          core.view().estate().lineages().firstNameAt(asker.device().name(), asker.address());
-      Digest request = sameness(name, asker, protocolId);
-      var sender =
-          new StoreCommand.Sender(
-              asker.address(),
-              sameness(textOf(asker.address()), asker, protocolId),
-              new Bytes(attributes),
-              core.settings.rememberedShells());
-      Bytes record = core.depositorOf(token.shard()).recordOf("redeem", fields(asker, "ok", null));
-      result =
-          naming.ask(
-              asker,
-              Core.DEVICE_PATIENCE_MS,
-              named ->
-                  core.turns.call(
-                      Turns.Rank.REDEMPTION,
-                      () -> redeem(shard, hash, request, named.line(), sender, record, startMs)));
-    }
+    CompletableFuture<Redemption> result =
+        token == null
+            ? completedFuture(NOT_A_TOKEN)
+            : exists(token.shard())
+                .thenCompose(
+                    exists ->
+                        exists
+                            ? redeem(asker, token, protocolId, attributes, startMs)
+                            : completedFuture(NOT_A_TOKEN));
     return result
         .whenComplete(
             (_, failure) -> {
@@ -94,6 +80,59 @@ public final class Logins {
               }
             })
         .thenCompose(redemption -> audited(asker, token, redemption, startMs));
+  }
+
+  private CompletableFuture<Redemption> redeem(
+      Asker asker, Token token, byte[] protocolId, byte[] attributes, long startMs) {
+    StoreClient shard = core.shard(token.shard());
+    Digest hash = token.hash();
+    // A receipt from the first feature level knows its request only by the name of that time.
+    String name =
+        core.view().estate().lineages().firstNameAt(asker.device().name(), asker.address());
+    Digest request = sameness(name, asker, protocolId);
+    var sender =
+        new StoreCommand.Sender(
+            asker.address(),
+            sameness(textOf(asker.address()), asker, protocolId),
+            new Bytes(attributes),
+            core.settings.rememberedShells());
+    Bytes record = core.depositorOf(token.shard()).recordOf("redeem", fields(asker, "ok", null));
+    return naming.ask(
+        asker,
+        startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
+        named ->
+            core.turns.call(
+                Turns.Rank.REDEMPTION,
+                () -> redeem(shard, hash, request, named.line(), sender, record, startMs)));
+  }
+
+  /**
+   * A refusal is final, and the shard may have been added just now. Its witness would know of that.
+   */
+  private CompletableFuture<Boolean> exists(Layout.Shard shard) {
+    if (core.around.layout().has(shard)) {
+      return completedFuture(true);
+    }
+    var known =
+        core.loop.call(
+            () ->
+                core.shard(shard.witness())
+                    .report()
+                    .thenCompose(
+                        report ->
+                            core.progress.await(
+                                () ->
+                                    core.mirror.index() >= report.markIndex()
+                                        || core.around.layout().has(shard),
+                                Core.HOLD_MS)));
+    return core.failingAfter(Core.HOLD_MS, Refusal.NO_STORE, known)
+        .thenApply(
+            caughtUp -> {
+              if (!caughtUp) {
+                throw new Refused(Refusal.NO_LEASE);
+              }
+              return core.around.layout().has(shard);
+            });
   }
 
   /** Counts a shell's start record. Fails unless the shard has it within 2 s. */

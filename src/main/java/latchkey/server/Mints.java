@@ -121,7 +121,7 @@ public final class Mints {
       String id = new Subject(Subject.Kind.TOKEN, signIn.principal(), deviceName, serial).id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
       Depositor depositor = core.depositorOf(home);
-      return requireNonNull(core.shards.get(home))
+      return core.shard(home)
           .decide(
               view.index(),
               () -> attemptAt(home, depositor.recordOf("mint", record)),

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import latchkey.model.Device;
 import latchkey.model.Estate;
+import latchkey.model.Layout;
 import latchkey.model.Lineage;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Naming {
   /** All that decides where the lines of an address are kept, and how they are named. */
-  private record Owner(Place place, int generation) {}
+  private record Owner(Place place, int generation, Layout.Shard home) {}
 
   /** Finds the record that a request is about. */
   interface Finder {
@@ -114,6 +115,9 @@ final class Naming {
       return null;
     }
     Lineage lineage = estate.lineages().of(record.name());
-    return new Owner(Place.of(record), lineage == null ? 0 : lineage.generation());
+    return new Owner(
+        Place.of(record),
+        lineage == null ? 0 : lineage.generation(),
+        core.around.layout().homeOf(record));
   }
 }

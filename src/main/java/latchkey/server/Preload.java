@@ -39,9 +39,9 @@ final class Preload {
     Layout layout = core.around.layout();
     int region = layout.indexOf(core.around.self().region());
     return CompletableFuture.allOf(
-            core.shards.entrySet().stream()
-                .filter(shard -> shard.getKey().region() == region)
-                .map(shard -> read(shard.getValue(), Long.MAX_VALUE))
+            layout.shards().stream()
+                .filter(shard -> shard.region() == region)
+                .map(shard -> read(core.shard(shard), Long.MAX_VALUE))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> found);
   }

@@ -1,6 +1,7 @@
 package latchkey.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,8 +10,11 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import latchkey.consensus.Done;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -20,7 +24,6 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
-import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
@@ -39,17 +42,26 @@ public final class Roster {
   public record Page(List<Part> parts, SortedSet<String> unanswered, String next) {}
 
   private static final long CLOSE_TIMEOUT_MS = 3000;
+  private static final long NEWS_PATIENCE_MS = 500;
+  private static final int LIST_ATTEMPTS = 3;
 
   private final Core core;
   private final SignIns signIns;
   private final LineCache cache;
+  private final Layout founded;
+
+  /** A cursor's places: those that the cluster was founded with, and then all that it may gain. */
   private final List<Layout.Shard> shards;
 
   Roster(Core core, SignIns signIns, LineCache cache) {
     this.core = core;
     this.signIns = signIns;
     this.cache = cache;
-    this.shards = core.around.layout().shards();
+    founded = new Layout(core.around.layout().regions());
+    shards =
+        Stream.concat(founded.shards().stream(), Layout.POSSIBLE_SHARDS.stream())
+            .distinct()
+            .toList();
   }
 
   /**
@@ -122,14 +134,39 @@ public final class Roster {
   public CompletableFuture<LoginPage> list(
       Layout.Shard shard, LoginQuery query, long markIndex, long after, int limit) {
     return core.loop.call(
-        () -> client(shard).logins(Math.max(markIndex, core.mirror.index()), query, after, limit));
+        () ->
+            atLatest(
+                shard,
+                index -> core.shard(shard).logins(Math.max(markIndex, index), query, after, limit),
+                LIST_ATTEMPTS));
+  }
+
+  /** A shard gives no listing to a server that has yet to hear that devices have left it. */
+  private CompletableFuture<LoginPage> atLatest(
+      Layout.Shard shard, LongFunction<CompletableFuture<LoginPage>> ask, int attempts) {
+    View view = core.view();
+    long askedAtMs = core.loop.monotonicMs();
+    return ask.apply(view.index())
+        .exceptionallyCompose(
+            failure -> {
+              boolean mayHaveGrown =
+                  attempts > 1 && view.growths().latestIn(shard.region()) != null;
+              long leftMs = askedAtMs + NEWS_PATIENCE_MS - core.loop.monotonicMs();
+              return !mayHaveGrown || leftMs <= 0
+                  ? failedFuture(failure)
+                  : core.progress
+                      .await(() -> !core.view().growths().equals(view.growths()), leftMs)
+                      .thenCompose(
+                          heard ->
+                              heard ? atLatest(shard, ask, attempts - 1) : failedFuture(failure));
+            });
   }
 
   /** Closes a line whose shells this server knows to be gone. */
   public CompletableFuture<Done> close(Layout.Shard shard, StoreCommand.Close close) {
     return core.loop.call(
         () ->
-            client(shard)
+            core.shard(shard)
                 .decide(core.mirror.index(), () -> close, Done.class, CLOSE_TIMEOUT_MS)
                 .whenComplete((_, _) -> cache.forget(close.line())));
   }
@@ -167,12 +204,15 @@ public final class Roster {
 
   private LoginCursor cursor(LoginQuery query, String after) {
     if (!after.isEmpty()) {
-      return LoginCursor.parse(after, shards.size());
+      return LoginCursor.parse(
+          after, place -> place < shards.size() && core.around.layout().has(shards.get(place)));
     }
     Device device = core.view().estate().devices().get(query.device());
     var start = new TreeMap<Integer, Long>();
     for (int place = 0; place < shards.size(); place++) {
-      if (device == null || core.around.layout().homeOf(device).equals(shards.get(place))) {
+      if (device == null
+          ? founded.has(shards.get(place))
+          : core.around.layout().homeOf(device).equals(shards.get(place))) {
         start.put(place, 0L);
       }
     }
@@ -212,11 +252,35 @@ public final class Roster {
                       cursor.after().put(place, part.page().next());
                     }
                   });
+              parts
+                  .keySet()
+                  .forEach(
+                      place ->
+                          after(shards.get(place), query, cursor)
+                              .ifPresent(next -> cursor.after().put(shards.indexOf(next), 0L)));
               return new Page(List.copyOf(parts.values()), unanswered, cursor.text());
             });
   }
 
-  private StoreClient client(Layout.Shard shard) {
-    return requireNonNull(core.shards.get(shard));
+  /**
+   * Lines only ever move to a higher shard of their region. So a listing that comes to an added
+   * shard after all the lower ones may show a line twice, but misses none.
+   */
+  private Optional<Layout.Shard> after(
+      Layout.Shard finished, LoginQuery query, LoginCursor cursor) {
+    Layout layout = core.around.layout();
+    int region = finished.region();
+    Device device = core.view().estate().devices().get(query.device());
+    Layout.Shard next =
+        device != null
+            ? layout.homeOf(device)
+            : new Layout.Shard(region, Math.max(finished.number() + 1, founded.shardsIn(region)));
+    boolean due =
+        next.region() == region
+            && next.number() > finished.number()
+            && layout.has(next)
+            && cursor.after().keySet().stream()
+                .noneMatch(place -> shards.get(place).region() == region);
+    return due ? Optional.of(next) : Optional.empty();
   }
 }

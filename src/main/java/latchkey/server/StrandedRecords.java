@@ -36,15 +36,18 @@ final class StrandedRecords {
     var regions = new TreeSet<String>();
     var asked = new ArrayList<CompletableFuture<?>>();
     if (Feature.DEPOSITS.isOnAt(core.mirror.level())) {
-      core.shards.forEach(
-          (shard, client) -> {
-            String region = core.around.layout().regions().get(shard.region()).name();
-            asked.add(
-                stranded
-                    .remainAt(client, latestMs)
-                    .exceptionally(_ -> true)
-                    .thenApply(remain -> remain && regions.add(region)));
-          });
+      core.around
+          .layout()
+          .shards()
+          .forEach(
+              shard -> {
+                String region = core.around.layout().regions().get(shard.region()).name();
+                asked.add(
+                    stranded
+                        .remainAt(core.shard(shard), latestMs)
+                        .exceptionally(_ -> true)
+                        .thenApply(remain -> remain && regions.add(region)));
+              });
     }
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> regions);

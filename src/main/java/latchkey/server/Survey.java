@@ -1,7 +1,5 @@
 package latchkey.server;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,7 +37,7 @@ public record Survey(
                 .thenAccept(status -> members.put(id, status))
                 .thenRun(() -> levels.put(id, core.around.link().levelOf(id))));
       }
-      StoreClient witness = requireNonNull(core.shards.get(layout.witnessOf(region.name())));
+      StoreClient witness = core.shard(layout.witnessOf(region.name()));
       asked.add(witness.report().thenAccept(report -> regions.put(region.name(), report)));
     }
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))

@@ -128,8 +128,7 @@ public final class Upgrades {
     return level < Level.NEWEST ? List.of(process + " supports only level " + level) : List.of();
   }
 
-  private static CompletableFuture<List<String>> joined(
-      Stream<CompletableFuture<List<String>>> lists) {
+  static CompletableFuture<List<String>> joined(Stream<CompletableFuture<List<String>>> lists) {
     return lists.reduce(
         completedFuture(List.of()),
         (some, more) ->

@@ -34,8 +34,10 @@ final class CountedLines implements Lines {
 
   private final Mirror mirror;
   private final Predicate<Place> isHome;
+  private final Predicate<String> hasLeft;
 
-  CountedLines(Mirror mirror, Predicate<Place> isHome) {
+  CountedLines(Mirror mirror, Predicate<Place> isHome, Predicate<String> hasLeft) {
+    this.hasLeft = hasLeft;
     this.mirror = mirror;
     this.isHome = isHome;
     shells = new Shells(mirror);
@@ -131,7 +133,8 @@ final class CountedLines implements Lines {
     return new BusyLines(
         newest.stream()
             .map(tracked -> new BusyLines.Live(tracked.line(), summary(tracked.line(), nowMs)))
-            .filter(live -> live.summary().refusal().isEmpty())
+            .filter(
+                live -> live.summary().refusal().isEmpty() && !hasLeft.test(live.line().device()))
             .toList(),
         newest.size() < LiveLines.MAX_LINES ? 0 : newest.getLast().number());
   }
@@ -174,7 +177,8 @@ final class CountedLines implements Lines {
     LoginQuery query = request.query();
     var filter =
         new ShellListing.Filter(query.principal(), query.device(), query.onlyUnstoppable());
-    ShellListing.Page page = shells.listing().page(filter, request.after(), request.limit(), nowMs);
+    ShellListing.Page page =
+        shells.listing(hasLeft).page(filter, request.after(), request.limit(), nowMs);
     return new LoginPage(
         page.named().stream().map(CountedLines::listed).toList(),
         List.of(),
@@ -231,7 +235,7 @@ final class CountedLines implements Lines {
   private void requireLastHome(String name) {
     Place place = mirror.view().estate().lastPlaceOf(name);
     if (place != null && !isHome.test(place) && Feature.HAND_OVER_BY_BOX.isOnAt(mirror.level())) {
-      throw new Refused(Refusal.CONFLICT, "The device has just moved. List it and close it again.");
+      throw movedSinceListed();
     }
   }
 
@@ -281,6 +285,10 @@ final class CountedLines implements Lines {
         state.count().open(),
         row.seen(),
         row.where());
+  }
+
+  static Refused movedSinceListed() {
+    return new Refused(Refusal.CONFLICT, "The device has just moved. List it and close it again.");
   }
 
   static Refused outdated() {

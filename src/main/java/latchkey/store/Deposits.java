@@ -64,12 +64,7 @@ final class Deposits {
   }
 
   FrozenPart freeze() {
-    FrozenPart frozen = FrozenPart.of(CODEC, held.values());
-    return (out, level) -> {
-      if (Feature.DEPOSITS.isOnAt(level)) {
-        frozen.writeTo(out, level);
-      }
-    };
+    return FrozenPart.of(CODEC, held.values()).onlyWith(Feature.DEPOSITS);
   }
 
   void restore(DataInputStream in, int level) throws IOException {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.model.Estate;
@@ -45,24 +46,28 @@ final class HandOvers implements Settlements.Paths {
 
   private final Surroundings around;
   private final Loop loop;
-  private final Layout.Shard shard;
+
   private final Replica<StoreCommand> replica;
   private final StoreState state;
   private final Gate finished;
-  private final Map<Layout.Shard, StoreClient> shards = new HashMap<>();
+  private final Function<Layout.Shard, StoreClient> shards;
   private final Deque<String> due = new ArrayDeque<>();
   private final Set<String> running = new HashSet<>();
   private final Map<Heir, Long> begunAtMs = new HashMap<>();
   private @Nullable Lineages looked;
   private long lookedInReign;
   private boolean anyFailed;
+  private boolean devicesDue;
   private long warnedAtMs = Long.MIN_VALUE / 2;
 
   HandOvers(
-      Surroundings around, Layout.Shard shard, Replica<StoreCommand> replica, StoreState state) {
+      Surroundings around,
+      Replica<StoreCommand> replica,
+      StoreState state,
+      Function<Layout.Shard, StoreClient> shards) {
     this.around = around;
     this.loop = around.loop();
-    this.shard = shard;
+    this.shards = shards;
     this.replica = replica;
     this.state = state;
     finished = new Gate(loop);
@@ -74,6 +79,10 @@ final class HandOvers implements Settlements.Paths {
   }
 
   void progressed() {
+    if (devicesDue != state.transfers.isDue()) {
+      devicesDue = !devicesDue;
+      anyFailed |= !devicesDue; // Those that have just moved here may inherit.
+    }
     if (replica.isLeader()
         && (!estate().lineages().equals(looked) || lookedInReign != replica.reign())) {
       look();
@@ -95,10 +104,12 @@ final class HandOvers implements Settlements.Paths {
 
   @Override
   public CompletableFuture<Bequest> fetch(Lineage.Origin origin, long after) {
-    return shards
-        .computeIfAbsent(
-            around.layout().homeOf(origin.from().place()), it -> new StoreClient(around, it))
-        .bequest(origin, after);
+    return shards.apply(around.layout().homeOf(origin.from().place())).bequest(origin, after);
+  }
+
+  @Override
+  public int shardOf(Lineage.Origin origin) {
+    return around.layout().homeOf(origin.from().place()).number();
   }
 
   @Override
@@ -175,7 +186,7 @@ final class HandOvers implements Settlements.Paths {
     Inheritance inheritance = lineage == null ? null : state.inheritance();
     return inheritance != null
         && estate().devices().get(device) != null
-        && around.layout().homeOf(requireNonNull(lineage).place()).equals(shard)
+        && state.isHome(requireNonNull(lineage).place())
         && !inheritance.isSettled(requireNonNull(lineage));
   }
 

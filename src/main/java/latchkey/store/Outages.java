@@ -63,13 +63,8 @@ final class Outages {
   }
 
   FrozenPart freeze() {
-    FrozenPart frozen =
-        FrozenPart.all(FrozenPart.ofLongs(lastEntryMs), FrozenPart.of(CODEC, outages));
-    return (out, level) -> {
-      if (Feature.RESTORE_DETECTION.isOnAt(level)) {
-        frozen.writeTo(out, level);
-      }
-    };
+    return FrozenPart.all(FrozenPart.ofLongs(lastEntryMs), FrozenPart.of(CODEC, outages))
+        .onlyWith(Feature.RESTORE_DETECTION);
   }
 
   void restore(DataInputStream in, int level) throws IOException {

@@ -31,6 +31,11 @@ final class Settlements {
     CompletableFuture<Bequest> fetch(Lineage.Origin origin, long after);
 
     CompletableFuture<Object> commit(StoreCommand.Inherit inherit);
+
+    /** The number of the shard that {@link #fetch} would ask now. */
+    default int shardOf(Lineage.Origin origin) {
+      return 0;
+    }
   }
 
   private static final int RECORDS_PER_ENTRY = 500;
@@ -104,6 +109,7 @@ final class Settlements {
       if (heir.hasTheLinesOf(from)) {
         return goOn(from, inheritance().settled(from));
       }
+      int shard = paths.shardOf(origin);
       return paths
           .fetch(origin, after)
           .thenCompose(
@@ -111,9 +117,14 @@ final class Settlements {
                 pages.add(new Inherited(from.place(), page, ifByBox(origin.boxes())));
                 records += page.lines().size() + page.coarse().size() + page.records().length / 8;
                 return page.next() != 0
-                    ? commit(false).thenCompose(_ -> fetch(origin, page.next()))
+                    ? commit(false).thenCompose(_ -> fetchMore(origin, page.next(), shard))
                     : goOn(from, page.settled());
               });
+    }
+
+    /** Lines have other numbers in a shard that they have moved to. */
+    CompletableFuture<Object> fetchMore(Lineage.Origin origin, long after, int shard) {
+      return fetch(origin, paths.shardOf(origin) == shard ? after : 0);
     }
 
     /** Where former records do not fetch their own inheritance, their heirs have to. */

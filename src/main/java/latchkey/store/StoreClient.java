@@ -12,6 +12,7 @@ import latchkey.feed.Page;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
 import latchkey.model.Digest;
+import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
@@ -19,6 +20,7 @@ import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Target;
 import latchkey.store.shells.Bequest;
+import latchkey.store.shells.Loss;
 
 /**
  * How other processes ask one shard. Call it on the loop. No answer is {@link Refusal#NO_STORE}.
@@ -109,6 +111,19 @@ public final class StoreClient {
   CompletableFuture<Bequest> bequest(Lineage.Origin origin, long after) {
     var request = new StoreRequest.Bequeath(origin, after);
     return group.call(() -> request, Bequest.class, Lane.BULK, POLL_TIMEOUT_MS);
+  }
+
+  CompletableFuture<Parcel> parcel(Growth.Step step, int number) {
+    var request = new StoreRequest.FetchParcel(step, number);
+    return group.call(() -> request, Parcel.class, Lane.BULK, READ_TIMEOUT_MS);
+  }
+
+  CompletableFuture<Loss> loss() {
+    return group.call(new StoreRequest.ReadLoss(), Loss.class, READ_TIMEOUT_MS);
+  }
+
+  CompletableFuture<Redemption> forward(StoreRequest.Forward request) {
+    return group.call(request, Redemption.class, READ_TIMEOUT_MS);
   }
 
   /** {@code poll} is called for each attempt, and the reply is to the last one. */

@@ -14,6 +14,7 @@ import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.store.shells.Inherited;
+import latchkey.store.shells.Loss;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.wire.Bytes;
@@ -103,6 +104,12 @@ public sealed interface StoreCommand {
           sender,
           Deposit.NO_RECORD,
           Optional.empty());
+    }
+
+    /** A server settles its deposits only with the shard that it asked. */
+    Redeem withoutRecord() {
+      return new Redeem(
+          hash, request, line, standing, loginLifetimeMs, sender, Deposit.NO_RECORD, locked);
     }
 
     Redeem unsure() {
@@ -215,4 +222,12 @@ public sealed interface StoreCommand {
   /** Gives {@link Done}, or takes none of them. */
   @Since(3)
   record TakeLocks(List<LocalLock> locks) implements StoreCommand {}
+
+  /** Adds to what has moved here in a step of a growth. Gives {@link Done}. */
+  @Since(3)
+  record Receive(Parcel parcel) implements StoreCommand {}
+
+  /** The sender of the last step has since found out about this loss. Gives {@link Done}. */
+  @Since(3)
+  record SenderLost(Loss loss) implements StoreCommand {}
 }

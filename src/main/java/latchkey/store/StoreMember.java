@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import latchkey.consensus.GroupService;
 import latchkey.consensus.NotLeaderException;
@@ -17,6 +20,7 @@ import latchkey.feed.Page;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
 import latchkey.link.Service;
+import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
@@ -33,12 +37,21 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private static final Replica.Pace PACE = new Replica.Pace(2, 4, 250);
 
   /** Leaves a sender that is ahead the time to hear that nothing was decided. */
-  private static final long CATCH_UP_MS = 1000;
+  static final long CATCH_UP_MS = 1000;
+
+  /**
+   * For a device that is moving here: as long as its server waits for a record, or for the rest.
+   */
+  private static final long RECORD_PATIENCE_MS = 30_000;
+
+  private static final long PATIENCE_MS = 1750;
 
   private final Surroundings around;
   private final Layout.Shard shard;
   private final StoreState state;
   private final HandOvers handOvers;
+  private final Importer importer;
+  private final Map<Layout.Shard, StoreClient> shards = new HashMap<>();
   private final Replica<StoreCommand> replica;
   private final GroupService<StoreRequest> service;
   private final Gate progress;
@@ -52,14 +65,17 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
     this.around = around;
     this.shard = shard;
-    state = new StoreState(place -> around.layout().homeOf(place).equals(shard));
+    Layout.Region region = around.layout().regions().get(shard.region());
+    state = new StoreState(place -> place.region().equals(region.name()), shard, region.shards());
+    around.layouts().follow(() -> state.mirror.view().growths());
     around.level().follow(state::level);
     replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
     service =
         new GroupService<>(
             around, around.layout().members(shard), replica, StoreRequest.CODEC, this);
     progress = new Gate(around.loop());
-    handOvers = new HandOvers(around, shard, replica, state);
+    handOvers = new HandOvers(around, replica, state, this::clientOf);
+    importer = new Importer(around, shard, replica, state, this::sibling);
     ceiling = new Ceiling(around, shard, replica, state);
     mintGate =
         new MintGate(
@@ -99,6 +115,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       indexSeen = markIndex();
       progress.recheck();
     }
+    importer.progressed();
     handOvers.progressed();
     ceiling.progressed();
     requireNonNull(restoreWatch).progressed();
@@ -126,6 +143,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.CountGuess _, StoreRequest.Tell _, StoreRequest.LockHere _ ->
           ownWitness && server;
       case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;
+      case StoreRequest.FetchParcel _, StoreRequest.ReadLoss _, StoreRequest.Forward _ ->
+          caller.kind() == Identity.Kind.STORE && caller.region().equals(around.self().region());
     };
   }
 
@@ -160,10 +179,19 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           replica.isLeader()
               ? completedFuture(witness().told(caller, note))
               : CompletableFuture.failedFuture(new NotLeaderException());
-      case StoreRequest.ListLogins list ->
-          atIndex(list.markIndex(), () -> replica.barrier().thenApply(_ -> state.page(list)));
+      case StoreRequest.ListLogins list -> atIndex(list.markIndex(), () -> page(list));
       case StoreRequest.Bequeath(Lineage.Origin origin, long after) ->
           atIndex(origin.leftAt(), () -> bequest(origin, after));
+      case StoreRequest.FetchParcel(Growth.Step step, int number) ->
+          progress
+              .await(() -> state.transfers.hasSeen(step), CATCH_UP_MS)
+              .thenCompose(
+                  seen ->
+                      seen
+                          ? completedFuture(state.transfers.parcel(step, number))
+                          : failedFuture(behind()));
+      case StoreRequest.ReadLoss() -> onceChecked(() -> state.shells().relocation().loss());
+      case StoreRequest.Forward forward -> forwarded(forward);
       case StoreRequest.CountGuess guess -> completedFuture(guess).thenApply(witness()::countGuess);
     };
   }
@@ -199,21 +227,85 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     };
   }
 
-  /** A shard that was restored must find that out first, or it would hand over too little. */
-  private CompletableFuture<Bequest> bequest(Lineage.Origin origin, long after) {
-    return handOvers
-        .settlements
-        .prepareToBequeath(origin.from())
+  private CompletableFuture<LoginPage> page(StoreRequest.ListLogins list) {
+    return importer
+        .await(() -> !state.transfers.isDue(), CATCH_UP_MS)
         .thenCompose(_ -> replica.barrier())
+        .thenApply(_ -> state.page(list));
+  }
+
+  private CompletableFuture<Bequest> bequest(Lineage.Origin origin, long after) {
+    String device = origin.from().place().name();
+    return importer
+        .await(() -> !state.transfers.awaits(device), PATIENCE_MS)
+        .thenRun(() -> requireHeld(device))
+        .thenCompose(_ -> handOvers.settlements.prepareToBequeath(origin.from()))
+        .thenCompose(
+            _ ->
+                onceChecked(
+                    () -> {
+                      requireHeld(device);
+                      return requireNonNull(state.inheritance()).bequest(origin, after);
+                    }));
+  }
+
+  private void requireHeld(String device) {
+    if (!state.transfers.holds(device)) {
+      throw CountedLines.outdated();
+    }
+  }
+
+  /** A shard that was restored must find that out first, or it would hand over too little. */
+  private <T> CompletableFuture<T> onceChecked(Supplier<T> answer) {
+    return replica
+        .barrier()
         .thenCompose(
             _ ->
                 requireNonNull(restoreWatch).hasChecked()
-                    ? completedFuture(requireNonNull(state.inheritance()).bequest(origin, after))
+                    ? completedFuture(answer.get())
                     : failedFuture(new Refused(Refusal.NO_STORE)));
   }
 
   private CompletableFuture<Object> submitOnceInherited(StoreCommand.FromServer command) {
+    String device = command.device();
+    if (state.transfers.awaits(device)) {
+      boolean isRecord =
+          command instanceof StoreCommand.Start
+              || command instanceof StoreCommand.End
+              || command instanceof StoreCommand.Restart;
+      return importer
+          .await(() -> !state.transfers.awaits(device), isRecord ? RECORD_PATIENCE_MS : PATIENCE_MS)
+          .thenCompose(_ -> handOvers.await(device))
+          .thenCompose(_ -> replica.submit(command));
+    }
     return handOvers.await(command.device()).thenCompose(_ -> replica.submit(command));
+  }
+
+  /** Until the token is here, it would be taken for one that was never minted. */
+  private CompletableFuture<Object> forwarded(StoreRequest.Forward forward) {
+    BooleanSupplier arrived = () -> state.transfers.hasReceived(forward.step());
+    return importer
+        .await(arrived, PATIENCE_MS)
+        .thenCompose(
+            _ ->
+                arrived.getAsBoolean()
+                    ? redeem(forward.markIndex(), forward.redeem())
+                    : failedFuture(behind()));
+  }
+
+  private CompletableFuture<Object> forward(
+      long markIndex, StoreCommand.Redeem redeem, Tokens.Forwarded to) {
+    return sibling(to.shard())
+        .forward(new StoreRequest.Forward(markIndex, to.step(), redeem.withoutRecord()))
+        .thenApply(answer -> answer);
+  }
+
+  private StoreClient sibling(int number) {
+    return clientOf(new Layout.Shard(shard.region(), number));
+  }
+
+  private StoreClient clientOf(Layout.Shard other) {
+    return shards.computeIfAbsent(other, it -> new StoreClient(around, it));
   }
 
   /** A receipt answers whatever the sender's index or standing (P2). */
@@ -222,12 +314,21 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     if (decided != null) {
       return completedFuture(decided);
     }
+    Tokens.Forwarded moved = state.tokens.forwarded(redeem.hash());
+    if (moved != null) {
+      return forward(markIndex, redeem, moved);
+    }
     return reach(markIndex)
         .thenCompose(
             caughtUp ->
                 caughtUp && ceiling.backs(redeem.standing())
                     ? submitOnceInherited(redeem)
-                    : replica.submit(redeem.unsure()));
+                    : replica.submit(redeem.unsure()))
+        .thenCompose(
+            answer ->
+                answer instanceof Tokens.Forwarded to
+                    ? forward(markIndex, redeem, to)
+                    : completedFuture(answer));
   }
 
   /**
@@ -242,7 +343,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                 line ->
                     Optional.of(state.lines().summary(line, nowMs))
                         .filter(summary -> summary.refusal().isEmpty())
-                        .filter(_ -> !state.isMisnamed(line, markIndex)))
+                        .filter(_ -> !state.isMisnamed(line, markIndex))
+                        .filter(_ -> !state.transfers.isElsewhere(line.device())))
             .toList());
   }
 

@@ -3,6 +3,7 @@ package latchkey.store;
 import java.util.List;
 import latchkey.feed.Want;
 import latchkey.model.Digest;
+import latchkey.model.Growth;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.SignIn;
@@ -84,4 +85,17 @@ sealed interface StoreRequest {
   /** Gives a {@link LockList}. */
   @Since(3)
   record ListLocks() implements StoreRequest {}
+
+  /** Gives a {@link Parcel}. */
+  @Since(3)
+  record FetchParcel(Growth.Step step, int number) implements StoreRequest {}
+
+  /** Gives a {@link Loss}, once the shard knows whether it was restored from backups. */
+  @Since(3)
+  record ReadLoss() implements StoreRequest {}
+
+  /** Gives a {@link Redemption}, for a token that moved here in this step. */
+  @Since(3)
+  record Forward(long markIndex, Growth.Step step, StoreCommand.Redeem redeem)
+      implements StoreRequest {}
 }

@@ -8,6 +8,7 @@ import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
+import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.LocalLock;
@@ -15,6 +16,8 @@ import latchkey.model.LocalLocks;
 import latchkey.model.Place;
 import latchkey.store.shells.Holdings;
 import latchkey.store.shells.Inheritance;
+import latchkey.store.shells.Loss;
+import latchkey.store.shells.Shells;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +33,31 @@ final class StoreState implements StateMachine<StoreCommand> {
   final Outages outages = new Outages();
   private final KeptLocks localLocks = new KeptLocks(mirror);
   private final PromiseKeeper promises = new PromiseKeeper();
+  final Transfers transfers;
   private final Predicate<Place> isHome;
   private Lines lines = new FirstLevelLines(mirror);
   private long nowMs;
   private long confirmedAtMs;
   private boolean overridden;
 
-  /** {@code isHome} says which devices this shard keeps. */
-  StoreState(Predicate<Place> isHome) {
-    this.isHome = isHome;
+  /** For the only shard of a region, whose devices {@code inRegion} names. */
+  StoreState(Predicate<Place> inRegion) {
+    this(inRegion, new Layout.Shard(0, 0), 1);
+  }
+
+  /** {@code founded} is the number of shards that the region began with. */
+  StoreState(Predicate<Place> inRegion, Layout.Shard shard, int founded) {
+    transfers = new Transfers(mirror, tokens, this::shells, shard, founded);
+    isHome = inRegion.and(place -> transfers.holds(place.name()));
+  }
+
+  boolean isHome(Place place) {
+    return isHome.test(place);
+  }
+
+  /** Not at the first feature level. */
+  Shells shells() {
+    return ((CountedLines) lines).shells;
   }
 
   /** Each counts things of about one login's size. The first feature level counts no lines. */
@@ -73,8 +92,14 @@ final class StoreState implements StateMachine<StoreCommand> {
         && lineage.hasMovedSince(markIndex);
   }
 
-  /** As of the last entry, whose time no later one is before. */
+  /**
+   * As of the last entry, whose time no later one is before. Lines that are on their way between
+   * two shards are in neither's listing, so the asker must know of them, and wait.
+   */
   LoginPage page(StoreRequest.ListLogins request) {
+    if (transfers.isDue() || transfers.hasSentSince(request.markIndex())) {
+      throw CountedLines.outdated();
+    }
     return lines.page(request, nowMs);
   }
 
@@ -95,12 +120,18 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   @Override
   public Object apply(StoreCommand command) {
+    requireHere(command);
     if (command instanceof StoreCommand.FromServer asked && lines instanceof CountedLines counted) {
       counted.catchUp(asked.device(), tokens.newestMint());
     }
     return switch (command) {
       case StoreCommand.Mint mint -> mint(mint);
-      case StoreCommand.Redeem redeem -> redeem(redeem);
+      case StoreCommand.Redeem redeem -> {
+        Tokens.Forwarded elsewhere = tokens.forwarded(redeem.hash());
+        yield elsewhere != null ? elsewhere : redeem(redeem);
+      }
+      case StoreCommand.Receive(Parcel parcel) -> done(() -> transfers.receive(parcel, nowMs));
+      case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
       case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
       case StoreCommand.FromServer other -> lines.apply(other, nowMs);
       case StoreCommand.Inherit inherit ->
@@ -118,6 +149,22 @@ final class StoreState implements StateMachine<StoreCommand> {
                       .around(entryMs)
                       .ifPresent(outage -> allowForLostState(outage.markIndex())));
     };
+  }
+
+  /** A redemption goes by its token, whichever device has sent it. */
+  private void requireHere(StoreCommand command) {
+    switch (command) {
+      case StoreCommand.Redeem _ -> {}
+      case StoreCommand.Close close
+          when transfers.isElsewhere(close.device())
+              || transfers.mayBeASendersTime(close.seen().atMs()) ->
+          throw CountedLines.movedSinceListed();
+      case StoreCommand.FromServer asked when transfers.isElsewhere(asked.device()) ->
+          throw CountedLines.outdated();
+      case StoreCommand.Inherit inherit when transfers.isElsewhere(inherit.device()) ->
+          throw CountedLines.outdated();
+      default -> {}
+    }
   }
 
   private Issued mint(StoreCommand.Mint mint) {
@@ -157,6 +204,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
   private void allowForLostState(long markIndexBefore) {
     outages.clear();
+    transfers.stateLost();
     tokens.dropUnspent();
     if (lines instanceof CountedLines counted) {
       counted.shells.stateLost(markIndexBefore, nowMs);
@@ -185,7 +233,8 @@ final class StoreState implements StateMachine<StoreCommand> {
         promises.freeze(),
         outages.freeze(),
         deposits.freeze(),
-        localLocks.freeze());
+        localLocks.freeze(),
+        transfers.freeze().onlyWith(Feature.GROWTH));
   }
 
   @Override
@@ -198,7 +247,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       first.restore(in, version);
       lines = first;
     } else {
-      var counted = new CountedLines(mirror, isHome);
+      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere);
       counted.restore(in);
       lines = counted;
     }
@@ -206,6 +255,9 @@ final class StoreState implements StateMachine<StoreCommand> {
     outages.restore(in, version - 1);
     deposits.restore(in, version - 1);
     localLocks.restore(in, version - 1);
+    if (Feature.GROWTH.isOnAt(version - 1)) {
+      transfers.restore(in);
+    }
     migrateIfDue();
   }
 
@@ -213,15 +265,17 @@ final class StoreState implements StateMachine<StoreCommand> {
     mirror.accept(page);
     localLocks.dropSettled();
     migrateIfDue();
+    transfers.follow(nowMs);
   }
 
   private void migrateIfDue() {
     if (Feature.COUNTED_SHELLS.isOnAt(mirror.level()) && lines instanceof FirstLevelLines first) {
-      var counted = new CountedLines(mirror, isHome);
+      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere);
       LinesMigration.copy(first, counted.shells, mirror, tokens.newestMint(), nowMs);
       // The first level keeps no note of a loss, and a shard on empty disks starts at that level.
       if (overridden) {
         counted.shells.stateLost(0, nowMs);
+        transfers.stateLost();
       }
       lines = counted;
     }

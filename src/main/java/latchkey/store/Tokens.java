@@ -3,14 +3,17 @@ package latchkey.store;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Digest;
+import latchkey.model.Growth;
 import latchkey.model.Line;
 import latchkey.model.Minted;
 import latchkey.model.Refusal;
@@ -34,7 +37,7 @@ final class Tokens {
    * @param misused the requests that showed it with the wrong user or device. An edit of the
    *     inventory could otherwise make a copy of one the right one.
    */
-  private record Unspent(
+  record Unspent(
       Digest hash,
       Minted minted,
       long number,
@@ -81,8 +84,19 @@ final class Tokens {
     }
   }
 
+  /**
+   * A token that has moved unspent with its device. It still spells out this shard, which passes
+   * its requests on for as long as the other may have a receipt.
+   */
+  record Forwarded(Digest hash, int shard, Growth.Step step, long untilMs) {}
+
   /** The promised minute, and time for the first answer to reach the device. */
   private static final long RECEIPT_LIFETIME_MS = 65_000;
+
+  /** Far more than the clocks of two groups may differ by. */
+  private static final long FORWARDING_SLACK_MS = 60_000;
+
+  private static final Codec<Forwarded> FORWARDED = Codec.of(Forwarded.class);
 
   static final int MAX_UNSPENT = 1_000_000;
 
@@ -98,6 +112,7 @@ final class Tokens {
   private final Supplier<Lines> lines;
   private final SequencedMap<Digest, Unspent> unspent = new LinkedHashMap<>();
   private PackedQueue<Receipt, Holdings.Held> receipts = new PackedQueue<>(RECEIPTS);
+  private final SequencedMap<Digest, Forwarded> forwarded = new LinkedHashMap<>();
   private long lastNumber;
 
   Tokens(Mirror mirror, Supplier<Lines> lines) {
@@ -166,6 +181,47 @@ final class Tokens {
   void expire(long nowMs, int budget) {
     Oldest.drop(unspent, token -> token.expiresAtMs() <= nowMs, budget, token -> count(token, -1));
     receipts.expire(nowMs, budget, held -> receiptsHeld.add(held, -1));
+    Oldest.drop(forwarded, token -> token.untilMs() <= nowMs, budget, _ -> {});
+  }
+
+  /** Null unless another shard has the token now. */
+  @Nullable Forwarded forwarded(Digest hash) {
+    return forwarded.get(hash);
+  }
+
+  /** Gives up the unspent tokens of these devices to that shard. */
+  List<Unspent> send(Predicate<String> devices, int shard, Growth.Step step) {
+    List<Unspent> sent = drop(devices);
+    for (Unspent token : sent) {
+      long untilMs = token.expiresAtMs() + RECEIPT_LIFETIME_MS + FORWARDING_SLACK_MS;
+      forwarded.put(token.hash(), new Forwarded(token.hash(), shard, step, untilMs));
+    }
+    return sent;
+  }
+
+  List<Unspent> drop(Predicate<String> devices) {
+    List<Unspent> dropped =
+        unspent.values().stream().filter(it -> devices.test(it.minted().device())).toList();
+    for (Unspent token : dropped) {
+      unspent.remove(token.hash());
+      count(token, -1);
+    }
+    return dropped;
+  }
+
+  /**
+   * Takes another shard's tokens. Numbers order only the mints of one device, so each keeps its
+   * own, and later mints here get higher ones.
+   */
+  void adopt(List<Unspent> theirs, long theirNewestMint) {
+    lastNumber = Math.max(lastNumber, theirNewestMint);
+    if (!theirs.isEmpty()) {
+      theirs.forEach(this::keep);
+      unspent.values().stream()
+          .sorted(Comparator.comparingLong(Unspent::number))
+          .toList()
+          .forEach(token -> unspent.putLast(token.hash(), token));
+    }
   }
 
   /** For when spends may have been forgotten. */
@@ -300,7 +356,8 @@ final class Tokens {
     return FrozenPart.all(
         FrozenPart.ofLongs(lastNumber),
         FrozenPart.of(UNSPENT, unspent.values()),
-        receipts.freeze());
+        receipts.freeze(),
+        FrozenPart.of(FORWARDED, forwarded.values()).onlyWith(Feature.GROWTH));
   }
 
   void restore(DataInputStream in) throws IOException {
@@ -310,5 +367,9 @@ final class Tokens {
     lastNumber = in.readLong();
     UNSPENT.readAll(in).forEach(this::keep);
     RECEIPTS.readEach(in, this::keepRestored);
+    forwarded.clear();
+    if (Feature.GROWTH.isOnAt(mirror.level())) {
+      FORWARDED.readEach(in, token -> forwarded.put(token.hash(), token));
+    }
   }
 }

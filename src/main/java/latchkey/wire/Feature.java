@@ -81,6 +81,9 @@ public enum Feature {
   /** The directory lists its wrong-code locks. */
   CODE_LOCK_LIST(3),
 
+  /** Shards can be added to a region, and devices move to them with their shells and tokens. */
+  GROWTH(3),
+
   /** A single device can have several addresses. */
   OTHER_ADDRESSES(3),
 

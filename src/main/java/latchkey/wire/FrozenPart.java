@@ -11,6 +11,15 @@ public interface FrozenPart {
   /** {@code level} is the feature level that the state had when it was frozen. */
   void writeTo(DataOutputStream out, int level) throws IOException;
 
+  /** Writes nothing at a level that lacks the feature. */
+  default FrozenPart onlyWith(Feature feature) {
+    return (out, level) -> {
+      if (feature.isOnAt(level)) {
+        writeTo(out, level);
+      }
+    };
+  }
+
   /** The values as they are now. They must be immutable. */
   static <T> FrozenPart of(Codec<T> codec, Collection<? extends T> values) {
     List<T> copy = new ArrayList<>(values);

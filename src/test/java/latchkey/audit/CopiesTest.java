@@ -213,7 +213,7 @@ class CopiesTest {
     region.load(1000);
     region.scheduler.runFor(8000);
 
-    var cluster = new ClusterSearch(SimulatedRegion.LAYOUT, region.server.channel);
+    var cluster = new ClusterSearch(() -> SimulatedRegion.LAYOUT, region.server.channel);
     var found = new ArrayList<Stored>();
     for (var after = Optional.of(Place.before(0)); after.isPresent(); ) {
       var search = new Search(List.of(), after.get(), Long.MAX_VALUE, 7);
@@ -376,7 +376,7 @@ class CopiesTest {
   }
 
   private ClusterSearch cluster() {
-    return new ClusterSearch(SimulatedRegion.LAYOUT, region.server.channel);
+    return new ClusterSearch(() -> SimulatedRegion.LAYOUT, region.server.channel);
   }
 
   private List<String> unanswered() {
@@ -389,7 +389,8 @@ class CopiesTest {
 
   private ClusterSearch.Answer searchAll(Host from) {
     var search = new Search(List.of(), Place.before(0), Long.MAX_VALUE, 1000);
-    return settle(new ClusterSearch(SimulatedRegion.LAYOUT, from.channel).search(search, Set.of()))
+    return settle(
+            new ClusterSearch(() -> SimulatedRegion.LAYOUT, from.channel).search(search, Set.of()))
         .join();
   }
 

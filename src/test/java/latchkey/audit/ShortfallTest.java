@@ -15,6 +15,9 @@ class ShortfallTest {
     var shortfall = new Shortfall();
     var shares = new ArrayList<>(Collections.nCopies(4, new Shortfall.Share(Ranges.NONE, true)));
     for (int step = 0; step < 3000; step++) {
+      if (step % 500 == 499) {
+        shares.add(1, new Shortfall.Share(Ranges.NONE, true));
+      }
       int machine = random.nextInt(shares.size());
       long first = random.nextInt(30);
       Ranges change = Ranges.of("s", "r" + random.nextInt(3), first, first + random.nextInt(9));

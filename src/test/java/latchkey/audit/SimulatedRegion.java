@@ -137,7 +137,8 @@ final class SimulatedRegion {
       channel = new Channel(loop, this, () -> level);
       boolean member = machine.identity().kind() == Identity.Kind.STORE;
       copies =
-          new Copies(machine.identity(), kernel, LAYOUT, settings, channel, channel, this, member);
+          new Copies(
+              machine.identity(), kernel, () -> LAYOUT, settings, channel, channel, this, member);
       service = new HolderService("west", this, copies, () -> leads, scheduler.nowMs() * 1000 + 1);
       copies.start();
     }

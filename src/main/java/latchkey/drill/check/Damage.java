@@ -40,7 +40,16 @@ record Damage(Run run, List<FaultSpan> faults) {
   static boolean endsProcess(FaultSpan fault) {
     return switch (fault.action()) {
       case KILL, WIPE, ROLLBACK, DESTROY, RESTART_STORM, POWER_LOSS -> true;
-      case PAUSE, SLOW_DISK, ISOLATE, STARVE, CUT_REGION, CUT_LINK, MARK_FLOOD, PIN, OVERLOAD ->
+      case PAUSE,
+          SLOW_DISK,
+          ISOLATE,
+          STARVE,
+          CUT_REGION,
+          CUT_LINK,
+          MARK_FLOOD,
+          PIN,
+          GROW,
+          OVERLOAD ->
           false;
     };
   }

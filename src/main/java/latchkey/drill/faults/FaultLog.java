@@ -34,7 +34,7 @@ public final class FaultLog {
             WorkloadFile.region(json.get("region")),
             action == Action.CUT_LINK ? WorkloadFile.region(json.get("peer")) : -1,
             (cut || isolate) && json.find("one_way").map(Json::flag).orElse(false),
-            cut || action == Action.PIN || action == Action.OVERLOAD
+            cut || action == Action.PIN || action == Action.GROW || action == Action.OVERLOAD
                 ? List.of()
                 : json.get("processes").list(Json::text),
             beginUs,

@@ -3,6 +3,8 @@ package latchkey.drill.faults;
 import static latchkey.drill.history.Clock.micros;
 import static latchkey.drill.history.FaultSpan.NEVER;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -128,10 +130,25 @@ public final class Faults {
           hit(fault, targets.takeOne(fault, random), random);
       case RESTART_STORM -> hit(fault, targets.takeAll(targets.candidates(fault)), random);
       case PIN -> pin(fault);
+      case GROW -> grow(fault);
       case MARK_FLOOD -> {}
       case POWER_LOSS, OVERLOAD ->
           throw new IllegalArgumentException("a lab cannot cause " + fault.action());
     }
+  }
+
+  /** Its span lasts from the launch of the new members until the last device has moved. */
+  private void grow(Fault fault) throws InterruptedException {
+    long beginUs = clock.nowUs();
+    try {
+      lab.grow(Lab.REGIONS.get(fault.region()), fault.count(), _ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    long endUs = clock.nowUs();
+    spans.add(
+        new FaultSpan(
+            Action.GROW, fault.region(), -1, false, List.of(), beginUs, beginUs, endUs, endUs));
   }
 
   /** Regions that are pinned alike get different CPUs, as far as those go. */

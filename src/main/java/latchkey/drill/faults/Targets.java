@@ -31,7 +31,7 @@ final class Targets {
 
   /** Every process that the fault could hit, whoever leads by then. */
   List<String> candidates(Fault fault) {
-    LabFile.Region region = regions.get(fault.region());
+    LabFile.Region region = lab.file().regions().get(fault.region());
     return switch (fault.role()) {
       case SERVER -> region.servers().stream().map(LabFile.Server::id).toList();
       case STORE -> region.stores().stream().map(LabFile.Member::id).toList();

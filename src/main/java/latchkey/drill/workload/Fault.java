@@ -8,7 +8,8 @@ import latchkey.wire.Since;
  *
  * @param peer the other end of a cut link, or -1
  * @param lengthS how long until it is undone, which may be infinite
- * @param count the marks of a flood, or the CPUs of pinned servers
+ * @param count the marks of a flood, the CPUs of pinned servers, or the shards that a region grows
+ *     to
  * @param syncMs what each sync of a slow disk takes, or -1 if they hang
  */
 public record Fault(
@@ -49,7 +50,10 @@ public record Fault(
     PIN,
     /** A region had no CPU to spare. A lab's drill measures this, and a fault log may name it. */
     @Since(3)
-    OVERLOAD
+    OVERLOAD,
+    /** A region gains shards. That excuses nothing. */
+    @Since(3)
+    GROW
   }
 
   /** Whom an isolated process loses. */

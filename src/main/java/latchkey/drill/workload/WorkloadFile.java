@@ -11,6 +11,7 @@ import latchkey.drill.workload.Fault.Action;
 import latchkey.drill.workload.Fault.Role;
 import latchkey.drill.workload.Fault.Which;
 import latchkey.lab.Lab;
+import latchkey.model.Token;
 
 /** Reads a workload file, checks it, and scales its rates, fleet and mark counts. */
 public final class WorkloadFile {
@@ -151,11 +152,17 @@ public final class WorkloadFile {
         switch (action) {
           case MARK_FLOOD -> scaled(json.get("count"), 1);
           case PIN -> cpus(json.get("cpus"));
+          case GROW -> shards(json.get("shards"));
           default -> 0;
         },
         action == Action.SLOW_DISK ? syncMs(json.get("sync_ms")) : 0,
         isolate ? Optional.of(json.get("from").oneOf(Fault.Side.class)) : Optional.empty(),
         action == Action.STARVE ? cpuShare(json.get("cpu_share")) : 0);
+  }
+
+  private static int shards(Json json) {
+    json.require(json.count(Token.MAX_SHARDS) > 1, "must be above 1");
+    return json.count(Token.MAX_SHARDS);
   }
 
   private static int cpus(Json json) {

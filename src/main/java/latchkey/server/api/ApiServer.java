@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new PolicyEndpoints(broker).all());
     endpoints.addAll(new BackupEndpoints(broker, cluster).all());
     endpoints.addAll(new UpgradeEndpoints(broker).all());
+    endpoints.addAll(new GrowthEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, auditSearch, processId, metrics).all());
     var waits = Map.of("/v1/tokens", requests.mint, "/v1/marks", requests.mark);
     endpoints.replaceAll(each -> timed(each, waits.get(each.path())));

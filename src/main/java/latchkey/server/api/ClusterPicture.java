@@ -1,12 +1,14 @@
 package latchkey.server.api;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import latchkey.api.ClusterReply;
 import latchkey.api.ClusterReply.Export;
 import latchkey.api.ClusterReply.Node;
+import latchkey.api.GrowthReply;
 import latchkey.api.LevelReply;
 import latchkey.audit.Health;
 import latchkey.audit.Holding;
@@ -54,9 +56,11 @@ record ClusterPicture(
     for (String id : layout.membersIn(name)) {
       nodes.add(member(id, id.equals(Layout.directoryMember(name)) ? "directory" : "store"));
     }
+    GrowthReply progress = GrowthEndpoints.progress(layout, layout.indexOf(name), List.of());
+    GrowthReply growth = progress.isFinished() ? null : progress;
     RegionReport report = survey.regions().get(name);
     if (report == null) {
-      return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes, null);
+      return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes, null, growth);
     }
     report.servers().forEach(server -> nodes.add(server(server, name)));
     long ceilingMs =
@@ -69,7 +73,8 @@ record ClusterPicture(
         ConfirmationAge.isNever(report.confirmationAgeMs()) ? null : report.confirmationAgeMs(),
         ceilingLeftMs,
         nodes,
-        report.localLocks() == 0 ? null : report.localLocks());
+        report.localLocks() == 0 ? null : report.localLocks(),
+        growth);
   }
 
   private Node member(String id, String role) {

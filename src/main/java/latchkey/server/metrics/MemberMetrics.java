@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import latchkey.consensus.MemberStatus;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Series;
@@ -30,14 +31,14 @@ public final class MemberMetrics {
   private final Histogram syncs;
   private volatile boolean canSave = true;
 
-  private MemberMetrics(PrometheusRegistry metrics, Broker broker, List<String> members) {
+  private MemberMetrics(PrometheusRegistry metrics, Broker broker, Supplier<List<String>> members) {
     this.broker = broker;
     Series.gauges(
         metrics,
         "latchkey_member_state",
         "1 for the state that a member of this region is in.",
         gauge -> {
-          for (String member : members) {
+          for (String member : members.get()) {
             String present = states.get(member);
             STATES.forEach(state -> gauge.call(state.equals(present) ? 1 : 0, member, state));
           }
@@ -48,7 +49,8 @@ public final class MemberMetrics {
         metrics,
         "latchkey_member_unwell",
         "1 while a member of this region answers, but is unwell or behind its group.",
-        gauge -> members.forEach(member -> gauge.call(unwell.contains(member) ? 1 : 0, member)),
+        gauge ->
+            members.get().forEach(member -> gauge.call(unwell.contains(member) ? 1 : 0, member)),
         "member");
     Series.gauge(
         metrics,
@@ -67,14 +69,14 @@ public final class MemberMetrics {
             "latchkey_member_sync_seconds",
             "The slowest write to a member's log in each 5 s.",
             "member");
-    members.forEach(commits::initLabelValues);
-    members.forEach(syncs::initLabelValues);
+    members.get().forEach(commits::initLabelValues);
+    members.get().forEach(syncs::initLabelValues);
   }
 
   public static void register(PrometheusRegistry metrics, Broker broker, Loop loop, String region) {
-    List<String> members = broker.layout().membersIn(region);
+    Supplier<List<String>> members = () -> broker.layout().membersIn(region);
     var all = new MemberMetrics(metrics, broker, members);
-    loop.every(MemberStatus.WINDOW_MS, () -> members.forEach(all::ask));
+    loop.every(MemberStatus.WINDOW_MS, () -> members.get().forEach(all::ask));
     loop.every(MemberStatus.WINDOW_MS, () -> broker.canSave().thenAccept(can -> all.canSave = can));
   }
 

@@ -57,6 +57,12 @@ final class CoarseRecords {
     }
   }
 
+  void clear() {
+    principals = List.of();
+    records = List.of();
+    shared = true;
+  }
+
   /** Every record as it is now. Any thread may ask for them later. */
   Supplier<List<CoarseEntry>> freeze() {
     shared = true;

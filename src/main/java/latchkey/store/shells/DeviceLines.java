@@ -87,6 +87,13 @@ final class DeviceLines {
 
   DeviceLines(Facts facts) {
     this(facts.key(), facts.number());
+    become(facts);
+  }
+
+  /** Keeps its own key and number. */
+  void become(Facts facts) {
+    freeNumbers.clear();
+    awaited = null;
     settled = facts.settled();
     lowestForAll = facts.lowestForAll();
     vouchedLoss = facts.vouchedLoss();

@@ -102,7 +102,7 @@ public final class Inheritance {
       }
     }
     // These go last, so that they hold any line that was coarsened between two pages.
-    long[] recent = device.number == 0 ? new long[0] : records.of(from.place().name());
+    long[] recent = device.number == 0 ? new long[0] : records.of(Set.of(from.place().name()));
     long lowest = Math.max(device.lowestForAll, numbering.aboveLostShells(device));
     return new Bequest(lines, device.coarse.freeze().get(), recent, lowest, device.settled, 0);
   }

@@ -64,6 +64,19 @@ final class Numbering {
     return device.vouchedLoss == loss ? 0 : loss * BLOCK;
   }
 
+  Loss loss() {
+    return new Loss(loss, lostAtIndex, lostAtMs);
+  }
+
+  /** Devices have come from a shard with this loss. Their lines allow for it already. */
+  void share(Loss other) {
+    if (other.block() != 0) {
+      lostAtIndex = loss == 0 ? other.markIndex() : Math.min(lostAtIndex, other.markIndex());
+      loss = Math.max(loss, other.block());
+      lostAtMs = Math.max(lostAtMs, other.atMs());
+    }
+  }
+
   long lostAtMs() {
     return lostAtMs;
   }

@@ -3,8 +3,11 @@ package latchkey.store.shells;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -14,8 +17,10 @@ import latchkey.wire.FrozenPart;
 final class RecentRecords {
   static final int PER_GENERATION = 1 << 20;
 
+  private static final int OWN_BITS = 44;
+
   /** The bits of a kept id that come from its device's name, so that they can be handed over. */
-  private static final long DEVICE_BITS = -1L << 44;
+  private static final long DEVICE_BITS = -1L << OWN_BITS;
 
   private static final int PLACE_BITS = 2 * PER_GENERATION - 1;
 
@@ -85,18 +90,26 @@ final class RecentRecords {
   private Generation newer = new Generation();
   private long generation;
 
+  /** Whether devices have come from a shard that had forgotten some. */
+  boolean forgotElsewhere;
+
   /** Rises whenever the oldest ids are forgotten. */
   long generation() {
     return generation;
   }
 
   boolean hasForgottenNone() {
-    return generation < 2;
+    return generation < 2 && !forgotElsewhere;
   }
 
   /** Whether this is the first copy. */
   boolean add(String device, long record) {
-    if (contains(device, record)) {
+    return addKept(idOf(device, record));
+  }
+
+  /** The same for an id as {@link #of} gives it. */
+  boolean addKept(long id) {
+    if (newer.contains(id) || older.contains(id)) {
       return false;
     }
     if (newer.size == PER_GENERATION) {
@@ -104,7 +117,7 @@ final class RecentRecords {
       older = newer;
       newer = new Generation();
     }
-    newer.add(idOf(device, record));
+    newer.add(id);
 
     return true;
   }
@@ -114,13 +127,14 @@ final class RecentRecords {
     return newer.contains(id) || older.contains(id);
   }
 
-  /** The device's, and perhaps a few of others. */
-  long[] of(String device) {
-    long tag = tagOf(device);
+  /** These devices', and perhaps a few of others. */
+  long[] of(Set<String> devices) {
+    var tags = new BitSet();
+    devices.forEach(device -> tags.set((int) (tagOf(device) >>> OWN_BITS)));
     var found = LongStream.builder();
     for (Generation kept : List.of(older, newer)) {
       for (int at = 0; at < kept.size; at++) {
-        if ((kept.ids[at] & DEVICE_BITS) == tag) {
+        if (tags.get((int) (kept.ids[at] >>> OWN_BITS))) {
           found.add(kept.ids[at]);
         }
       }
@@ -137,12 +151,17 @@ final class RecentRecords {
   }
 
   FrozenPart freeze() {
-    return FrozenPart.all(FrozenPart.ofLongs(generation), older.freeze(), newer.freeze());
+    return FrozenPart.all(
+        FrozenPart.ofLongs(generation),
+        older.freeze(),
+        newer.freeze(),
+        FrozenPart.ofLongs(forgotElsewhere ? 1 : 0).onlyWith(Feature.GROWTH));
   }
 
-  void restore(DataInputStream in) throws IOException {
+  void restore(DataInputStream in, int level) throws IOException {
     generation = in.readLong();
     older = Generation.read(in);
     newer = Generation.read(in);
+    forgotElsewhere = Feature.GROWTH.isOnAt(level) && in.readLong() != 0;
   }
 }

@@ -2,6 +2,7 @@ package latchkey.store.shells;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -56,10 +57,12 @@ public final class ShellListing {
   private final LineTable table;
   private final Numbering numbering;
   private final Sweep sweep;
+  private final Predicate<String> hasLeft;
   private final List<NamedRow> named = new ArrayList<>();
   private final List<UnnamedRow> unnamed = new ArrayList<>();
 
-  ShellListing(LineTable table, Numbering numbering, Sweep sweep) {
+  ShellListing(LineTable table, Numbering numbering, Sweep sweep, Predicate<String> hasLeft) {
+    this.hasLeft = hasLeft;
     this.sweep = sweep;
     this.table = table;
     this.numbering = numbering;
@@ -171,6 +174,7 @@ public final class ShellListing {
     Device record = table.mirror.view().estate().devices().get(device.key.name());
     boolean unasked = record != null && record.platform().lineKind() == LineKind.UNASKED;
     return record != null
+            && !hasLeft.test(device.key.name())
             && (revoked || numbering.aboveLostShells(device) > 0)
             && (!filter.onlyUnstoppable() || unasked)
         ? row(device, "", Scope.DEVICE, revoked, unasked, nowMs)

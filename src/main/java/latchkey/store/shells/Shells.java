@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import latchkey.feed.Mirror;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -42,6 +43,10 @@ public final class Shells {
     return new Inheritance(table, numbering, records, counter::countHeld);
   }
 
+  public Relocation relocation() {
+    return new Relocation(table, numbering, sweep, records);
+  }
+
   /** As {@link LineState#weight} counts them. */
   public Holdings weights() {
     return table.weights;
@@ -52,8 +57,9 @@ public final class Shells {
     return table.linesBefore(number, limit);
   }
 
-  public ShellListing listing() {
-    return new ShellListing(table, numbering, sweep);
+  /** {@code hasLeft} names the devices that have moved to another shard. */
+  public ShellListing listing(Predicate<String> hasLeft) {
+    return new ShellListing(table, numbering, sweep, hasLeft);
   }
 
   /** No token that was minted before {@code oldestMint} can still be redeemed. */
@@ -231,7 +237,7 @@ public final class Shells {
     table.restore(in);
     numbering.restore(in);
     sweep.restore(in);
-    records.restore(in);
+    records.restore(in, table.mirror.level());
   }
 
   private boolean mayHaveUnknownShells(DeviceLines device, Line line) {

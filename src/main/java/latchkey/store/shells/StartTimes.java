@@ -22,6 +22,11 @@ record StartTimes(long generation, long forgottenS, long olderS, long newerS) {
     return times;
   }
 
+  /** For another shard, which puts the ids of both generations in this one of its own. */
+  StartTimes allIn(long current) {
+    return new StartTimes(current, forgottenS, 0, newerS != 0 ? newerS : olderS);
+  }
+
   boolean mayBeForgotten(long startS) {
     return startS != 0 && startS <= forgottenS && forgottenS - startS < LATEST_COPY_S;
   }

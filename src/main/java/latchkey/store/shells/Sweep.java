@@ -60,6 +60,14 @@ final class Sweep {
     this.former = former;
   }
 
+  long budget() {
+    return budget;
+  }
+
+  long lifetimeMs() {
+    return lifetimeMs;
+  }
+
   void keepTo(long weight, long loginLifetimeMs) {
     budget = weight > 0 ? weight : budget;
     lifetimeMs = loginLifetimeMs;

@@ -114,7 +114,14 @@ public final class AuditBenchmark {
     Channel watching = member ? keeping : channel(self, "audit-watch");
     var copies =
         new Copies(
-            self, self.id(), LAYOUT, Settings.parse(Map.of()), keeping, watching, shelf, member);
+            self,
+            self.id(),
+            () -> LAYOUT,
+            Settings.parse(Map.of()),
+            keeping,
+            watching,
+            shelf,
+            member);
     copies.start();
     return copies;
   }

@@ -190,11 +190,11 @@ class ShelfTest {
 
   @Test
   void anExportersHoldOutlastsAMembersRestartUntilItsServerLiftsIt() throws IOException {
-    var before = new Claims(List.of());
+    var before = new Claims(List::of);
     before.tell(new Claims.Claim("s", Optional.of(batch(1).ranges())));
     new Holds(dir, before).save(0);
 
-    var claims = new Claims(List.of("member"));
+    var claims = new Claims(() -> List.of("member"));
     var holds = new Holds(dir, claims);
     assertThat(holds.releases(batch(1).ranges())).as("before it has read its files").isFalse();
     holds.save(0);

@@ -160,6 +160,11 @@ final class CallTable {
           get("/v1/backup-pieces?backup=$BACKUP&piece=0", ADMINS),
           new Row("/v1/upgrades", "{}", ADMINS),
           new Row(
+              "/v1/growths",
+              "{'region': 'west', 'shards': [[$MEMBER, $MEMBER, $MEMBER]]}"
+                  .replace("$MEMBER", "{'address': {'host': '127.0.0.1', 'port': 7400}}"),
+              ADMINS),
+          new Row(
               "/v1/closed-lines",
               "{'line': {'device': 'west-ios-0', 'user': 'target', 'protocol': 'tacacs', 'port': 'tty1'}}",
               ADMINS),

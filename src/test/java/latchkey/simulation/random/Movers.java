@@ -44,7 +44,7 @@ final class Movers {
   }
 
   void start(RandomRun.Mode mode) {
-    if (mode == RandomRun.Mode.MOVING) {
+    if (mode == RandomRun.Mode.MOVING || (mode == RandomRun.Mode.GROWING && chance.oneIn(4))) {
       stage.repeat(chance.between(2000, 10_000), this::moveOne);
     } else if (chance.oneIn(3)) {
       stage.repeat(chance.between(3000, 30_000), this::moveOne);

@@ -146,7 +146,19 @@ final class NodeFaults {
 
   /** One fault of one member, of any kind that P12 covers. It is over after this long. */
   void makeOneMemberBad(long forMs) {
-    Member member = oftenALeader();
+    makeBad(oftenALeader(), forMs);
+  }
+
+  void hitTheLeaderOf(List<Member> group) {
+    Member leader = leaderOrAny(group);
+    switch (chance.random().nextInt(3)) {
+      case 0 -> makeBad(leader, anyLengthMs());
+      case 1 -> cutPower(leader);
+      default -> midWork(leader, this::crash);
+    }
+  }
+
+  private void makeBad(Member member, long forMs) {
     switch (chance.random().nextInt(5)) {
       case 0 -> slowDisk(member, forMs);
       case 1 -> isolate(member, forMs);

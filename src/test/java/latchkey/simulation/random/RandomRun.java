@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import latchkey.model.Growth;
 import latchkey.model.Platform;
 import latchkey.model.Settings;
 import latchkey.model.Totp;
@@ -44,7 +46,9 @@ public final class RandomRun {
     /** The same kinds, but each moves devices, and more often. */
     MOVING,
     /** The same kinds, but each has local locks. */
-    LOCKING
+    LOCKING,
+    /** The same kinds, but each adds shards. */
+    GROWING
   }
 
   private static final long FAULTS_MS = 60_000;
@@ -64,6 +68,7 @@ public final class RandomRun {
   private final List<String> story = new ArrayList<>();
   private final Scheduler chance;
   private final Mode mode;
+  private final boolean grows;
   private World world;
 
   public RandomRun(long seed) {
@@ -73,6 +78,7 @@ public final class RandomRun {
   public RandomRun(long seed, Mode mode) {
     this.mode = mode;
     chance = new Scheduler(seed);
+    grows = mode == Mode.GROWING;
   }
 
   /** Throws an {@link AssertionError} at the first invariant that fails. */
@@ -89,7 +95,13 @@ public final class RandomRun {
     } else if (chance.oneIn(2)) {
       settings.put("staleness_ceiling", chance.between(5, 30) + "s");
     }
-    world = new World(chance, Settings.parse(settings), tally);
+    Region surely = grows ? chance.oneOf(Region.ALL) : null;
+    world =
+        new World(
+            chance,
+            Settings.parse(settings),
+            tally,
+            region -> grows ? chance.random().nextInt(region == surely ? 1 : 0, 4) : 0);
     story.add(settings + " " + world.layout());
     if (!shortLives && !stalls && chance.oneIn(6)) {
       story.add("founded at the first feature level");
@@ -134,11 +146,14 @@ public final class RandomRun {
     if (stalls) {
       new Stalls(stage).start();
     }
-    if (!stalls && chance.oneIn(6)) {
-      takeTurnsAtBeingBad(stage, new NodeFaults(stage, operators), QUIET_MS);
+    boolean oneAtATime = !stalls && chance.oneIn(6);
+    var faults = new NodeFaults(stage, operators);
+    if (oneAtATime) {
+      takeTurnsAtBeingBad(stage, faults, QUIET_MS);
     } else {
-      startFaults(stage, operators);
+      startFaults(stage, faults);
     }
+    new Growers(stage, operators, faults).start();
     chance.runUntil(stage::isOver, Long.MAX_VALUE / 2);
     return boxes;
   }
@@ -157,10 +172,10 @@ public final class RandomRun {
   }
 
   /** Each run draws on a few kinds of fault, so that each kind also gets runs to itself. */
-  private void startFaults(Stage stage, Operators operators) {
+  private void startFaults(Stage stage, NodeFaults faults) {
     var kinds = new ArrayList<>(new NetworkFaults(stage, chance, stage.world.network()).all());
     kinds.addAll(kinds.subList(0, 2));
-    kinds.addAll(new NodeFaults(stage, operators).all());
+    kinds.addAll(faults.all());
     List<Runnable> drawn =
         Stream.generate(() -> chance.oneOf(kinds)).limit(chance.between(2, 16)).toList();
     stage.repeat(chance.between(700, 10_000), () -> chance.oneOf(drawn).run());
@@ -198,6 +213,9 @@ public final class RandomRun {
     for (Region region : Region.ALL) {
       expectService(region);
     }
+    BooleanSupplier grown =
+        () -> world.grownLayout().growths().all().stream().allMatch(Growth::isFinished);
+    expect(chance.runUntil(grown, 2 * RECOVERY_MS), () -> "unfinished: " + world.grownLayout());
   }
 
   /**

@@ -1,7 +1,10 @@
 package latchkey.simulation.world;
 
 import static latchkey.simulation.world.Population.ADMIN_CREDENTIAL;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import latchkey.model.Device;
 import latchkey.model.Place;
@@ -24,6 +27,31 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
         server.ask(
             broker -> broker.roster().list(ADMIN_CREDENTIAL, query, 0, "", LIMIT, "desk"),
             _ -> Outcome.DONE));
+  }
+
+  /** The ids of the tokens of all the principal's logins, page by page. Each shard must answer. */
+  public static List<String> tokensOf(String principal, Server server) {
+    var query = new LoginQuery(principal, "", false);
+    var tokens = new ArrayList<String>();
+    String next = "";
+    do {
+      String after = next;
+      Roster.Page page =
+          server
+              .ask(
+                  broker -> broker.roster().list(ADMIN_CREDENTIAL, query, 0, after, LIMIT, "desk"),
+                  _ -> Outcome.DONE)
+              .awaitYes();
+      assertThat(page.unanswered()).isEmpty();
+      page.parts()
+          .forEach(
+              part ->
+                  part.page()
+                      .logins()
+                      .forEach(row -> tokens.add(row.login().token().subject().id())));
+      next = page.next();
+    } while (!next.isEmpty());
+    return tokens;
   }
 
   /** Whether the login is listed, with the address of the box that it is on. */

@@ -16,11 +16,13 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
+import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.link.Identity;
 import latchkey.model.Device;
+import latchkey.model.Growth;
 import latchkey.model.Line;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
@@ -171,6 +173,23 @@ public final class Server extends Node {
   /** Asks for the newest feature level as {@code latchkey upgrade} does. */
   public Attempt<Saved> upgradeIfAllAnswer(SignIn by) {
     return ask(broker -> broker.upgrades().commit(by, "test"), _ -> Outcome.SAVED);
+  }
+
+  /** Asks for this many shards as {@code latchkey grow} does, and gives what is in the way. */
+  public Attempt<List<String>> growTo(Region region, int shards) {
+    return ask(
+        broker ->
+            broker
+                .growing()
+                .growTo(Population.adminSignIn(), region.number(), shards, List.of(), "test"),
+        _ -> Outcome.DONE);
+  }
+
+  /** Commits a growth, without first asking whether its members are up. */
+  public Attempt<Saved> grow(Growth plan) {
+    return ask(
+        _ -> new DirectoryClient(around()).save(new Proposal.Grow(Population.adminSignIn(), plan)),
+        _ -> Outcome.SAVED);
   }
 
   /** Commits the newest feature level, without first asking whether every process is up. */

@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import latchkey.consensus.raft.Timing;
 import latchkey.model.Device;
+import latchkey.model.Growths;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
@@ -39,6 +41,10 @@ public final class World {
   private final Settings settings;
   private final Network network;
   private final Layout layout;
+
+  /** With the shards that may be added. Their members run from the start. */
+  private final Layout largest;
+
   private final Tally tally;
   private final History history = new History();
   private final List<Member> directory = new ArrayList<>();
@@ -49,6 +55,11 @@ public final class World {
 
   /** Nothing runs until {@link #boot}. */
   public World(Scheduler scheduler, Settings settings, Tally tally) {
+    this(scheduler, settings, tally, _ -> 0);
+  }
+
+  /** {@code spares} says how many shards each region can gain. */
+  public World(Scheduler scheduler, Settings settings, Tally tally, ToIntFunction<Region> spares) {
     this.scheduler = scheduler;
     this.settings = settings;
     this.tally = tally;
@@ -65,7 +76,15 @@ public final class World {
         servers.add(new Server(this, region.label() + "-server-" + number, region));
       }
     }
-    layout.shards().forEach(this::addShard);
+    largest =
+        new Layout(
+            Region.ALL.stream()
+                .map(
+                    it ->
+                        new Layout.Region(
+                            it.label(), layout.shardsIn(it.number()) + spares.applyAsInt(it)))
+                .toList());
+    largest.shards().forEach(this::addShard);
   }
 
   /** Serving, with the default settings and the {@link Population}. */
@@ -74,7 +93,20 @@ public final class World {
   }
 
   public static World threeRegions(long seed, Map<String, String> settings) {
-    var world = new World(new Scheduler(seed), Settings.parse(settings), new Tally());
+    return serving(new World(new Scheduler(seed), Settings.parse(settings), new Tally()));
+  }
+
+  /** The same, with the members of this many more shards running in the west. */
+  public static World withSpareShards(long seed, int spares) {
+    return serving(
+        new World(
+            new Scheduler(seed),
+            Settings.parse(Map.of()),
+            new Tally(),
+            region -> region == Region.WEST ? spares : 0));
+  }
+
+  private static World serving(World world) {
     world.boot();
     // Long enough for the leases of the start, which looked like a cut, to have run out.
     world.runFor(Duration.ofSeconds(10));
@@ -116,8 +148,28 @@ public final class World {
     return settings;
   }
 
+  /** As founded. */
   public Layout layout() {
     return layout;
+  }
+
+  /** With all the growth that any server has heard of. */
+  public Layout grownLayout() {
+    return new Layout(
+        layout.regions(),
+        servers.stream().map(it -> it.view().growths()).reduce(Growths.NONE, Growths::with));
+  }
+
+  public int mostShardsIn(Region region) {
+    return largest.shardsIn(region.number());
+  }
+
+  public List<Member> shard(Region region, int number) {
+    return shard(new Layout.Shard(region.number(), number));
+  }
+
+  private List<Member> shard(Layout.Shard shard) {
+    return shards.get(largest.shards().indexOf(shard));
   }
 
   public History history() {
@@ -148,11 +200,11 @@ public final class World {
   }
 
   public List<Member> witness(Region region) {
-    return shards.get(layout.shards().indexOf(layout.witnessOf(region.label())));
+    return shard(region, 0);
   }
 
   public List<Member> homeOf(Device device) {
-    return shards.get(layout.shards().indexOf(layout.homeOf(device)));
+    return shard(grownLayout().homeOf(device));
   }
 
   public List<List<Member>> groups() {

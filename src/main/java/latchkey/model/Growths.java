@@ -1,0 +1,76 @@
+package latchkey.model;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Every addition of shards since the cluster was founded, by region and then oldest first. */
+public record Growths(List<Growth> all) {
+  public static final Growths NONE = new Growths(List.of());
+
+  public Growths {
+    all = List.copyOf(all);
+  }
+
+  /** With this growth, or with its progress. No step is ever taken back. */
+  public Growths with(Growth news) {
+    var merged = new ArrayList<>(all);
+    Growth known = find(news.region(), news.from());
+    merged.remove(known);
+    merged.add(known == null ? news : known.orFurther(news));
+    merged.sort(Comparator.comparingInt(Growth::region).thenComparingInt(Growth::from));
+    return merged.equals(all) ? this : new Growths(merged);
+  }
+
+  /** With all that the other knows. */
+  public Growths with(Growths other) {
+    Growths merged = this;
+    for (Growth growth : other.all) {
+      merged = merged.with(growth);
+    }
+    return merged;
+  }
+
+  public List<Growth> in(int region) {
+    return all.stream().filter(it -> it.region() == region).toList();
+  }
+
+  public @Nullable Growth latestIn(int region) {
+    List<Growth> there = in(region);
+    return there.isEmpty() ? null : there.getLast();
+  }
+
+  /** The growth that added the shard, if any did. */
+  public @Nullable Growth adding(Layout.Shard shard) {
+    for (Growth growth : all) {
+      if (growth.region() == shard.region() && growth.adds(shard.number())) {
+        return growth;
+      }
+    }
+    return null;
+  }
+
+  /** The number of the home of a device by this name, in a region that was founded so large. */
+  public int homeOf(String device, int region, int founded) {
+    return homeBefore(device, region, founded, Integer.MAX_VALUE);
+  }
+
+  /** The same, before the region grew beyond this many shards. */
+  public int homeBefore(String device, int region, int founded, int shards) {
+    long spread = Integer.toUnsignedLong(device.hashCode() * 0x85ebca6b);
+    int home = (int) ((spread * founded) >>> Integer.SIZE);
+    for (Growth growth : all) {
+      int step =
+          growth.region() == region && growth.from() < shards
+              ? growth.begunStepOf(device, home)
+              : -1;
+      home = step < 0 ? home : growth.receiverOf(step);
+    }
+    return home;
+  }
+
+  private @Nullable Growth find(int region, int from) {
+    return in(region).stream().filter(it -> it.from() == from).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,25 @@
+package latchkey.store;
+
+import java.util.List;
+import latchkey.model.Growth;
+import latchkey.store.shells.Cargo;
+
+/**
+ * One page of what moves in a step of a growth.
+ *
+ * @param leftAtMs the sender's time when the devices left
+ * @param newestMint the sender's then, since tokens and lines go on with the numbers that they have
+ */
+record Parcel(
+    Growth.Step step,
+    int number,
+    int count,
+    long leftAtMs,
+    long newestMint,
+    Cargo.Terms terms,
+    List<Tokens.Unspent> tokens,
+    Cargo cargo) {
+  boolean isLast() {
+    return number == count - 1;
+  }
+}

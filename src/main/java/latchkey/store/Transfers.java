@@ -1,0 +1,312 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import latchkey.feed.Mirror;
+import latchkey.model.Growth;
+import latchkey.model.Growths;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.shells.Cargo;
+import latchkey.store.shells.Loss;
+import latchkey.store.shells.Shells;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shard's state by which devices leave for added shards, and arrive from older ones.
+ *
+ * <p>The fence is the step's beginning in the sender's own log. That entry takes the devices' lines
+ * and unspent tokens out of use, and packs them in parcels, which stay until the directory says
+ * that they have arrived. The receiver decides nothing about those devices before it has the last
+ * parcel. So at most one shard ever decides for a device, and either leader can start again at any
+ * time.
+ */
+final class Transfers {
+  private static final int TOKENS_PER_PARCEL = 2000;
+  private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
+  private static final Codec<Facts> FACTS = Codec.of(Facts.class);
+
+  private record Facts(
+      Growth.Step seen,
+      long leftAtIndex,
+      int received,
+      long sendersLoss,
+      boolean inDoubt,
+      long behindFromMs,
+      long behindToMs) {}
+
+  private final Mirror mirror;
+  private final Tokens tokens;
+  private final Supplier<Shells> shells;
+  private final Layout.Shard shard;
+  private final int founded;
+
+  /** The region's newest step that this shard has acted on. */
+  private Growth.Step seen = Growth.Step.NONE;
+
+  /** The mark index when devices last left. */
+  private long leftAtIndex;
+
+  private List<Parcel> outgoing = List.of();
+
+  /** The number of the step after the last one that has arrived here. */
+  private int received;
+
+  /** The block of the sender's newest loss that this shard has allowed for. */
+  private long sendersLoss;
+
+  /** State was lost here, so the next step to arrive may have been here before. */
+  private boolean inDoubt;
+
+  /** This shard's clock was behind a sender's over these times. */
+  private long behindFromMs;
+
+  private long behindToMs;
+
+  /** {@code founded} is the number of shards that the region began with. */
+  Transfers(
+      Mirror mirror, Tokens tokens, Supplier<Shells> shells, Layout.Shard shard, int founded) {
+    this.mirror = mirror;
+    this.tokens = tokens;
+    this.shells = shells;
+    this.shard = shard;
+    this.founded = founded;
+  }
+
+  /** The number of the shard that a device of this region, by this name, belongs to. */
+  int homeOf(String device) {
+    return growths().homeOf(device, shard.region(), founded);
+  }
+
+  /** Whether all that is known under this name is here. */
+  boolean holds(String device) {
+    return homeOf(device) == shard.number() && !awaits(device);
+  }
+
+  /** Whether a growth has taken the device away, or has yet to bring it. */
+  boolean isElsewhere(String device) {
+    return !growths().all().isEmpty() && !holds(device);
+  }
+
+  /** Whether the device belongs here, and is still on its way. */
+  boolean awaits(String device) {
+    Growth own = own();
+    return own != null
+        && isDue()
+        && homeOf(device) == shard.number()
+        && stepIn(own, device) >= next(own);
+  }
+
+  /** Whether a step to this shard has begun, and not arrived. */
+  boolean isDue() {
+    Growth own = own();
+    return own != null && next(own) < Math.min(own.begun(), end(own));
+  }
+
+  /** The growth that added this shard, if any has. */
+  @Nullable Growth own() {
+    return growths().adding(shard);
+  }
+
+  /** The number of the first step to this shard that has not arrived. */
+  int next(Growth own) {
+    return Math.max(received, own.firstStepOf(shard.number()));
+  }
+
+  /** The number of the first step that is for a later shard. */
+  int end(Growth own) {
+    return own.firstStepOf(shard.number() + 1);
+  }
+
+  boolean hasReceived(Growth.Step step) {
+    return received > step.number();
+  }
+
+  boolean hasSeen(Growth.Step step) {
+    return !step.isAfter(seen);
+  }
+
+  boolean hasSentSince(long markIndex) {
+    return leftAtIndex > markIndex;
+  }
+
+  boolean hasAllowedFor(Loss senders) {
+    return senders.block() == sendersLoss;
+  }
+
+  /**
+   * Whether a listing of this time may be a sender's, and yet seem later than shells opened here.
+   */
+  boolean mayBeASendersTime(long timeMs) {
+    return behindFromMs < timeMs && timeMs <= behindToMs;
+  }
+
+  Parcel parcel(Growth.Step step, int number) {
+    if (number < 0 || number >= outgoing.size() || !outgoing.getFirst().step().equals(step)) {
+      throw new Refused(Refusal.NO_STORE);
+    }
+    return outgoing.get(number);
+  }
+
+  /** Call it whenever the mirror has moved. */
+  void follow(long nowMs) {
+    Growth latest = growths().latestIn(shard.region());
+    if (latest == null) {
+      return;
+    }
+    Growth own = own();
+    if (own != null && Math.min(own.done(), end(own)) > next(own)) {
+      // This shard once said that it had them, and their sender has let them go.
+      received = Math.min(own.done(), end(own));
+      inDoubt = true;
+      distrust(0, nowMs);
+    }
+    if (!outgoing.isEmpty() && !outgoing.getFirst().step().equals(underWay(latest))) {
+      outgoing = List.of();
+    }
+    for (Growth growth : growths().in(shard.region())) {
+      if (growth.begun() > 0 && growth.step(growth.begun() - 1).isAfter(seen)) {
+        send(growth, nowMs);
+        seen = growth.step(growth.begun() - 1);
+      }
+    }
+  }
+
+  /** A leader commits a step's parcels in order, and from the first again if it has to. */
+  void receive(Parcel parcel, long nowMs) {
+    Growth own = own();
+    if (own == null
+        || !isDue()
+        || !parcel.step().equals(own.step(next(own)))
+        || mirror.index() < parcel.terms().markIndex()) {
+      throw new Refused(Refusal.CONFLICT);
+    }
+    tokens.adopt(parcel.tokens(), parcel.newestMint());
+    shells.get().relocation().add(parcel.terms(), parcel.cargo());
+    if (!parcel.isLast()) {
+      return;
+    }
+    received = parcel.step().number() + 1;
+    sendersLoss = parcel.terms().loss().block();
+    if (nowMs < parcel.leftAtMs()) {
+      behindFromMs = behindToMs == 0 ? nowMs : behindFromMs;
+      behindToMs = Math.max(behindToMs, parcel.leftAtMs());
+    }
+    if (inDoubt) {
+      inDoubt = false;
+      distrust(shells.get().relocation().loss().markIndex(), nowMs);
+    }
+  }
+
+  /** The sender has found out that it had lost state before it packed the last step. */
+  void allowFor(Loss senders, long nowMs) {
+    if (!hasAllowedFor(senders)) {
+      sendersLoss = senders.block();
+      shells.get().relocation().share(senders);
+      distrust(senders.markIndex(), nowMs);
+    }
+  }
+
+  /** Below the level nothing has arrived, and no snapshot would hold the doubt. */
+  void stateLost() {
+    inDoubt = Feature.GROWTH.isOnAt(mirror.level());
+  }
+
+  FrozenPart freeze() {
+    var facts =
+        new Facts(seen, leftAtIndex, received, sendersLoss, inDoubt, behindFromMs, behindToMs);
+    return FrozenPart.all(FrozenPart.of(FACTS, List.of(facts)), FrozenPart.of(PARCELS, outgoing));
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    Facts facts = FACTS.readAll(in).getFirst();
+    seen = facts.seen();
+    leftAtIndex = facts.leftAtIndex();
+    received = facts.received();
+    sendersLoss = facts.sendersLoss();
+    inDoubt = facts.inDoubt();
+    behindFromMs = facts.behindFromMs();
+    behindToMs = facts.behindToMs();
+    outgoing = PARCELS.readAll(in);
+  }
+
+  /** Only a shard that has lost state finds more than one new step of its own. */
+  private void send(Growth growth, long nowMs) {
+    int first = seen.from() == growth.from() ? seen.number() + 1 : 0;
+    int last = growth.begun() - 1;
+    if (IntStream.range(first, growth.done()).anyMatch(step -> isSender(growth, step))) {
+      Predicate<String> gone = device -> leavesIn(growth, device, first, growth.done() - 1);
+      tokens.drop(gone);
+      shells.get().relocation().remove(gone);
+    }
+    if (growth.done() == last && isSender(growth, last)) {
+      Predicate<String> leaving = device -> leavesIn(growth, device, last, last);
+      leftAtIndex = mirror.index();
+      outgoing =
+          pack(
+              growth.step(last),
+              tokens.send(leaving, growth.receiverOf(last), growth.step(last)),
+              shells.get().relocation().remove(leaving),
+              nowMs);
+    }
+  }
+
+  /** Tokens go first, since a line may be let go once no older token is left. */
+  private List<Parcel> pack(
+      Growth.Step step, List<Tokens.Unspent> unspent, List<Cargo> cargo, long nowMs) {
+    List<List<Tokens.Unspent>> lots =
+        unspent.stream().gather(Gatherers.windowFixed(TOKENS_PER_PARCEL)).toList();
+    int firstCargo = Math.max(0, lots.size() - 1);
+    int count = firstCargo + cargo.size();
+    Cargo.Terms terms = shells.get().relocation().terms();
+    return IntStream.range(0, count)
+        .mapToObj(
+            at ->
+                new Parcel(
+                    step,
+                    at,
+                    count,
+                    nowMs,
+                    tokens.newestMint(),
+                    terms,
+                    at < lots.size() ? lots.get(at) : List.of(),
+                    at < firstCargo ? Cargo.NONE : cargo.get(at - firstCargo)))
+        .toList();
+  }
+
+  private boolean isSender(Growth growth, int step) {
+    return growth.senderOf(step) == shard.number();
+  }
+
+  private boolean leavesIn(Growth growth, String device, int firstStep, int lastStep) {
+    int step = stepIn(growth, device);
+    return firstStep <= step && step <= lastStep && isSender(growth, step);
+  }
+
+  private int stepIn(Growth growth, String device) {
+    return growth.begunStepOf(
+        device, growths().homeBefore(device, shard.region(), founded, growth.from()));
+  }
+
+  private static Growth.Step underWay(Growth growth) {
+    return growth.begun() > growth.done() ? growth.step(growth.done()) : Growth.Step.NONE;
+  }
+
+  private void distrust(long markIndexBefore, long nowMs) {
+    tokens.dropUnspent();
+    shells.get().stateLost(markIndexBefore, nowMs);
+  }
+
+  private Growths growths() {
+    return mirror.view().growths();
+  }
+}

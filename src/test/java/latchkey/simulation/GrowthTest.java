@@ -1,0 +1,367 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.ALREADY_USED;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.NO_STORE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.UNKNOWN_TOKEN;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Growth;
+import latchkey.model.Growths;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.simulation.machine.Machine;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Listing;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** Shards that are added to a running region, and the devices that move to them. */
+class GrowthTest {
+  private static final int DEVICES = 40;
+
+  @InWorlds
+  void shellsBarsTokensAndReceiptsAllMoveWithTheirDevices(long seed) {
+    var world = World.withSpareShards(seed, 3);
+    var west = world.region(WEST);
+    List<Device> devices = addDevices(world);
+    var good = west.signIn(BACKUP);
+    var bad = west.signIn(DEPLOY);
+    List<Shell> live = devices.stream().map(it -> west.logIn(good, it)).toList();
+    List<Shell> revoked = devices.stream().map(it -> west.logIn(bad, it)).toList();
+    List<Shell> unspent = devices.stream().map(it -> west.connect(good, it)).toList();
+    assertThat(west.revoke(DEPLOY)).isEqualTo(SAVED);
+
+    assertThat(world.servers(EAST).getFirst().growTo(WEST, world.mostShardsIn(WEST)).awaitYes())
+        .isEmpty();
+    awaitTheEnd(world);
+
+    assertThat(devices.stream().map(world::homeOf).distinct()).hasSizeGreaterThan(2);
+    var again = west.signIn(DEPLOY);
+    for (int at = 0; at < DEVICES; at++) {
+      assertThat(live.get(at).run("show version")).isEqualTo(PERMITTED);
+      assertThat(live.get(at).redeem()).isEqualTo(ACCEPTED);
+      assertThat(west.reuse(live.get(at)).redeem()).isEqualTo(ALREADY_USED);
+      assertThat(unspent.get(at).redeem()).isEqualTo(ACCEPTED);
+      assertThat(world.region(EAST).redeem(unspent.get(at))).isEqualTo(ACCEPTED);
+      assertThat(west.reuse(unspent.get(at)).redeem()).isEqualTo(ALREADY_USED);
+      assertThat(west.logIn(again, devices.get(at)).name()).isEqualTo(DEPLOY + "+1");
+      assertThat(revoked.get(at).run("show version")).isEqualTo(REVOKED);
+      revoked.get(at).stop();
+      assertThat(west.connect(again, devices.get(at)).name()).isEqualTo(DEPLOY);
+    }
+  }
+
+  @InWorlds
+  void aLeaderThatDiesInAStepCostsNoCommand(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    List<Shell> shells = logInEverywhere(world, BACKUP);
+
+    Growth growth = beginOneStep(world);
+    int victim = world.scheduler().oneIn(2) ? growth.senderOf(0) : growth.receiverOf(0);
+    world.leaderOf(world.shard(WEST, victim)).kill();
+
+    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED);
+    awaitTheEnd(world);
+    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED);
+  }
+
+  @InWorlds
+  void aRegionThatIsCutOffInAStepServesEveryDeviceAndGoesOnAtTheHeal(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    List<Shell> shells = logInEverywhere(world, BACKUP);
+
+    Growth growth = beginOneStep(world);
+    world.cutOff(WEST);
+    world.shard(WEST, growth.senderOf(0)).forEach(Node::restart);
+    world.runFor(ofSeconds(15));
+
+    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED);
+    assertThat(latest(world).isFinished()).isFalse();
+    world.heal();
+    awaitTheEnd(world);
+    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED);
+  }
+
+  @InWorlds
+  void aMarkOrATokenThatComesWhileDevicesAreOnTheirWayIsNotLost(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    var west = world.region(WEST);
+    List<Shell> revoked = logInEverywhere(world, DEPLOY);
+    var job = west.signIn(BACKUP);
+    List<Shell> unspent =
+        revoked.stream().map(it -> west.connect(job, it.mint().device())).toList();
+
+    List<Member> receiver = world.shard(WEST, beginOneStep(world).receiverOf(0));
+    receiver.forEach(member -> member.process().pause());
+    var early = unspent.stream().map(it -> it.redeemAt(west.server())).toList();
+    assertThat(west.revoke(DEPLOY)).isEqualTo(SAVED);
+    receiver.forEach(member -> member.process().resume());
+
+    assertThat(early.stream().map(Attempt::await)).isSubsetOf(ACCEPTED, NO_STORE);
+    awaitTheEnd(world);
+    assertThat(unspent.stream().map(Shell::redeem)).containsOnly(ACCEPTED);
+    assertThat(runAtOnce(world, revoked)).containsOnly(REVOKED);
+  }
+
+  @InWorlds
+  void aShardDecidesNothingAboutDevicesThatItCannotFetch(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    List<Shell> shells = logInEverywhere(world, BACKUP);
+    Growth growth = beginOneStep(world);
+    Member receiver = world.leaderOf(world.shard(WEST, growth.receiverOf(0)));
+    long before = receiver.status().markIndex();
+    world.runUntil(() -> receiver.status().markIndex() > before);
+    List<Machine> senders =
+        world.shard(WEST, growth.senderOf(0)).stream().map(Node::machine).toList();
+    world
+        .shard(WEST, growth.receiverOf(0))
+        .forEach(it -> it.machine().isolate(senders::contains, true, true));
+
+    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED, NO_STORE);
+    world.shard(WEST, growth.receiverOf(0)).forEach(it -> it.machine().rejoin());
+    awaitTheEnd(world);
+    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED);
+  }
+
+  @InWorlds
+  void noShardIsAddedWhileOneOfItsMembersIsDown(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    int shards = world.mostShardsIn(WEST);
+    Member down = world.shard(WEST, shards - 1).getLast();
+    down.kill();
+
+    assertThat(world.servers(WEST).getFirst().growTo(WEST, shards).awaitYes())
+        .containsExactly(down + " does not answer");
+    assertThat(world.grownLayout().growths()).isEqualTo(Growths.NONE);
+  }
+
+  @InWorlds
+  void aServerThatHasYetToHearOfAShardDoesNotRefuseItsToken(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    List<Device> devices = addDevices(world);
+    Server late = world.servers(EAST).getLast();
+    late.process().pause();
+    beginOneStep(world);
+    awaitTheEnd(world);
+    Shell shell =
+        world
+            .region(WEST)
+            .connect(world.region(WEST).signIn(BACKUP), moved(world, devices).getFirst());
+
+    var first = shell.redeemAt(late);
+    late.process().resume();
+
+    assertThat(first.await()).isEqualTo(ACCEPTED);
+  }
+
+  @InWorlds
+  void aListingMissesNoLoginWhileDevicesMove(long seed) {
+    var world = World.withSpareShards(seed, 3);
+    List<String> tokens =
+        logInEverywhere(world, BACKUP).stream()
+            .map(it -> it.mint().attempt().value().id())
+            .toList();
+
+    beginOneStep(world);
+    do {
+      assertThat(Listing.tokensOf(BACKUP, world.servers(WEST).getFirst())).containsAll(tokens);
+    } while (latest(world) == null || !latest(world).isFinished());
+    assertThat(Listing.tokensOf(BACKUP, world.servers(WEST).getFirst()))
+        .containsExactlyInAnyOrderElementsOf(tokens);
+  }
+
+  @InWorlds
+  void aSenderThatWasRestoredPassesOnItsLossOnceItKnowsOfIt(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    var west = world.region(WEST);
+    List<Device> devices = addDevices(world);
+    var job = west.signIn(BACKUP);
+    List<Shell> shells = devices.stream().map(it -> west.connect(job, it)).toList();
+    int added = world.mostShardsIn(WEST) - 1;
+    List<Member> senders =
+        IntStream.range(0, added)
+            .mapToObj(it -> world.shard(WEST, it))
+            .flatMap(List::stream)
+            .toList();
+    world.runFor(ofSeconds(1));
+    senders.forEach(Member::backUp);
+    shells.forEach(west::open);
+    world.runFor(ofSeconds(1));
+    restore(world, senders);
+
+    world
+        .servers(EAST)
+        .getFirst()
+        .grow(new Growth(0, added, added + 1, 1, 0, 0, List.of()))
+        .awaitYes();
+    world.runFor(ofSeconds(2));
+    senders.forEach(Node::start);
+    awaitTheEnd(world);
+
+    assertNothingIsRevived(world, shells);
+  }
+
+  @InWorlds
+  void aReceiverThatLosesWhatItWasSentRevivesNoShellAndNoToken(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    var west = world.region(WEST);
+    List<Device> devices = addDevices(world);
+    var job = west.signIn(BACKUP);
+    List<Shell> shells = devices.stream().map(it -> west.connect(job, it)).toList();
+    List<Member> receiver = world.shard(WEST, world.mostShardsIn(WEST) - 1);
+    receiver.forEach(Member::backUp);
+    beginOneStep(world);
+    if (world.scheduler().oneIn(2)) {
+      world.runFor(ofMillis(20));
+      world.directory().forEach(member -> member.process().pause());
+      world.runFor(ofSeconds(8));
+    } else {
+      awaitTheEnd(world);
+    }
+    shells.forEach(west::open);
+    world.directory().forEach(member -> member.process().resume());
+    world.runFor(ofSeconds(2));
+    restore(world, receiver);
+    receiver.forEach(Node::start);
+    world.runFor(ofSeconds(10));
+    awaitTheEnd(world);
+
+    assertNothingIsRevived(world, shells);
+  }
+
+  @InWorlds
+  void aRenamedDeviceInheritsFromARecordThatHasMoved(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    var west = world.region(WEST);
+    List<Shell> shells = logInEverywhere(world, BACKUP);
+    beginOneStep(world);
+
+    var renamed = new ArrayList<Device>();
+    var edits = new ArrayList<Edit>();
+    for (Shell shell : shells) {
+      Device old = shell.mint().device();
+      renamed.add(Population.device("new-" + old.name(), old.prefix(), WEST, old.platform()));
+      edits.addAll(
+          List.of(new Edit.RemoveDevice(old.name()), new Edit.PutDevice(renamed.getLast())));
+    }
+    assertThat(west.apply(edits.toArray(Edit[]::new))).isEqualTo(SAVED);
+    awaitTheEnd(world);
+    world.runFor(ofSeconds(3));
+
+    var job = west.signIn(BACKUP);
+    for (int at = 0; at < DEVICES; at++) {
+      Shell next =
+          west.open(west.connect(job, renamed.get(at), shells.get(at).login().box(), "next"));
+      assertThat(next.name()).isEqualTo(BACKUP + "+1");
+      assertThat(shells.get(at).run("show version").isYes()).isFalse();
+    }
+  }
+
+  private static void assertNothingIsRevived(World world, List<Shell> shells) {
+    var west = world.region(WEST);
+    world.runFor(ofSeconds(10));
+    shells.forEach(
+        shell -> assertThat(west.reuse(shell).redeem()).isIn(UNKNOWN_TOKEN, ALREADY_USED));
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    var again = west.signIn(BACKUP);
+    for (Shell shell : shells) {
+      assertThat(west.logIn(again, shell.mint().device()).run("show version")).isEqualTo(PERMITTED);
+      assertThat(shell.run("show version")).isIn(REVOKED, BARRED);
+    }
+  }
+
+  private static void restore(World world, List<Member> members) {
+    for (Member member : members) {
+      member.cutPower();
+      member.rollBack();
+      member.giveUpLaterEntries();
+    }
+    world.runFor(ofSeconds(2));
+  }
+
+  /** Their shells share a line, so that a bar which was lost would show. */
+  private static List<Device> addDevices(World world) {
+    List<Device> devices =
+        IntStream.range(0, DEVICES)
+            .mapToObj(
+                it ->
+                    Population.device(
+                        "switch-" + it, Prefix.parse("10.9.0." + it), WEST, Platform.NXOS))
+            .toList();
+    assertThat(
+            world
+                .region(WEST)
+                .apply(devices.stream().map(Edit.PutDevice::new).toArray(Edit[]::new)))
+        .isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+    return devices;
+  }
+
+  private static List<Shell> logInEverywhere(World world, String job) {
+    var signedIn = world.region(WEST).signIn(job);
+    return addDevices(world).stream().map(it -> world.region(WEST).logIn(signedIn, it)).toList();
+  }
+
+  /** Through the server that has cached none of their lines. */
+  private static List<Outcome> runAtOnce(World world, List<Shell> shells) {
+    Server server = world.servers(WEST).getLast();
+    return shells.stream().map(it -> it.runAt(server, "show version")).toList().stream()
+        .map(Attempt::await)
+        .toList();
+  }
+
+  /** Returns as soon as the witness has heard of the first step. */
+  private static Growth beginOneStep(World world) {
+    var plan =
+        new Growth(
+            WEST.number(),
+            world.layout().shardsIn(WEST.number()),
+            world.mostShardsIn(WEST),
+            2,
+            0,
+            0,
+            List.of());
+    long before = world.leaderOf(world.witness(WEST)).status().markIndex();
+    world.servers(CENTRAL).getFirst().grow(plan);
+    world.runUntil(
+        () -> world.witness(WEST).stream().anyMatch(it -> it.status().markIndex() >= before + 2));
+    return plan;
+  }
+
+  private static void awaitTheEnd(World world) {
+    world.runUntil(() -> latest(world) != null && latest(world).isFinished());
+    world.runFor(ofSeconds(1));
+  }
+
+  private static Growth latest(World world) {
+    return world.grownLayout().growths().latestIn(WEST.number());
+  }
+
+  private static List<Device> moved(World world, List<Device> devices) {
+    return devices.stream()
+        .filter(it -> !world.layout().has(world.grownLayout().homeOf(it)))
+        .toList();
+  }
+}
