@@ -849,7 +849,7 @@ components:
       type: object
       description: The one field of a listed record that a change does not take.
       properties:
-        locked: {type: boolean, description: By an operator. Only /v1/locked and /v1/locks show a lock for wrong codes.}
+        locked: {type: boolean, description: "By an operator, everywhere or in the region that answers. Only /v1/locked and /v1/locks show a lock for wrong codes."}
         enrolled: {type: boolean, description: "Whether an engineer has a password and a code secret, or a job has been given a key."}
         keys: {type: array, items: {type: string}, description: The ids of a job's keys that are not revoked.}
         rotating: {type: boolean, description: Whether a device has a second secret.}

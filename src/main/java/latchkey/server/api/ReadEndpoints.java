@@ -26,6 +26,7 @@ import latchkey.feed.View;
 import latchkey.linux.Priority;
 import latchkey.model.AdminRight;
 import latchkey.model.Estate;
+import latchkey.model.LocalLocks;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Principal;
@@ -49,7 +50,7 @@ final class ReadEndpoints implements AutoCloseable {
   private static final Throttle.Limits PAGES = new Throttle.Limits(1, 256, 2, 5000, 3000);
 
   /** A caller who was judged, and the view of that moment. */
-  private record Reader(SignIn by, View view, String state) {
+  private record Reader(SignIn by, View view, Rows.Enforced enforced, String state) {
     Map<String, Object> about() {
       return new LinkedHashMap<>(Map.of("index", view.index(), "state", state));
     }
@@ -109,7 +110,7 @@ final class ReadEndpoints implements AutoCloseable {
     Estate estate =
         snapshot.map(name -> snapshots.get(name, nowMs())).orElse(reader.view().estate());
     return paging.reply(
-        rows.records(kind, estate, reader.view().marks(), choice, paging.after()), about);
+        rows.records(kind, estate, reader.enforced(), choice, paging.after()), about);
   }
 
   private String hold(View view) {
@@ -214,11 +215,14 @@ final class ReadEndpoints implements AutoCloseable {
     Rows.Access access =
         device.isPresent()
             ? rows.to(
-                Specs.knownDevice(view, device.get()), view.estate(), view.marks(), paging.after())
+                Specs.knownDevice(view, device.get()),
+                view.estate(),
+                reader.enforced(),
+                paging.after())
             : rows.of(
                 Specs.knownPrincipal(view, given.find("principal").orElse(reader.by().principal())),
                 view.estate(),
-                view.marks(),
+                reader.enforced(),
                 paging.after());
     Map<String, Object> about = reader.about();
     if (paging.after().isEmpty()) {
@@ -265,7 +269,11 @@ final class ReadEndpoints implements AutoCloseable {
   }
 
   private Reader reader(SignIn by) {
-    return new Reader(by, broker.view(), broker.status().standing().label());
+    // A local lock leaves only once the marks have settled it, so it is read before them.
+    LocalLocks local = broker.localLocking().here();
+    View view = broker.view();
+    return new Reader(
+        by, view, new Rows.Enforced(view.marks(), local), broker.status().standing().label());
   }
 
   private CompletableFuture<Reply> audited(Reader reader, Call call, Supplier<Reply> page) {

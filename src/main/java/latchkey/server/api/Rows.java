@@ -23,6 +23,7 @@ import latchkey.model.Account;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
+import latchkey.model.LocalLocks;
 import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Platforms;
@@ -59,6 +60,14 @@ final class Rows {
     OWN
   }
 
+  /** What the server that answers enforces. */
+  record Enforced(Marks marks, LocalLocks local) {
+    boolean locks(Subject subject) {
+      return marks.lockOn(subject) != 0
+          || local.against(subject.principal(), subject.device()) != null;
+    }
+  }
+
   /** Who or what one subject shares a grant with, and how many there are on all pages. */
   record Access(Stream<Map<String, Object>> rows, LongSupplier total) {}
 
@@ -80,14 +89,14 @@ final class Rows {
 
   /** Each record as {@code apply} takes it, and then its status. */
   Stream<Map<String, Object>> records(
-      RecordKind kind, Estate estate, Marks marks, Choice choice, String after) {
+      RecordKind kind, Estate estate, Enforced enforced, Choice choice, String after) {
     return switch (kind) {
       case PRINCIPAL ->
           chosen(kind, estate.accounts(), accounts, choice, after, choice::takes)
-              .map(it -> with(status(it, marks), Shape.PRINCIPAL.shown(nameOf(it), it)));
+              .map(it -> with(status(it, enforced), Shape.PRINCIPAL.shown(nameOf(it), it)));
       case DEVICE ->
           chosen(kind, estate.devices(), devices, choice, after, it -> choice.takes(it.groups()))
-              .map(it -> with(status(it, marks), Shape.DEVICE.shown(it.name(), it)));
+              .map(it -> with(status(it, enforced), Shape.DEVICE.shown(it.name(), it)));
       case ROLE -> chosen(Shape.ROLE, estate.policy().roles(), choice, after);
       case GRANT -> chosen(Shape.GRANT, estate.policy().grants(), choice, after);
       case PLATFORM -> platforms(estate.platforms(), choice, after);
@@ -95,7 +104,7 @@ final class Rows {
   }
 
   /** The devices on which a grant gives the principal a role. */
-  Access of(Principal principal, Estate estate, Marks marks, String after) {
+  Access of(Principal principal, Estate estate, Enforced enforced, String after) {
     List<Grant> grants = grants(estate, grant -> grant.covers(principal));
     Reach reach = Reach.of(grants, Grant::deviceGroups);
     Predicate<Device> wanted = device -> reach.covers(device.groups());
@@ -105,7 +114,7 @@ final class Rows {
             .map(
                 device ->
                     with(
-                        Map.of("locked", isLocked(Subject.device(device.name()), marks)),
+                        Map.of("locked", enforced.locks(Subject.device(device.name()))),
                         access(device.name(), estate, grants, grant -> grant.covers(device)))),
         () ->
             reach.isEverything()
@@ -114,7 +123,7 @@ final class Rows {
   }
 
   /** The principals to whom a grant gives a role on the device. */
-  Access to(Device device, Estate estate, Marks marks, String after) {
+  Access to(Device device, Estate estate, Enforced enforced, String after) {
     List<Grant> grants = grants(estate, grant -> grant.covers(device));
     Reach reach = Reach.of(grants, Grant::principalGroups);
     Predicate<Account> wanted =
@@ -125,7 +134,7 @@ final class Rows {
             .map(
                 it ->
                     with(
-                        status(it, marks),
+                        status(it, enforced),
                         access(nameOf(it), estate, grants, grant -> grant.covers(it.principal())))),
         () -> estate.accounts().values().filter(wanted).count());
   }
@@ -233,31 +242,27 @@ final class Rows {
     return row;
   }
 
-  private static Map<String, Object> status(Account account, Marks marks) {
+  private static Map<String, Object> status(Account account, Enforced enforced) {
     var status = new LinkedHashMap<String, Object>();
-    status.put("locked", isLocked(Subject.principal(nameOf(account)), marks));
+    status.put("locked", enforced.locks(Subject.principal(nameOf(account))));
     status.put("enrolled", isEnrolled(account));
     if (account.principal().kind() == Principal.Kind.JOB) {
       status.put(
           "keys",
           account.keys().stream()
               .map(key -> Subject.key(nameOf(account), key.serial()))
-              .filter(key -> !marks.isRevokedForGood(key))
+              .filter(key -> !enforced.marks().isRevokedForGood(key))
               .map(Subject::id)
               .toList());
     }
     return status;
   }
 
-  private static Map<String, Object> status(Device device, Marks marks) {
+  private static Map<String, Object> status(Device device, Enforced enforced) {
     var status = new LinkedHashMap<String, Object>();
-    status.put("locked", isLocked(Subject.device(device.name()), marks));
+    status.put("locked", enforced.locks(Subject.device(device.name())));
     status.put("rotating", device.sealedSecrets().size() > 1);
     return status;
-  }
-
-  private static boolean isLocked(Subject subject, Marks marks) {
-    return marks.lockOn(subject) != 0;
   }
 
   private static Map<String, Object> named(String name) {

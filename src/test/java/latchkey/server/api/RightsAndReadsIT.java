@@ -210,7 +210,9 @@ class RightsAndReadsIT {
           () -> "east was never cut");
       assertThat(run(4, "get", "locks", "--region", "east"))
           .contains("job-7", "is cut, so changes after", "Locks for wrong codes are not listed");
-      assertThat(run(0, "get", "principals", "job-7", "--region", "east")).contains("locked: true");
+      Launcher.run(dir, "lock", "--here", "job-9", "--region", "east", "--lab", dir.resolve("lab"));
+      assertThat(run(0, "get", "principals", "--region", "east"))
+          .containsPattern("(?s)job-7 +job +- +locked.*job-8 +job +- +ok.*job-9 +job +- +locked");
     } finally {
       lab.heal("east");
       run(0, "status", "--wait", 60);

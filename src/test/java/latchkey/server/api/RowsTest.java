@@ -25,6 +25,7 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Grant;
+import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Policy;
@@ -42,6 +43,7 @@ import tools.jackson.databind.JsonNode;
 
 class RowsTest {
   private static final Rows.Choice ALL = new Rows.Choice(null, null, null);
+  private static final Rows.Enforced NO_LOCKS = new Rows.Enforced(Marks.NONE, LocalLocks.NONE);
 
   private final Rows rows = new Rows();
   private Estate estate = Estate.EMPTY;
@@ -84,13 +86,13 @@ class RowsTest {
               it ->
                   minted.put(
                       who.name() + " " + it.name(), estate.privilege(who.name(), it.name())));
-      List<JsonNode> listed = pages(7, after -> rows.of(who, estate, Marks.NONE, after).rows());
+      List<JsonNode> listed = pages(7, after -> rows.of(who, estate, NO_LOCKS, after).rows());
       listed.forEach(
           row -> byPrincipal.put(who.name() + " " + name(row), row.get("privilege").asInt()));
-      assertThat(rows.of(who, estate, Marks.NONE, "").total().getAsLong()).isEqualTo(listed.size());
+      assertThat(rows.of(who, estate, NO_LOCKS, "").total().getAsLong()).isEqualTo(listed.size());
     }
     for (Device where : estate.devices().values().toList()) {
-      pages(7, after -> rows.to(where, estate, Marks.NONE, after).rows())
+      pages(7, after -> rows.to(where, estate, NO_LOCKS, after).rows())
           .forEach(
               row -> byDevice.put(name(row) + " " + where.name(), row.get("privilege").asInt()));
     }
@@ -111,7 +113,7 @@ class RowsTest {
                       Stream.of(
                           new Edit.RemoveDevice("d" + (5000 + random.nextInt(1000))),
                           device(6000 + random.nextInt(1000), List.of())));
-                  return rows.records(RecordKind.DEVICE, estate, Marks.NONE, ALL, after);
+                  return rows.records(RecordKind.DEVICE, estate, NO_LOCKS, ALL, after);
                 })
             .stream()
             .map(RowsTest::name)
@@ -127,7 +129,7 @@ class RowsTest {
     var rules = Collections.nCopies(Role.MAX_RULES, new Role.Rule(true, "x".repeat(400)));
     apply(IntStream.range(0, 10).mapToObj(n -> new Edit.PutRole(new Role("r" + n, 1, rules))));
     Function<String, Stream<Map<String, Object>>> roles =
-        after -> rows.records(RecordKind.ROLE, estate, Marks.NONE, ALL, after);
+        after -> rows.records(RecordKind.ROLE, estate, NO_LOCKS, ALL, after);
 
     assertThat(new Paging("", 10).reply(roles.apply(""), Map.of()).body().length)
         .isLessThan(2 * Paging.PAGE_BYTES);
