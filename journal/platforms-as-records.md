@@ -38,9 +38,21 @@ refuses to write any other value below its level. The pinned shapes of levels 1 
 - A script moved a device with a revoked shell between every pair of the nine valid sets of line rules, and back, on a real lab: 1,710 checks.
   140 failed, and in all of them the device's platform was `unasked` at that moment. Such a line has no bars, so if the device asks after all,
   a new login carries the old shell. That could not matter while only Junos was unasked, but three of the new records are unasked from memory
-  alone. Such a device now has every command denied, with a reason that names the field. Junos keeps its answers, since released clients may rely on them.
+  alone. Such a device now has every command denied, with a reason that names the field. All 1,710 then held. Junos keeps its answers, since it is known not to ask and both releases gave them.
 - With a filter `keeping` and a writer `keep`, `| keep FILE` was read as the filter, shortened. No shipped grammar has such a pair. The
   property test now also draws grammars whose words are the starts of each other.
+- A table's platform `ios-switch` was read as `ios`, by the guessing that understands an inventory's names, and so would have got lines of
+  another kind. Refusing such names would have ruled out the natural ones, such as `sonic`. `apply` now asks for the estate's own names, but only when a cell is in doubt.
+- Masking knew only the first six platforms' keywords. VRP's `snmp-agent community read X` hid the word `read` and logged the community.
+
+An export with eight platforms, one of them the estate's own, was checked by `apply --dry-run` against a lab on the same 8 cores, one run each:
+
+| Rows | 56,250 | 112,500 | 225,000 | 450,000 |
+|---|---|---|---|---|
+| Seconds | 5.9 | 13.0 | 24.6 | 47.4 |
+| The command's peak memory, MB | 425 | 591 | 890 | 1,613 |
+
+Saving the largest took 82 s. Reading is the first 10 s of that, and the rest was silent, so the command now says that it is still waiting.
 
 ## A role's attributes
 

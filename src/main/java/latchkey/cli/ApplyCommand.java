@@ -3,6 +3,8 @@ package latchkey.cli;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.ListReply;
 import latchkey.api.files.EstateFiles;
@@ -34,6 +38,7 @@ import picocli.CommandLine.Parameters;
 final class ApplyCommand implements Callable<Integer> {
   private static final int ERRORS_SHOWN = 100;
   private static final int MANY_DEVICES = 50_000;
+  private static final int REPORT_EVERY_S = 10;
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "YAML, or devices as CSV.")
   private List<Path> files = new ArrayList<>();
@@ -112,7 +117,11 @@ final class ApplyCommand implements Callable<Integer> {
             if (devices >= MANY_DEVICES) {
               change.warn("Sending " + devices + " devices to be checked.");
             }
-            return client.apply(credential, request);
+            CompletableFuture<ChangeReply> reply = client.apply(credential, request);
+            if (devices >= MANY_DEVICES) {
+              reportUntil(reply, REPORT_EVERY_S);
+            }
+            return reply;
           });
     } catch (ProblemException e) {
       Stream.ofNullable(e.problem().errors())
@@ -120,8 +129,25 @@ final class ApplyCommand implements Callable<Integer> {
           .map(estate::locate)
           .map(Terminal::oneLine)
           .forEach(change::warn);
+      // This release has read the files, so a field that the server lacks is no misspelling.
+      if (e.problem().detail().contains(" The fields are ")) {
+        change.warn(
+            "The server is of an earlier release, and lacks a list or field that these files use."
+                + " Upgrade every process, and then run: latchkey upgrade");
+      }
       throw e;
     }
+  }
+
+  private void reportUntil(CompletableFuture<?> reply, int waitedS) {
+    delayedExecutor(REPORT_EVERY_S, SECONDS)
+        .execute(
+            () -> {
+              if (!reply.isDone()) {
+                change.warn("Still waiting for the cluster after " + waitedS + " s.");
+                reportUntil(reply, waitedS + REPORT_EVERY_S);
+              }
+            });
   }
 
   /** An earlier release has none. A caller who may not read them will have the change refused. */
