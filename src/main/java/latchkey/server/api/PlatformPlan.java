@@ -21,7 +21,7 @@ import latchkey.wire.Feature;
 /** The platforms that a request's devices and roles can name: the estate's, and its own. */
 final class PlatformPlan {
   private static final int MAX_PLATFORMS = 256;
-  private static final String NEEDS_LEVEL = " feature level 3. Run: latchkey upgrade";
+  private static final String NEEDS_LEVEL = " feature level 3. Run 'latchkey upgrade' first.";
 
   /** An allow that is sent this way would beat the role's denies. */
   private static final Pattern JUNOS_PATTERN =

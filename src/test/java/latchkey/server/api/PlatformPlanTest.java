@@ -179,7 +179,7 @@ class PlatformPlanTest {
     level = 2;
 
     for (String file : List.of(ACME, devicesOn("sros"), roleAdding("iosxr", "tacacs: [task=a]"))) {
-      assertThat(flawsIn(file)).contains("feature level 3. Run: latchkey upgrade");
+      assertThat(flawsIn(file)).contains("feature level 3. Run 'latchkey upgrade' first.");
     }
     assertThat(flawsIn(devicesOn("vms"))).endsWith("one of eos, ios, iosxr, junos, linux, nxos.");
     assertThat(apply(devicesOn("ios", "linux") + "remove: {platforms: [ios]}").added())
