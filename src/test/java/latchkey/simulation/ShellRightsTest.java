@@ -218,6 +218,29 @@ class ShellRightsTest {
     assertThat(west.connect(alice, SWITCH).name()).isEqualTo(ALICE);
   }
 
+  @InWorlds
+  void aLoginThatOpenedNoShellTakesNoLaterLoginsExec(long seed) {
+    var world = World.threeRegions(seed, Map.of("login_lifetime", "20s"));
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var shells = new ArrayList<Shell>();
+    assertThat(west.connect(alice, SWITCH).redeem()).isEqualTo(ACCEPTED);
+    for (int login = 0; login < 2; login++) {
+      world.runFor(ofSeconds(8));
+      var shell = west.connect(alice, SWITCH);
+      assertThat(List.of(shell.redeem(), shell.exec())).containsExactly(ACCEPTED, PERMITTED);
+      shell.open();
+      shells.add(shell);
+    }
+    var second = shells.getLast().another();
+    assertThat(second.exec()).isEqualTo(PERMITTED);
+
+    assertThat(shells.stream().map(Shell::stop)).containsOnly(DONE);
+
+    world.runFor(ofSeconds(15));
+    assertThat(second.run("show version")).isEqualTo(PERMITTED);
+  }
+
   private static Shell openWithAnExec(Shell shell) {
     assertThat(List.of(shell.redeem(), shell.exec(), shell.start()))
         .containsExactly(ACCEPTED, PERMITTED, DONE);

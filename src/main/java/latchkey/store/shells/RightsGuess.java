@@ -29,10 +29,7 @@ record RightsGuess(List<Shell> shells) {
     if (oldest == NOWHERE || !isPassedOver(shells.get(oldest), doubts)) {
       return oldest;
     }
-    boolean asked = shells.get(oldest).exec() != 0;
-    int newer =
-        find(
-            it -> it.isOpenWithNoStart() && (it.exec() != 0) == asked && !isPassedOver(it, doubts));
+    int newer = find(it -> it.isOpenWithNoStart() && !isPassedOver(it, doubts));
     return newer != NOWHERE
             && (doubts.madeAfterMs() != 0 || followsAtOnce(start, shells.get(newer)))
         ? newer

@@ -90,8 +90,8 @@ public record ShellCount(
   }
 
   /**
-   * The place that an exec fills may be that of an older login which never opened a shell, so it
-   * gets the rights that the line has now.
+   * An exec follows its login at once, so it fills the newest place. That may still be the place of
+   * an older login which never opened a shell, so it gets the newest rights.
    *
    * @param permit not 0, and the same when one request is decided twice
    */
@@ -101,9 +101,9 @@ public record ShellCount(
     }
     // An exec comes before its start, so a shell that started without one will never ask.
     int waiting =
-        find(
-            shell ->
-                shell.counts() && shell.exec() == 0 && !(doubts.cautious() && shell.started()));
+        doubts.cautious()
+            ? Lists.lastIndexOf(shells, it -> it.counts() && it.exec() == 0 && !it.started())
+            : find(it -> it.counts() && it.exec() == 0);
     if (waiting == NOWHERE) {
       return with(Shell.opened(permit, nowMs, untilMs).withExec(permit));
     }
@@ -133,31 +133,34 @@ public record ShellCount(
         return paired;
       }
       if (awaited || !shells.get(ended).counts() || findInDoubt() != NOWHERE) {
-        ShellCount counted = doubts.cautious() ? handingItsExec(waiting, ended) : this;
         ShellCount left =
             (awaited && doubts.cautious() ? paired.displacing(shells.get(ended)) : paired)
-                .having(counted.stopping(ended, newestExpiryMs));
+                .having(bringingAnExecTo(ended, doubts).stopping(ended, newestExpiryMs));
         return doubts.cautious() ? left.spending(earlyStops.get(early).stop(), fresh) : left;
       }
     }
     if (waiting == NOWHERE) {
       return with(fresh);
     }
-    Shell started = shells.get(waiting).startedBy(start, newestExpiryMs);
-    return having(Lists.replacing(shells, waiting, afterSpentStops(started)));
+    List<Shell> places = bringingAnExecTo(waiting, doubts).shells;
+    Shell started = places.get(waiting).startedBy(start, newestExpiryMs);
+    return having(Lists.replacing(places, waiting, afterSpentStops(started)));
   }
 
   /**
-   * In their right order, a start and its stop would have taken off the oldest place with its exec.
-   * If a guess picks another place, that exec goes with it, or the next one would count twice.
+   * A shell's exec comes before its start, but the two may fill different places. The place that a
+   * start takes therefore gets the exec too, or the other would be left for no exec to fill.
    */
-  private ShellCount handingItsExec(int oldest, int guessed) {
-    boolean hands =
-        oldest != NOWHERE
-            && shells.get(oldest).counts()
-            && shells.get(guessed).counts()
-            && shells.get(guessed).exec() == 0;
-    return hands ? having(Lists.replacing(shells, oldest, shells.get(oldest).withExec(0))) : this;
+  private ShellCount bringingAnExecTo(int at, Doubts doubts) {
+    Shell shell = shells.get(at);
+    int other = find(it -> it.counts() && !it.started() && it.exec() != 0);
+    if (!doubts.cautious() || !shell.counts() || shell.exec() != 0 || other == NOWHERE) {
+      return this;
+    }
+    var changed = new ArrayList<>(shells);
+    changed.set(at, shell.withExec(shells.get(other).exec()));
+    changed.set(other, shells.get(other).withExec(0));
+    return having(List.copyOf(changed));
   }
 
   /**
