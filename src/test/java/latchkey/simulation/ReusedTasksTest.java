@@ -24,6 +24,27 @@ import latchkey.simulation.world.World;
 /** Shells that have one task id in turn, as on NX-OS. */
 class ReusedTasksTest {
   @InWorlds
+  void twoStopsEndTwoShellsThoughTheNewerOnesCameFirstAndFromItsFirstSecond(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    world.history().box(SWITCH).setHabits(new Habits(true, true, false, true, true));
+    var former = west.logIn(alice, SWITCH);
+    world.runFor(ofSeconds(3));
+    former.close();
+    world.runFor(ofMillis(3000 - world.scheduler().nowMs() % 1000));
+    var brief = west.connect(alice, SWITCH);
+    brief.setTask(former.task());
+    assertThat(List.of(brief.redeem(), brief.stop(), brief.start()))
+        .containsExactly(ACCEPTED, DONE, DONE);
+    assertThat(brief.run("show version")).as("it may be the former's").isEqualTo(PERMITTED);
+
+    assertThat(former.stop()).isEqualTo(DONE);
+
+    assertThat(brief.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
   void threeShellsWhoseRecordsAllCrossLeaveTheLastItsLine(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

@@ -19,8 +19,16 @@ public record Report(long id, String task, DeviceTimes times, long elapsedMs, lo
         id, task, new DeviceTimes(times.beganS(), times.beganS()), elapsedMs, arrivedAtMs);
   }
 
+  Report aSecondLater() {
+    return movedBy(1);
+  }
+
   Report aSecondEarlier() {
+    return movedBy(-1);
+  }
+
+  private Report movedBy(long seconds) {
     return new Report(
-        id, task, new DeviceTimes(times.madeS() - 1, times.beganS()), elapsedMs, arrivedAtMs);
+        id, task, new DeviceTimes(times.madeS() + seconds, times.beganS()), elapsedMs, arrivedAtMs);
   }
 }

@@ -168,9 +168,18 @@ public record ShellCount(
    * rights. A stop takes only one off, so it stays counted until the other shell's comes.
    */
   private Shell afterSpentStops(Shell started) {
-    int spent = Lists.indexOf(earlyStops, it -> it.isSpent() && started.mayEndBy(it.stop()));
-    if (spent == NOWHERE || started.startedAtS() == 0) {
+    if (started.startedAtS() == 0) {
       return started;
+    }
+    int spent = Lists.indexOf(earlyStops, it -> it.isSpent() && started.mayEndBy(it.stop()));
+    if (spent == NOWHERE) {
+      // One from this start's own second may be either shell's, so it ends no rights.
+      int tied =
+          Lists.indexOf(
+              earlyStops, it -> it.isSpent() && started.mayEndBy(it.stop().aSecondLater()));
+      return tied == NOWHERE
+          ? started
+          : started.startedNoLaterThan(earlyStops.get(tied).spentOnS());
     }
     Shell backdated = started.startedNoLaterThan(earlyStops.get(spent).spentOnS());
     // The start may be that of a shell which is gone, in the place of one that is open.
