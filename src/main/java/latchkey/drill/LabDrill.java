@@ -47,7 +47,7 @@ public record LabDrill(
 
   /** Returns once the lab is down. Its logs and the histories stay in the folder. */
   public History run(Path dir) throws IOException, InterruptedException {
-    options.fleet(fleetOf(workload));
+    options.fleet(fleetOf(workload)).loaded();
     progress.accept("Starting a lab in " + dir);
     try (Lab lab = Lab.up(dir, options);
         var load = new LoadProcesses()) {

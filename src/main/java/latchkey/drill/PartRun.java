@@ -39,6 +39,9 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
    */
   private static final double SESSIONS_PER_THREAD = 170;
 
+  /** What one part takes at most. */
+  private static final double BUSY_CPUS = 4;
+
   /** Without a start time, it prints {@code ready} once prepared and reads one from its input. */
   public void run(OptionalLong startEpochUs, Path historyFile)
       throws IOException, InterruptedException {
@@ -79,7 +82,7 @@ public record PartRun(Plan plan, Settings settings, boolean proxied) {
 
   /** The end of the input then ends this process, so that it cannot outlive whoever started it. */
   private static long askForStart() throws IOException {
-    Priority.raiseOwnSession();
+    Priority.raiseOwnSession(BUSY_CPUS);
     System.out.println(READY);
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     String line = input.readLine();

@@ -55,6 +55,7 @@ public final class LabOptions {
   private boolean brief;
 
   private FleetSize fleet = FleetSize.DEFAULT;
+  private boolean loaded;
 
   /** The folder that {@code --dir} named. */
   public Optional<Path> dir() {
@@ -87,6 +88,12 @@ public final class LabOptions {
   /** For few cores and little load: the processes start sooner, and run slower. */
   public LabOptions brief() {
     brief = true;
+    return this;
+  }
+
+  /** For a lab that shares its machine with a load, which keeps its servers busy. */
+  public LabOptions loaded() {
+    loaded = true;
     return this;
   }
 
@@ -128,6 +135,10 @@ public final class LabOptions {
 
   boolean isBrief() {
     return brief;
+  }
+
+  boolean isLoaded() {
+    return loaded;
   }
 
   int shardCount() {

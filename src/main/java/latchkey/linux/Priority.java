@@ -24,13 +24,8 @@ public final class Priority {
 
   private static final int RAISED = -10;
 
-  /**
-   * About four ordinary sessions. Linux balances CPUs by weight, so beside a far heavier one it
-   * crowds all other threads together, and leaves CPUs idle. See journal/the-load-generator.md.
-   */
-  private static final int SESSION = -6;
-
   private static final int LOWEST = 19;
+  private static final double WEIGHT_PER_STEP = 1.25;
 
   private Priority() {}
 
@@ -67,17 +62,21 @@ public final class Priority {
 
   /**
    * Linux may share CPUs out by session first, so this moves the process to a session of its own
-   * and raises that. A terminal's signals then no longer reach it. A shell's job cannot move, and
-   * stays.
+   * and gives that the weight of so many ordinary ones. A terminal's signals then no longer reach
+   * it. A shell's job cannot move, and stays.
+   *
+   * <p>Ask for about as many as the process keeps CPUs busy. Beside a far heavier session, Linux
+   * crowds all other threads together and leaves CPUs idle; see journal/sharing-one-machine.md.
    */
-  public static void raiseOwnSession() {
+  public static void raiseOwnSession(double sessions) {
     var linux = new Linux();
     linux.call(Call.SETSID, 0);
     if (linux.call(Call.GETSID, 0) != ProcessHandle.current().pid()) {
       return;
     }
     try {
-      Files.writeString(Path.of("/proc/self/autogroup"), Integer.toString(SESSION));
+      long nice = -Math.round(Math.log(sessions) / Math.log(WEIGHT_PER_STEP));
+      Files.writeString(Path.of("/proc/self/autogroup"), Long.toString(nice));
     } catch (IOException _) {
       // Sessions are not groups here, or this one keeps its ordinary share.
     }
