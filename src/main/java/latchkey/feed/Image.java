@@ -3,6 +3,7 @@ package latchkey.feed;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -113,15 +114,36 @@ public final class Image {
 
   /** The view that all these parts, in order, are the image of. */
   public static View assemble(List<Page.Part> parts) {
-    var editor = new EstateEditor(Estate.EMPTY);
-    var standings = new ArrayList<Marks.Standing>();
-    var credentials = new ArrayList<long[]>();
-    var staged = new TreeMap<Long, List<List<Edit>>>();
-    var lineages = new ArrayList<Lineage>();
-    var vacated = new ArrayList<Lineage.Origin>();
-    var former = new ArrayList<Lineage>();
-    var head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
-    for (Page.Part part : parts) {
+    var assembly = new Assembly(parts.getFirst());
+    parts.forEach(assembly::add);
+    return assembly.done();
+  }
+
+  /** A view in the making. It takes an image's parts in order, and keeps none of their bytes. */
+  static final class Assembly {
+    final long index;
+    private final int level;
+    private final EstateEditor editor = new EstateEditor(Estate.EMPTY);
+    private final List<Marks.Standing> standings = new ArrayList<>();
+    private final List<long[]> credentials = new ArrayList<>();
+    private final Map<Long, List<List<Edit>>> staged = new TreeMap<>();
+    private final List<Lineage> lineages = new ArrayList<>();
+    private final List<Lineage.Origin> vacated = new ArrayList<>();
+    private final List<Lineage> former = new ArrayList<>();
+    private Content.Horizon head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
+    private int added;
+
+    /** The first part is still to be added. */
+    Assembly(Page.Part first) {
+      index = first.index();
+      level = Codec.levelOf(first.bytes());
+    }
+
+    int added() {
+      return added;
+    }
+
+    void add(Page.Part part) {
       switch (CODEC.decode(part.bytes())) {
         case Content.Horizon content -> head = content;
         case Content.Edits content -> content.edits().forEach(editor::apply);
@@ -133,17 +155,20 @@ public final class Image {
         case Content.Chunk(long bulk, List<Edit> edits) ->
             staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
       }
+      added++;
     }
-    Marks marks = Marks.of(head.horizon(), standings, Fingerprints.ofBuckets(credentials));
-    Page.Part first = parts.getFirst();
-    return new View(
-        first.index(),
-        Codec.levelOf(first.bytes()),
-        editor.done().with(Lineages.of(lineages, vacated, former)),
-        marks,
-        staged,
-        head.chain(),
-        new Growths(head.growths()));
+
+    View done() {
+      Marks marks = Marks.of(head.horizon(), standings, Fingerprints.ofBuckets(credentials));
+      return new View(
+          index,
+          level,
+          editor.done().with(Lineages.of(lineages, vacated, former)),
+          marks,
+          staged,
+          head.chain(),
+          new Growths(head.growths()));
+    }
   }
 
   private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {

@@ -8,6 +8,7 @@ import latchkey.model.Mark;
 import latchkey.model.Refused;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's copy of the directory's state. It moves only forward, and only from one view that
@@ -30,8 +31,26 @@ public final class Mirror {
   private final Touches touches = new Touches();
   private final Drafts drafts = new Drafts();
   private final List<Listener> listeners = new ArrayList<>();
+  private final boolean freezes;
+
+  /** The parts of the unfinished image, for {@link #freeze}. */
   private final List<Page.Part> collected = new ArrayList<>();
+
+  private Image.@Nullable Assembly assembly;
   private volatile View view = View.EMPTY;
+
+  public Mirror() {
+    this(true);
+  }
+
+  private Mirror(boolean freezes) {
+    this.freezes = freezes;
+  }
+
+  /** One that cannot be frozen, and so never holds an image twice over. */
+  public static Mirror ofServer() {
+    return new Mirror(false);
+  }
 
   public void listen(Listener listener) {
     listeners.add(listener);
@@ -55,8 +74,9 @@ public final class Mirror {
   }
 
   public Want want() {
-    long image = collected.isEmpty() ? 0 : collected.getFirst().index();
-    return new Want(index(), image, collected.size());
+    return assembly == null
+        ? new Want(index(), 0, 0)
+        : new Want(index(), assembly.index, assembly.added());
   }
 
   /** Whether these deltas show that their sender had another view at this mirror's index. */
@@ -112,8 +132,8 @@ public final class Mirror {
     }
     view = next;
     drafts.advance(next);
-    if (!collected.isEmpty() && collected.getFirst().index() <= next.index()) {
-      collected.clear();
+    if (assembly != null && assembly.index <= next.index()) {
+      dropImage();
     }
     listeners.forEach(listener -> listener.stepped(next, delta));
   }
@@ -124,7 +144,7 @@ public final class Mirror {
    */
   public void jumpTo(View target) {
     View next = target.atLeast(view.level()).with(view.growths());
-    collected.clear();
+    dropImage();
     touches.touchEverything(next.index());
     view = next;
     listeners.forEach(listener -> listener.jumped(next));
@@ -134,6 +154,7 @@ public final class Mirror {
    * For a member's snapshot, a half-collected image included: every member must finish it alike.
    */
   public FrozenPart freeze() {
+    assert freezes;
     View frozen = view;
     var unfinished = List.copyOf(collected);
     return (out, level) -> {
@@ -144,7 +165,7 @@ public final class Mirror {
 
   public void restore(DataInputStream in) throws IOException {
     jumpTo(Image.assemble(PARTS.readAll(in)));
-    collected.addAll(PARTS.readAll(in));
+    PARTS.readAll(in).forEach(this::collect);
   }
 
   private void collect(Page.Part part) {
@@ -152,13 +173,22 @@ public final class Mirror {
       return;
     }
     if (part.number() == 0) {
-      collected.clear();
-    } else if (part.index() != want().image() || part.number() != collected.size()) {
+      dropImage();
+      assembly = new Image.Assembly(part);
+    }
+    if (assembly == null || part.index() != assembly.index || part.number() != assembly.added()) {
       return;
     }
-    collected.add(part);
-    if (collected.size() == part.count()) {
-      jumpTo(Image.assemble(collected));
+    assembly.add(part);
+    if (assembly.added() == part.count()) {
+      jumpTo(assembly.done());
+    } else if (freezes) {
+      collected.add(part);
     }
+  }
+
+  private void dropImage() {
+    assembly = null;
+    collected.clear();
   }
 }

@@ -128,7 +128,7 @@ public final class ServerNode {
 
   /** The snapshots may be old, so the broker serves this only under a lease (P9). */
   private Mirror restoreMirror() {
-    var mirror = new Mirror();
+    var mirror = Mirror.ofServer();
     mirror.jumpTo(restored.join());
     Executor writer =
         Executors.newSingleThreadExecutor(

@@ -45,12 +45,13 @@ class DownloadTest {
 
   @Test
   void anImageMovesToTheNearSourceOnceThatIsAsNewAndStaysThere() {
+    byte[] part = new Image(View.EMPTY).part(0).bytes();
     download.offer(FAR, 50);
     download.offer(NEAR, 40);
-    pending.complete(new Page.Part(50, 0, 9, new byte[0]));
+    pending.complete(new Page.Part(50, 0, 9, part));
     download.offer(NEAR, 50);
-    pending.complete(new Page.Part(50, 1, 9, new byte[0]));
-    pending.complete(new Page.Part(51, 0, 9, new byte[0]));
+    pending.complete(new Page.Part(50, 1, 9, part));
+    pending.complete(new Page.Part(51, 0, 9, part));
 
     assertThat(asked).containsExactly(FAR, FAR, NEAR, NEAR);
   }

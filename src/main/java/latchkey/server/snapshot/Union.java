@@ -26,7 +26,7 @@ import latchkey.wire.MalformedException;
  */
 public record Union(View view, Map<String, String> unopened, List<String> beyondGap) {
   public static Union of(Storage storage, Seal seal) throws IOException {
-    var mirror = new Mirror();
+    var mirror = Mirror.ofServer();
     var unopened = new TreeMap<String, String>();
     Consumer<Span> read =
         span -> read(span, storage, seal, mirror).ifPresent(why -> unopened.put(span.name(), why));

@@ -69,7 +69,7 @@ public final class Server extends Node {
     Executor otherThread = task -> around.loop().schedule(world.scheduler().between(1, 50), task);
     var seal = new Seal(Population.KEYRING, "simulation", region().label());
     var keeper = new Snapshots(snapshots, seal, new PrometheusRegistry());
-    var mirror = new Mirror();
+    var mirror = Mirror.ofServer();
     mirror.jumpTo(keeper.restore());
     mirror.listen(
         new Mirror.Listener() {
