@@ -315,6 +315,13 @@ public final class Broker {
     return opening;
   }
 
+  /** Completes with {@link #whenOpen}, or sooner if catching up makes no progress for so long. */
+  public CompletableFuture<Void> whenOpenOrStalledFor(long ms) {
+    CompletableFuture<Void> either = opening.copy();
+    core.loop.execute(() -> onStall(ms, () -> either.complete(null)));
+    return either;
+  }
+
   /** The device's shared secrets, in the clear. Nobody may change them. */
   public List<byte[]> secretsOf(Device device) {
     List<byte[]> secrets = openedSecrets.get(device.sealedSecrets());
@@ -339,7 +346,7 @@ public final class Broker {
     var wellness = new Wellness(core.loop, core.lease, core.mirror);
     wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
     new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
-    openUnlessMoved(core.mirror.want());
+    onStall(OPEN_ANYWAY_MS, () -> opening.complete(null));
     startDepositors();
   }
 
@@ -348,14 +355,16 @@ public final class Broker {
     layout().shards().forEach(shard -> core.depositorOf(shard).start());
   }
 
-  private void openUnlessMoved(Want before) {
+  /** Runs the action once the mirror has not moved for so long. Opening ends the watch. */
+  private void onStall(long ms, Runnable action) {
+    Want before = core.mirror.want();
     core.loop.schedule(
-        OPEN_ANYWAY_MS,
+        ms,
         () -> {
           if (core.mirror.want().equals(before)) {
-            opening.complete(null);
+            action.run();
           } else if (!opening.isDone()) {
-            openUnlessMoved(core.mirror.want());
+            onStall(ms, action);
           }
         });
   }

@@ -55,6 +55,9 @@ public final class WarmUp implements Clients {
   /** A session mostly waits for the store, so several are played at once. */
   private static final int ROUNDS_AT_ONCE = 40;
 
+  /** Until its store seems to be down, a server has better uses for its CPU than to play alone. */
+  private static final int STALL_MS = 1000;
+
   /** From the lease. By then devices could be served, so more would keep them waiting. */
   private static final int SESSIONS_LIMIT_MS = 3000;
 
@@ -102,6 +105,7 @@ public final class WarmUp implements Clients {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (TacacsListener listener = TacacsListener.open(anyPort, warmUp, Integer.MAX_VALUE, 1)) {
       var port = new InetSocketAddress(anyPort.getAddress(), listener.port());
+      broker.whenOpenOrStalledFor(STALL_MS).join();
       int alone = warmUp.playAlone(port);
       broker.whenOpen().join();
       long readyNs = System.nanoTime();
@@ -138,7 +142,7 @@ public final class WarmUp implements Clients {
     LOG.debug("In the warm-up: {}", problem);
   }
 
-  /** While the server waits for its marks and its lease. */
+  /** While the server waits for its store. */
   private int playAlone(InetSocketAddress port) throws IOException {
     int done = 0;
     for (; done < ROUNDS && !broker.whenOpen().isDone(); done++) {
