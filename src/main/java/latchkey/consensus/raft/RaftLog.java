@@ -78,6 +78,9 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   private final Outbox outbox;
   private volatile @Nullable NodeImpl node;
 
+  /** The loop may not have heard yet, and JRaft crashes on an entry once it has stopped. */
+  private volatile boolean shutDown;
+
   /** What a member shares with the rest of its process. */
   record Host(
       Loop loop,
@@ -168,7 +171,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   @Override
   public void append(byte[] entry, Runnable onDoubt) {
     NodeImpl running = node;
-    if (running == null || applier.leadingTerm() == 0) {
+    if (running == null || shutDown || applier.leadingTerm() == 0) {
       loop.execute(onDoubt);
       return;
     }
@@ -240,6 +243,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     if (!storage.silent()) {
       handOver(running);
     }
+    shutDown = true;
     var stopped = new CompletableFuture<Void>();
     running.shutdown(_ -> stopped.complete(null));
     stopped.join();
