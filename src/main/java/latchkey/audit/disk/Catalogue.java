@@ -70,11 +70,17 @@ final class Catalogue {
   }
 
   synchronized Ranges held() {
-    return heldInClosed().plus(heldInOpen());
+    return heldInClosed()
+        .plus(Ranges.union(open().stream().map(it -> it.extent().ranges()).toList()));
   }
 
+  /** It is asked for every batch, so it builds no set of all that the open files hold. */
   synchronized boolean holds(Ranges records) {
-    return heldInClosed().containsAll(records.minus(heldInOpen()));
+    Ranges lacking = records.minus(heldInClosed());
+    for (Volume volume : open()) {
+      lacking = lacking.minus(volume.extent().ranges());
+    }
+    return lacking.isEmpty();
   }
 
   /** Call it before the file is made, so that it is never taken for a closed one. */
@@ -179,14 +185,6 @@ final class Catalogue {
     var open = new ArrayList<>(growing.values());
     open.add(live);
     return open;
-  }
-
-  private synchronized Ranges heldInOpen() {
-    Ranges held = live.extent().ranges();
-    for (Volume segment : growing.values()) {
-      held = held.plus(segment.extent().ranges());
-    }
-    return held;
   }
 
   private void takeIn(Path path) throws IOException {
