@@ -28,8 +28,14 @@ final class GroupCommit<T> implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
 
-  /** A group goes after this long, though nobody waits for it, or the one before it is slow. */
+  /** A group goes after this long, though nobody waits for it. */
   static final long LONGEST_OPEN_MS = 20;
+
+  /**
+   * It waits this long for the one before it. Groups must grow when a member is slow: hundreds of
+   * servers that each sent one every 20 ms would keep it so.
+   */
+  static final long LONGEST_BEHIND_MS = 250;
 
   /** It also goes at this size, so that no group holds up the loop for long. */
   private static final long FULL_BYTES = 1 << 20;
@@ -47,6 +53,7 @@ final class GroupCommit<T> implements AutoCloseable {
   private final long maxQueuedBytes;
   private Group<T> open = new Group<>();
   private int underWay;
+  private long startedMs;
   private boolean startIsDue;
   private boolean timerIsSet;
   private boolean closed;
@@ -145,6 +152,10 @@ final class GroupCommit<T> implements AutoCloseable {
 
   private void timeUp() {
     synchronized (this) {
+      if (underWay > 0 && loop.monotonicMs() - startedMs < LONGEST_BEHIND_MS) {
+        loop.schedule(LONGEST_OPEN_MS, this::timeUp);
+        return;
+      }
       timerIsSet = false;
       closeGroup();
     }
@@ -160,7 +171,10 @@ final class GroupCommit<T> implements AutoCloseable {
         closeGroup();
       }
       group = ready.poll();
-      underWay += group == null ? 0 : 1;
+      if (group != null) {
+        underWay++;
+        startedMs = loop.monotonicMs();
+      }
       more = group != null && (!ready.isEmpty() || !open.items.isEmpty());
       startIsDue = more;
     }

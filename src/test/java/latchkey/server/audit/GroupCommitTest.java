@@ -62,9 +62,20 @@ class GroupCommitTest {
     commit.submit("hangs", 1);
     scheduler.runFor(1);
     var later = commit.submit("later", 1);
-    scheduler.runFor(GroupCommit.LONGEST_OPEN_MS + 1);
+    scheduler.runFor(GroupCommit.LONGEST_BEHIND_MS + GroupCommit.LONGEST_OPEN_MS);
     sync(1);
     assertThat(later).isCompleted();
+  }
+
+  @Test
+  void whatArrivesBehindASlowGroupMakesOneGroup() {
+    var commit = new GroupCommit<String>(loop, this::write, 100);
+    for (String item : List.of("slow", "a", "b", "c")) {
+      commit.submit(item, 1);
+      scheduler.runFor(2 * GroupCommit.LONGEST_OPEN_MS);
+    }
+    sync(0);
+    assertThat(groups).containsExactly(List.of("slow"), List.of("a", "b", "c"));
   }
 
   @Test
@@ -100,7 +111,7 @@ class GroupCommitTest {
         scheduler.runFor(scheduler.between(0, 8));
       }
       if (scheduler.oneIn(20)) {
-        scheduler.runFor(GroupCommit.LONGEST_OPEN_MS + 5);
+        scheduler.runFor(GroupCommit.LONGEST_BEHIND_MS + GroupCommit.LONGEST_OPEN_MS + 5);
         assertThat(groups.stream().flatMap(List::stream).toList()).isEqualTo(sent);
       }
     }
