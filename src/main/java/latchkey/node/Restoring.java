@@ -38,6 +38,7 @@ import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Union;
 import latchkey.wire.Feature;
+import latchkey.wire.MalformedException;
 
 /**
  * One run of {@code latchkey restore}. It speaks as a server, since only servers have the keyring,
@@ -90,7 +91,7 @@ public final class Restoring implements AutoCloseable {
       Backup.Contents backup;
       try {
         backup = Backup.open(in, config.cluster(), keyring);
-      } catch (IOException e) {
+      } catch (IOException | MalformedException e) {
         throw new IOException(file + " cannot be restored: " + e.getMessage(), e);
       }
       take("backup " + file, backup.view());

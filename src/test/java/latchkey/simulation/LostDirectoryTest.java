@@ -219,7 +219,7 @@ class LostDirectoryTest {
   void anAdminsUnlockOutlastsTheNextRegionThatKnowsTheSameLock(long seed) {
     var world = World.threeRegions(seed);
     var backup = at(world, EAST).backUp();
-    world.cutOff(EAST);
+    cutOffEast(world);
     world.region(WEST).lock(Subject.principal(BOB));
     world.runFor(ofSeconds(2));
     world.directory().forEach(Member::wipe);
@@ -241,7 +241,7 @@ class LostDirectoryTest {
     var world = World.threeRegions(seed);
     var backup = at(world, EAST).backUp();
     List<Member> lost = world.directory().subList(1, 3);
-    world.cutOff(EAST);
+    cutOffEast(world);
     takeAway(world.region(WEST));
     world.runFor(ofSeconds(2));
     lost.forEach(Member::wipe);
@@ -319,7 +319,7 @@ class LostDirectoryTest {
    * central's stores. West, which alone knows of the change, is cut off in its turn.
    */
   private static void leaveOnlyWestKnowing(World world, Runnable change) {
-    world.cutOff(EAST);
+    cutOffEast(world);
     change.run();
     world.runFor(ofSeconds(2));
     world.directory().forEach(Member::wipe);
@@ -333,6 +333,12 @@ class LostDirectoryTest {
       }
     }
     world.servers(CENTRAL).forEach(Node::start);
+  }
+
+  /** Returns once the other two have a leader. */
+  private static void cutOffEast(World world) {
+    world.cutOff(EAST);
+    world.leaderOf(world.directory().subList(0, EAST.number()));
   }
 
   /** Its promise record went with its witness, and it cannot ask west. */
