@@ -21,6 +21,10 @@ JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Pat
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
 BUGS: dict[str, list[tuple[str, str, str]]] = {
     "no-receipt": [("store/Tokens", "keep(receipt, token.minted().signIn().principal());", "")],
+    "a-late-witness-hands-nothing-over": [("store/EraCrossing", "&& crosses(part)", "&& false")],
+    "a-late-witness-takes-an-early-image": [
+        ("directory/DirectoryClient", "completedFuture(found.index())", "completedFuture(0L)")
+    ],
     "a-deposit-is-dropped": [
         ("store/Deposits", "held.putLast(id, new Deposit(id, record, tokenId, nowMs, nowMs));", "")
     ],
@@ -250,6 +254,8 @@ SCENARIOS = {
     "marks-missed-in-a-cut-hit-nothing": "RevokedShellsTest",
     "any-login-replaces-a-ports-last": "LinesTest",
     "an-unwell-leader-stays": "BadMemberTest",
+    "a-late-witness-hands-nothing-over": "LostDirectoryTest",
+    "a-late-witness-takes-an-early-image": "LostDirectoryTest",
     "a-deposit-is-dropped": "DepositsTest",
     "snapshot-drops-deposits": "DepositsTest",
 }
