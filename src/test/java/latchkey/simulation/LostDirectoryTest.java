@@ -36,6 +36,7 @@ import latchkey.model.Grant;
 import latchkey.model.Platform;
 import latchkey.model.Principal;
 import latchkey.model.Role;
+import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
 import latchkey.restore.Survivors;
@@ -254,6 +255,24 @@ class LostDirectoryTest {
 
     assertThat(world.directory()).allMatch(Member::isReady);
     assertTakenAway(world);
+  }
+
+  @InWorlds
+  void aLocalLockFromWhileTheDirectoryWasLostStaysLocal(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    world.directory().forEach(Member::wipe);
+    world.runFor(ofSeconds(10));
+    var author = new SignIn("admin", 2, 0, backup.view().index(), Long.MAX_VALUE);
+    var lock = world.history().lockHere(Subject.principal(DEPLOY), author, WEST);
+    lock.sendTo(world.region(WEST).server()).awaitYes();
+
+    at(world, EAST).restore(backup, world.directory());
+    awaitNewEra(world, backup, Region.ALL);
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
+    assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(SIGNED_IN);
   }
 
   @InWorlds
