@@ -18,6 +18,7 @@ import latchkey.drill.history.History;
 import latchkey.drill.history.HistoryWriter;
 import latchkey.drill.history.Usage;
 import latchkey.drill.load.plan.Part;
+import latchkey.drill.workload.Fault;
 import latchkey.drill.workload.Workload;
 import latchkey.lab.FleetSize;
 import latchkey.lab.Folders;
@@ -56,6 +57,7 @@ public record LabDrill(
       Files.createDirectory(folder);
       progress.accept(
           "Signing in, and writing " + workload.fleet().standingMarks() + " standing marks");
+      List<Intruder> intruders = intruders(lab.file());
       var arguments = new ArrayList<>(partArguments);
       arguments.addAll(List.of("--cluster=" + LabFile.in(dir), "--source-addresses"));
       int parts = parts(lab.file());
@@ -66,7 +68,11 @@ public record LabDrill(
       progress.accept(
           "Running %s for %.0f s with seed %d"
               .formatted(workload.name(), workload.durationS(), workload.seed()));
+      long endUs = Clock.micros(workload.durationS());
+      var shutOuts =
+          intruders.stream().map(it -> Background.start(() -> it.run(clock, endUs))).toList();
       var observed = new ArrayList<>(observe(lab, load, clock, folder));
+      shutOuts.forEach(shutOut -> observed.add(shutOut.join()));
 
       History history = load.history();
       progress.accept("Searching the audit log");
@@ -79,6 +85,17 @@ public record LabDrill(
       }
       return history.with(observed);
     }
+  }
+
+  private List<Intruder> intruders(LabFile lab) throws IOException {
+    var intruders = new ArrayList<Intruder>();
+    for (Fault fault : workload.faults()) {
+      if (fault.action() == Fault.Action.LOCK_HERE) {
+        intruders.add(new Intruder(lab, fault, intruders.size()));
+        intruders.getLast().moveIn();
+      }
+    }
+    return intruders;
   }
 
   private int parts(LabFile lab) {

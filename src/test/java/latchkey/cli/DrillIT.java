@@ -40,7 +40,7 @@ class DrillIT {
             "--set=snapshot_interval=1s",
             "--set=staleness_ceiling=22s");
 
-    assertTested(report, "P1", "P2", "P3", "P4", "P6", "P7", "P8", "P9", "P10");
+    assertTested(report, "P1", "P2", "P3", "P4", "P6", "P7", "P8", "P9", "P10", "P15");
     assertThat(report.at("/time_to_deny_ms/after_heal_cases").asLong()).isPositive();
     assertThat(report.at("/restart_to_answer_max_ms").asDouble()).isPositive();
   }

@@ -18,6 +18,7 @@ public enum Check {
   P12,
   P13,
   P14,
+  P15,
   WRONG_PERMIT,
   WRONG_DENIAL;
 

@@ -10,6 +10,7 @@ import latchkey.drill.history.History;
 import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Search;
 import latchkey.drill.history.Session;
+import latchkey.drill.history.ShutOut;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Usage;
 
@@ -29,6 +30,7 @@ public final class Checker {
   private final List<Change> changes = new ArrayList<>();
   private final List<FaultSpan> faults = new ArrayList<>();
   private final List<Search> searches = new ArrayList<>();
+  private final List<ShutOut> shutOuts = new ArrayList<>();
   private final Marks marks = new Marks();
   private long sessions;
 
@@ -53,6 +55,7 @@ public final class Checker {
       case SignIn signIn -> signIns.add(signIn);
       case FaultSpan fault -> faults.add(fault);
       case Search search -> searches.add(search);
+      case ShutOut shutOut -> shutOuts.add(shutOut);
       case Change change -> {
         changes.add(change);
         marks.learn(change);
@@ -104,6 +107,7 @@ public final class Checker {
     new SignInCheck(cluster, marks, judge).check(signIns);
     var changeCheck = new ChangeCheck(cluster, credentials, judge);
     changeCheck.check(changes);
+    shutOuts.forEach(new ShutOutCheck(cluster, findings)::check);
     changeCheck.checkOrder(marks.changes());
     for (var audit : audits) {
       signIns.forEach(audit::check);

@@ -49,7 +49,8 @@ record Damage(Run run, List<FaultSpan> faults) {
           MARK_FLOOD,
           PIN,
           GROW,
-          OVERLOAD ->
+          OVERLOAD,
+          LOCK_HERE ->
           false;
     };
   }

@@ -131,7 +131,7 @@ public final class Faults {
       case RESTART_STORM -> hit(fault, targets.takeAll(targets.candidates(fault)), random);
       case PIN -> pin(fault);
       case GROW -> grow(fault);
-      case MARK_FLOOD -> {}
+      case MARK_FLOOD, LOCK_HERE -> {}
       case POWER_LOSS, OVERLOAD ->
           throw new IllegalArgumentException("a lab cannot cause " + fault.action());
     }

@@ -7,4 +7,5 @@ package latchkey.drill.history;
  * processes compare directly. Preparation has negative times. Principals, devices, servers and
  * commands are positions in the lists of {@link Run}.
  */
-public sealed interface Entry permits Session, SignIn, Change, FaultSpan, Usage, Lateness, Search {}
+public sealed interface Entry
+    permits Session, SignIn, Change, FaultSpan, Usage, Lateness, Search, ShutOut {}

@@ -22,6 +22,7 @@ import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Run;
 import latchkey.drill.history.Search;
 import latchkey.drill.history.Session;
+import latchkey.drill.history.ShutOut;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Timed;
 import latchkey.drill.history.Usage;
@@ -79,7 +80,7 @@ final class Measurements {
       case FaultSpan fault -> faults.add(fault);
       case Usage used -> usage.add(used);
       case Lateness late -> lateness.add(late);
-      case Search _ -> {}
+      case Search _, ShutOut _ -> {}
     }
   }
 

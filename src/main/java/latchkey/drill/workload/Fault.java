@@ -53,7 +53,10 @@ public record Fault(
     OVERLOAD,
     /** A region gains shards. That excuses nothing. */
     @Since(3)
-    GROW
+    GROW,
+    /** A job of the drill's own is locked in the region alone. That excuses nothing. */
+    @Since(3)
+    LOCK_HERE
   }
 
   /** Whom an isolated process loses. */

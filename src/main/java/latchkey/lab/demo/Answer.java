@@ -13,8 +13,8 @@ import latchkey.model.Refusal;
  *
  * @param decided false if asking again may give another answer
  */
-record Answer(String word, boolean decided) {
-  static final Answer YES = new Answer("yes", true);
+public record Answer(String word, boolean decided) {
+  public static final Answer YES = new Answer("yes", true);
 
   static Answer no(Refusal reason) {
     return new Answer("no (" + reason.code() + ")", !reason.undecided());
@@ -34,7 +34,7 @@ record Answer(String word, boolean decided) {
   }
 
   /** Waits for an API call, and hands on what a yes brings. */
-  static <T> Answer to(CompletableFuture<T> call, Consumer<T> keep) {
+  public static <T> Answer to(CompletableFuture<T> call, Consumer<T> keep) {
     return call.thenAccept(keep).thenApply(_ -> YES).exceptionally(Answer::from).join();
   }
 

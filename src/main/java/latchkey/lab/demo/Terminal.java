@@ -25,7 +25,7 @@ import latchkey.tacacs.MalformedPacketException;
 import latchkey.tacacs.Packet;
 
 /** A user on one terminal of an IOS router, which asks a server over TACACS+ as a real one does. */
-final class Terminal {
+public final class Terminal {
   private static final int TIMEOUT_MS = 5000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -34,14 +34,14 @@ final class Terminal {
   private final byte[] key;
   private final int loginSessionId = RANDOM.nextInt();
 
-  Terminal(LabFile.Device device, String user, String port) {
+  public Terminal(LabFile.Device device, String user, String port) {
     this.device = device;
     caller = new Caller(user, port, "192.0.2.10");
     key = device.secret().getBytes(StandardCharsets.UTF_8);
   }
 
   /** Calling this again is a retransmit: the same request, byte for byte. */
-  Answer logIn(LabFile.Server server, String token) {
+  public Answer logIn(LabFile.Server server, String token) {
     try (Socket socket = connect(server)) {
       var start = AuthenticationStart.ascii(caller, "");
       Header first = Header.opening(start, loginSessionId, false);
@@ -58,7 +58,7 @@ final class Terminal {
     }
   }
 
-  Answer run(LabFile.Server server, String command) {
+  public Answer run(LabFile.Server server, String command) {
     try {
       AuthorizationReply reply = authorize(server, command);
       return reply.status() == AuthorizationReply.Status.PASS_ADD
