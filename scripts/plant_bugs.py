@@ -96,6 +96,33 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("store/Witness", "poll.caughtUp() ||", "true ||"),
         ("store/Witness", ".thenCompose(_ -> backLease())", ""),
     ],
+    "local-lock-leaves-the-cache": [("server/Broker", "cache.forgetLocked();", "")],
+    "local-lock-lets-a-login-in": [
+        ("store/Tokens", "refusal != null || redeem.locked().isPresent()", "refusal != null")
+    ],
+    "local-lock-is-not-in-snapshots": [
+        ("store/KeptLocks", "frozen = locks.all()", "frozen = List.of()")
+    ],
+    "local-lock-is-untold-at-a-start": [("store/Witness", "return untold", "return false")],
+    "local-lock-ends-with-the-heal": [
+        (
+            "server/Broker",
+            "saver.progressed();",
+            "saver.progressed(); if (!renewal.cut()) core.enforce(LocalLocks.NONE);",
+        )
+    ],
+    "local-lock-is-saved-again": [
+        ("directory/LocalLockRules", "view.marks().settles(lock) || !stillMayLock", "!stillMayLock")
+    ],
+    "local-lock-outlives-its-author": [
+        ("directory/LocalLockRules", "view.marks().revocationOf(by) == null", "true")
+    ],
+    "local-lock-is-lifted-before-saving": [
+        ("directory/LocalLockRules", "|| !savable(List.of(lock), view).isEmpty()", "")
+    ],
+    "local-lock-is-reported-at-once": [
+        ("server/LocalLocking", "= LocalLock.LIST_HOLDS_MS - 2000", "= 0")
+    ],
     "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],
     "no-flush-on-a-mark": [("server/LineCache", ">= touches.latest(line)", ">= 0")],
     "a-shard-ignores-the-senders-index": [
@@ -299,6 +326,8 @@ def compile_into(scratch: Path, sources: dict[str, str], classpath: str) -> None
 
 def first_failure(bug: str, classpath: str, seeds: int, threads: int) -> str | None:
     main = ["latchkey.simulation.random.Seeds", "1", str(seeds), str(threads)]
+    if bug.startswith("local-lock"):
+        main.insert(1, "--locking")
     if bug in SCENARIOS:
         main = ["latchkey.simulation.Scenarios", SCENARIOS[bug]]
     java = [str(JDK / "java"), "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath]

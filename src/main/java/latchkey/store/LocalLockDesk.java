@@ -33,6 +33,9 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
   /** A retry is answered even if its author has been shut out since, perhaps by these locks. */
   private TakenLocks judge(StoreRequest.LockHere request) {
     View view = state.mirror.view();
+    if (request.targets().stream().anyMatch(Target.Group.class::isInstance)) {
+      checkAuthor(request.by(), view); // Finding a group's members takes a pass over the estate.
+    }
     TakenLocks taken;
     try {
       taken = locksOf(request, view);
