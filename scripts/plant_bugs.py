@@ -283,6 +283,7 @@ SCENARIOS = {
     "an-unwell-leader-stays": "BadMemberTest",
     "a-late-witness-hands-nothing-over": "LostDirectoryTest",
     "a-late-witness-takes-an-early-image": "LostDirectoryTest",
+    "local-lock-leaves-the-cache": "LocalLocksTest",
     "a-deposit-is-dropped": "DepositsTest",
     "snapshot-drops-deposits": "DepositsTest",
 }

@@ -120,7 +120,7 @@ final class Intruder {
     probing.forEach(CompletableFuture::join);
     Client far =
         client(lab.servers().stream().filter(it -> !region.servers().contains(it)).toList());
-    long untilUs = endUs + Clock.micros(PATIENCE.toSeconds());
+    long untilUs = endUs + PATIENCE.toSeconds() * Clock.SECOND;
     List<String> locks = locksSeenBy(far);
     while (!locks.equals(List.of(LocksReply.BY_OPERATOR)) && clock.nowUs() < untilUs) {
       Thread.sleep(GAP);
