@@ -67,3 +67,20 @@ would otherwise have reported members as locked who never were. `unlock` takes n
 
 The directory names only the first unknown subject, and stores that answer. The server names them all, so the stored answer stays small and the same in every release.
 
+## What the tests found
+
+Random runs with `--locking` take about 13 local locks each.
+
+| Code | Seeds | Failed | Why |
+|---|--:|--:|---|
+| Before f0619ba | 48, then 2,400 | 1, then 4 | Four were the check's: the retry of a code sign-in gets its first, dead sign-in again (P3), and at a paused server the first attempt can be that retry. One kept a numbered name after a rename, a removal and a new address |
+| f0619ba | 3,000 | 1 | Seed 627096150 keeps a numbered name on a box with reused task ids, after a lost stop and a change of platform. No local lock had touched that user or box |
+
+Nine bugs were planted. Random runs caught eight, seven of them by seed 15 and `local-lock-is-reported-at-once` at seed 164. They missed `local-lock-leaves-the-cache` in 250 seeds, because a cached line
+lives 5 s and the deadline is 6 s after the commit. The scenario that looks 200 ms after the request catches it.
+
+`bench/local-lock.json` takes three locks through two restart storms, two witness elections and a heal of 0.8 s. With `--servers 3,2,2 --wan-rtt 40ms` on 8 cores,
+seeds 9601, 9602, 9701 and 9702 all passed, with 46,010 cases of P15 between them. A first run on a starved machine was unjudged.
+
+Reading those runs' audit logs found a fault that the checker had not asked about. In three of the four, the short heal was enough to save two locks, but not for the news to come back. The storm
+then killed the server that would have written their `mark` records, so the log never said that they were saved. A saving that is still open after 1.5 s is now recorded with no index, like any mark in doubt.

@@ -174,6 +174,7 @@ final class Intruder {
     var query = new AuditQuery(name, null, "mark", null, null);
     return asAdmin(far, admin -> far.audit(admin, query, null, AuditQuery.MAX_LIMIT)).stream()
         .flatMap(page -> page.records().stream())
+        .filter(record -> record.has("index"))
         .mapToLong(record -> Long.parseLong(record.path("index").asString()))
         .toArray();
   }

@@ -19,6 +19,9 @@ final class LocalLockSaver {
   /** Most servers then hear that the locks are saved before their own turn comes. */
   private static final long MAX_DELAY_MS = 1000;
 
+  /** The cut may come back with the locks saved, and last until this server has restarted. */
+  private static final long IN_DOUBT_AFTER_MS = 1500;
+
   private final Core core;
 
   /** It is repeated until its outcome is known, and kept until the mirror has that outcome. */
@@ -46,7 +49,11 @@ final class LocalLockSaver {
   }
 
   private void propose() {
-    attempt = attempt == null ? next() : attempt;
+    if (attempt == null) {
+      attempt = next();
+      Proposal.SaveLocalLocks first = attempt;
+      core.loop.schedule(IN_DOUBT_AFTER_MS, () -> auditIfInDoubt(first));
+    }
     if (attempt == null) {
       busy = false;
       return;
@@ -78,10 +85,20 @@ final class LocalLockSaver {
   private void audit(List<LocalLock> proposed) {
     for (LocalLock lock : proposed) {
       if (core.view().marks().settledAt(lock) == savedAt) {
-        var _ =
-            new MarkRecord("lock", lock.subject(), "", lock.by().subject().id(), "")
-                .write(core, Stake.RESCUE, savedAt, lock.number());
+        audit(lock, savedAt);
       }
     }
+  }
+
+  private void auditIfInDoubt(Proposal.@Nullable SaveLocalLocks sent) {
+    if (sent != null && sent.equals(attempt)) {
+      sent.locks().forEach(lock -> audit(lock, 0));
+    }
+  }
+
+  private void audit(LocalLock lock, long index) {
+    var _ =
+        new MarkRecord("lock", lock.subject(), "", lock.by().subject().id(), "")
+            .write(core, Stake.RESCUE, index, lock.number());
   }
 }

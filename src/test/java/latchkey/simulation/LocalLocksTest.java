@@ -133,6 +133,26 @@ class LocalLocksTest {
   }
 
   @InWorlds
+  void aSavingWhoseReplyIsCutOffIsRecordedAllTheSame(long seed) {
+    var world = World.threeRegions(seed);
+    world.servers(WEST).forEach(server -> server.audit().remember("mark"));
+    cutOffWest(world);
+    LockHere lock = lockInWest(world, JOB, admin(world), DONE);
+    long before = world.leaderOf(world.directory()).highestMarkIndex();
+
+    world.heal();
+    world.runUntil(() -> world.directory().stream().anyMatch(it -> it.highestMarkIndex() > before));
+    cutOffWest(world);
+    world.servers(WEST).forEach(Node::restart);
+
+    assertThat(lock.settledAt).hasSize(1);
+    assertThat(world.region(WEST).trySignIn(BACKUP)).isEqualTo(LOCKED);
+    assertThat(world.servers(WEST).stream().flatMap(server -> server.audit().kept.stream()))
+        .anyMatch(
+            record -> "lock".equals(record.get("kind")) && JOB.id().equals(record.get("subject")));
+  }
+
+  @InWorlds
   void noUnlockOvertakesTheSavingOfALock(long seed) {
     var world = World.threeRegions(seed);
     cutOffWest(world);

@@ -29,13 +29,17 @@ public final class SimulatedAudit implements Audit {
 
   private State state = State.WORKING;
 
-  /** The records of mints and logins that were kept since {@link #remember}. */
+  /** The records that were kept since {@link #remember}: by default, of mints and logins. */
   public final List<Map<String, String>> kept = new ArrayList<>();
 
-  private boolean remembers;
+  private List<String> remembered = List.of();
 
   public void remember() {
-    remembers = true;
+    remember("mint", "redeem");
+  }
+
+  public void remember(String... events) {
+    remembered = List.of(events);
   }
 
   public void become(State next) {
@@ -69,7 +73,7 @@ public final class SimulatedAudit implements Audit {
     if (state == State.HUNG) {
       return new CompletableFuture<>();
     }
-    if (isKept && remembers && (event.equals("mint") || event.equals("redeem"))) {
+    if (isKept && remembered.contains(event)) {
       var record = new HashMap<>(Map.of("event", event));
       for (int i = 0; i < fields.length; i += 2) {
         if (!fields[i + 1].isEmpty()) {
