@@ -75,6 +75,7 @@ Random runs with `--locking` take about 13 local locks each.
 |---|--:|--:|---|
 | Before f0619ba | 48, then 2,400 | 1, then 4 | Four were the check's: the retry of a code sign-in gets its first, dead sign-in again (P3), and at a paused server the first attempt can be that retry. One kept a numbered name after a rename, a removal and a new address |
 | f0619ba | 3,000 | 1 | Seed 627096150 keeps a numbered name on a box with reused task ids, after a lost stop and a change of platform. No local lock had touched that user or box |
+| On d59e16f, with later fixes to the counting of shells | 2,100 | 0 | One run in five of the default mix has taken local locks since |
 
 Nine bugs were planted. Random runs caught eight, seven of them by seed 15 and `local-lock-is-reported-at-once` at seed 164. They missed `local-lock-leaves-the-cache` in 250 seeds, because a cached line
 lives 5 s and the deadline is 6 s after the commit. The scenario that looks 200 ms after the request catches it.

@@ -11,11 +11,9 @@ class RandomRunsTest {
   @Test
   void everyInvariantIsTestedAndHolds() {
     Seeds seeds = Seeds.run(1, 222, 4);
-    Seeds locking = Seeds.run(RandomRun.Mode.LOCKING, 1, 8, 4);
-    seeds.tally().add(locking.tally());
 
     assertThat(seeds.failures()).isEmpty();
-    assertThat(locking.failures()).isEmpty();
+
     assertThat(Invariant.values())
         .allSatisfy(invariant -> assertThat(seeds.tally().tested(invariant)).isPositive());
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -41,7 +42,7 @@ import latchkey.wire.Level;
 public final class RandomRun {
   /** Which runs the seeds stand for. */
   public enum Mode {
-    /** Every kind, of which a third move devices. */
+    /** Every kind, of which a third move devices, and a fifth take local locks. */
     MIXED,
     /** The same kinds, but each moves devices, and more often. */
     MOVING,
@@ -68,6 +69,7 @@ public final class RandomRun {
   private final List<String> story = new ArrayList<>();
   private final Scheduler chance;
   private final Mode mode;
+  private final boolean locksLocally;
   private final boolean grows;
   private World world;
 
@@ -77,6 +79,7 @@ public final class RandomRun {
 
   public RandomRun(long seed, Mode mode) {
     this.mode = mode;
+    locksLocally = mode == Mode.LOCKING || new SplittableRandom(~seed).nextInt(5) == 0;
     chance = new Scheduler(seed);
     grows = mode == Mode.GROWING;
   }
@@ -140,7 +143,7 @@ public final class RandomRun {
     operators.start();
     new Closers(stage, boxes).start();
     new Movers(stage, boxes, operators).start(mode);
-    if (mode == Mode.LOCKING) {
+    if (locksLocally) {
       new Responders(stage, operators).start();
     }
     if (stalls) {
