@@ -155,7 +155,7 @@ random traffic: a stray stop may rightly end a good shell's rights, so it would 
 
 ## One more sweep
 
-At d481b69, 1 of 10,002 fresh seeds failed, and 3 of 6,000 that all move devices. None was traced to its end.
+At d481b69, 1 of 10,002 fresh seeds failed, and 3 of 6,000 that all move devices. None was traced to its end then. [A later entry](evidence-that-was-thrown-away.md) does that, and fixes these and the open faults above.
 
 - In seed 264231042 and moving seed 264255234, a line permitted a command after its shells had ended or expired.
 - In moving seed 264255824, a fresh login under the mint's name was barred.

@@ -1,0 +1,87 @@
+# Evidence that was thrown away
+
+## The problem
+
+After [three rounds](records-in-doubt.md), 8 known seeds still failed, and we had called four cases undecidable. At 3bca5c1 we ran 26,400 more mixed seeds, of which 7 failed, and 26,400
+that all move devices, of which none did. For each failure we printed every state of the line beside what its box had really done. In most of them the records did tell the two histories apart, and the shard had not kept the part that told.
+
+We also ran a denser world, which is not committed: 2 to 4 boxes, three in four of them odd, brief shells, many mishaps, and short lifetimes in half of the runs. At 3bca5c1 it failed 4 of 8,000 seeds. Its seeds are marked "dense" below.
+
+## What was fixed
+
+The fixes are in 1f763f8, 535351d and 2671977. Each has a scenario, and no check was changed.
+
+| Fault | Seeds | Fix |
+|---|---|---|
+| Another connection's shell took a slow login's place and ended, so **that login's shell was denied** early | 110240234 | An exec gets the newest login's rights, as a start does |
+| A login that opened no shell took the next one's exec, and each later exec sat one place early. Guessed stops then **denied a good shell** | Growing 430620673 | An exec fills the newest place |
+| A guess picked the place with no exec, so the next exec counted twice | 110170172 | The place that a start takes gets an exec too |
+| Three shells on a port had one task, and all their records crossed. **The last one's line emptied** | Dense 120871911 | A stop's elapsed time outranks the times of arrival |
+| A stop lent its shell's rights to an older one that began within the rounding | Moving 264255234 | Not if it says that its shell began with the newer start |
+| A stop from a shell's first second overtook its start, beside a shell that had ended long before | 264231042, and by its description moving 376804245 | It waits for that start, as it would have matched in order |
+| The same beside a shell that was still counted, whose own stop then fitted nothing | 130880002 | The start takes that shell's time, so that stop ends it |
+| A stop from a shell's first second was taken for a coarsened shell's, which had another task | 110200353 | The notes of tasks count on a coarsened line too |
+| The same, though the dropped shell's stop had come | 110160634 | That stop is noted |
+| A start that came to an empty line was later taken for a newer shell's | Dense 120820720 | The doubt ends at the next login |
+| An exec that was counted twice got the rights of each later login | 110170793 | A start passes over a place from before its own time, by the device's clock |
+| So did a shell whose start looked like a copy | 110101036 | It passes over one whose seeming copy came at once |
+| A closed shell took a newer one's start, so a restart did not end that one | Moving 264255824 | A restart closes each line that has not grown since a login from before it |
+| A server at level 1 with no lease dropped a restart | 110130532, moving 376807068 | It waits for a lease, which tells it the level |
+| A server at level 1 sent a stop with no id, after a copy with one | 2192, in its other order | The shard refuses it, and the server sends it again with its id |
+| A stop overtook its start at level 1, and the start came after the upgrade. It **barred a good shell** | Dense 120833172 | The stop's task is noted too |
+| The shard counted an exec that the server then denied for a rename | Moving 376804024 | The rights are read before the count |
+| An acceptance waited 109 s in a stalled server, and followed a later copy's refusal (P2) | Moving 264215118 | An acceptance that is 30 s old is withheld |
+
+We had suspected the check in the last one, since the shard had decided the two in the right order. But a device sees only answers, so the check was right.
+
+### A restart that ends shells with no start
+
+A restart record may be late, so it had ended only shells whose starts were older by the device's clock. We had refused to use how far that clock is ahead, since a clock may be set. The order of
+two of its times is enough, though. If a login at time T has a start from before the restart, the restart came after T, and ended every connection from before T.
+
+That needs a start which is surely that login's. We first accepted any start that came just after the last free place was made. But an older shell's late start can come just then, if a newer one has
+taken its place. So the line must have had nothing else on it. A box with only busy lines gives no such proof, and then nothing changes.
+
+## Wrong guesses
+
+**Passing over a place denied good shells** in 2 of the first 8,000 dense seeds, where the old code had denied none. The shell that was passed over had lost its start, and its stop then fitted the newer shell with its task.
+The old order had hidden that, since that stop took off the older place. Such a stop now takes off the oldest place if it comes first, and otherwise lends its rights. The mixed runs would have needed tens of thousands of seeds to show this.
+
+**Passing over any place that had waited for 2 minutes**, for devices with no times, gains nothing. No stop there is surely its own shell's, so each lends its rights back.
+
+**Letting an exec fill the newest place** had been [refuted before](records-in-doubt.md#wrong-guesses), because a stop could remove the place that another exec was due to fill. With the exec moving to the place that a start takes, the exhaustive check passes.
+
+## Designs that would never get into doubt
+
+| Design | Why not |
+|---|---|
+| A mint steps to another name while a line has a record in doubt | The doubt mostly arises after the mint, when a shell's start or stop comes. To prevent it, a mint would have to step whenever any shell's stop is outstanding, on ports of their own too. A device with no times that reuses task ids would use up a name at each login. A client that ignores the name gets in anyway, and a numbered name with no mark breaks `THE_PLAIN_NAME_COMES_BACK` |
+| It steps only for the 10 minutes after a close | An admin closes a line to get its name back, and released scripts expect that at once |
+| A close waits until no record of its shells can come | The same |
+| A server that wakes from a stall refuses the execs that waited for it | It cannot tell which devices are still waiting, and a pause may not cost a right answer |
+| Ports tell an exec's copies and a start's shell | Shared lines are those whose ports cannot be trusted. It would pass the simulation, whose ports are distinct, and help no device |
+| Prefer the likelier history everywhere | It trades a line that keeps its rights for a denied good shell, or a numbered name for a revived one |
+
+## What still cannot be decided
+
+In these, two histories give the shard the same requests at the same times. It answers as the safer one needs, and the checks demand the other's answer. We changed no check, so such seeds still fail.
+None permits a revoked shell or denies a good one.
+
+| Case | Seeds | What it costs |
+|---|---|---|
+| [A stop beside a closed shell](records-in-doubt.md#what-cannot-be-decided), with no starts and no times | Dense 120841064 and 120823418, growing 420610234 | The line keeps its rights until its login expires |
+| One stop for two shells with one task, from the newer one's first second, with no elapsed time | Dense 120820674 | The same |
+| An exec that was counted twice, on a device with no times or within 3 s of the next login. It looks like a second shell whose start is late | 130880740 | The same |
+| A closed shell with no start takes the next one's, and no restart follows | Dense 120870932 | A numbered name, until an admin closes the line |
+
+## Closing what the admin saw
+
+`logins close` listed the lines again, so it also ended a shell that had joined after the admin checked the box (fixed in c2a64b2). The API could already close a line as listed.
+
+| Option | Against it |
+|---|---|
+| An option that names the listing | The default stays unsafe, or each close needs a pasted value |
+| List, and then ask at the terminal | It does nothing for scripts |
+| **Listings are kept beside the sign-in** | A script must list first, which is an upgrade step |
+
+A close that is refused keeps nothing of what it found, so repeating it does not get it through.
