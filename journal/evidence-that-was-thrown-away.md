@@ -9,7 +9,7 @@ We also ran a denser world, which is not committed: 2 to 4 boxes, three in four 
 
 ## What was fixed
 
-The fixes are in 1f763f8, 535351d and 2671977. Each has a scenario, and no check was changed.
+The fixes are in 1f763f8, 535351d and 2671977, but for the exec's deadline, which came later. Each has a scenario, and no check was changed.
 
 | Fault | Seeds | Fix |
 |---|---|---|
@@ -30,6 +30,7 @@ The fixes are in 1f763f8, 535351d and 2671977. Each has a scenario, and no check
 | A server at level 1 sent a stop with no id, after a copy with one | 2192, in its other order | The shard refuses it, and the server sends it again with its id |
 | A stop overtook its start at level 1, and the start came after the upgrade. It **barred a good shell** | Dense 120833172 | The stop's task is noted too |
 | The shard counted an exec that the server then denied for a rename | Moving 376804024 | The rights are read before the count |
+| An exec waited in a cut link, and was counted after its server had denied it. The line kept its rights | The independent check's gentle run | It carries its deadline. If a shard's clock is ahead, the server sends it again without one |
 | An acceptance waited 109 s in a stalled server, and followed a later copy's refusal (P2) | Moving 264215118 | An acceptance that is 30 s old is withheld |
 
 We had suspected the check in the last one, since the shard had decided the two in the right order. But a device sees only answers, so the check was right.
@@ -41,6 +42,15 @@ two of its times is enough, though. If a login at time T has a start from before
 
 That needs a start which is surely that login's. We first accepted any start that came just after the last free place was made. But an older shell's late start can come just then, if a newer one has
 taken its place. So the line must have had nothing else on it. A box with only busy lines gives no such proof, and then nothing changes.
+
+## A revoked shell that only the full exploration found
+
+The [exploration of three edits](repairing-the-hand-over.md) had last been run whole at 63194e6. At 2671977, 106 of its 2.8 million stories **permitted a revoked shell**, and the one that we replayed did so at 3bca5c1 too.
+The sample in the test suite had missed it, and so had every random run.
+
+A host takes a box out of a network, and moves on with it before its hand-over is done. The network regains the address, and another box restarts there. That record is held for the hand-over, but since
+[a later fix](repairing-the-hand-over.md#narrower-excuses) it also acted at once on the lines at hand. Those included the first box's, which the host had yet to fetch. It now acts at once only on lines that have opened since
+the address came back. The full exploration takes 6 minutes on 64 cores, and should follow any change to a hand-over or to held records.
 
 ## Wrong guesses
 
@@ -72,7 +82,7 @@ None permits a revoked shell or denies a good one.
 | [A stop beside a closed shell](records-in-doubt.md#what-cannot-be-decided), with no starts and no times | Dense 120841064 and 120823418, growing 420610234 | The line keeps its rights until its login expires |
 | One stop for two shells with one task, from the newer one's first second, with no elapsed time | Dense 120820674 | The same |
 | An exec that was counted twice, on a device with no times or within 3 s of the next login. It looks like a second shell whose start is late | 130880740 | The same |
-| A closed shell with no start takes the next one's, and no restart follows | Dense 120870932 | A numbered name, until an admin closes the line |
+| A closed shell with no start takes the next one's, and no restart follows | Dense 120870932, locking 627096150 | A numbered name, until an admin closes the line |
 
 ## Closing what the admin saw
 

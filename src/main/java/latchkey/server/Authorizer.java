@@ -1,6 +1,7 @@
 package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -131,18 +132,35 @@ public final class Authorizer {
             _ -> {
               core.localLocks().checkClear(line.user(), line.device());
               Rights rights = rightsOn(line);
-              StoreCommand.FromServer exec =
-                  Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
-                      ? new StoreCommand.Exec(line, asker.address(), permit)
-                      : new StoreCommand.Inspect(line);
-              long leftMs = endMs - core.loop.monotonicMs();
-              return home.decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs)
+              long untilMs = core.lease.timeMs() + endMs - core.loop.monotonicMs();
+              // A shard that finds it late while this server still waits has a clock that is ahead.
+              return sendExec(asker, home, permit, untilMs, endMs)
+                  .exceptionallyCompose(
+                      failure ->
+                          isTooLate(failure) && core.loop.monotonicMs() < endMs
+                              ? sendExec(asker, home, permit, 0, endMs)
+                              : failedFuture(failure))
                   .thenApply(
                       summary -> {
                         cache.put(line, summary, startMs);
                         return byLine(summary, rights, null);
                       });
             });
+  }
+
+  private CompletableFuture<LineSummary> sendExec(
+      Asker asker, StoreClient home, long permit, long untilMs, long endMs) {
+    StoreCommand.FromServer exec =
+        Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
+            ? new StoreCommand.Exec(asker.line(), asker.address(), permit, untilMs)
+            : new StoreCommand.Inspect(asker.line());
+    long leftMs = endMs - core.loop.monotonicMs();
+    return home.decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs);
+  }
+
+  private static boolean isTooLate(Throwable failure) {
+    Refused refused = Refused.in(failure);
+    return refused != null && refused.refusal() == Refusal.CONFLICT;
   }
 
   private @Nullable Rights rightsOn(Line line) {

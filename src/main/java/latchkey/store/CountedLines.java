@@ -86,7 +86,10 @@ final class CountedLines implements Lines {
         requireNumberRead(line, mirror.level());
         return summary(line, nowMs);
       }
-      case StoreCommand.Exec(Line line, Prefix address, long permit) -> {
+      case StoreCommand.Exec(Line line, Prefix address, long permit, long untilMs) -> {
+        if (untilMs != 0 && untilMs < nowMs) {
+          throw new Refused(Refusal.CONFLICT);
+        }
         requireNumberRead(line, mirror.level());
         requireAt(line, address);
         return summaryOf(shells.exec(line, permit, nowMs), nowMs);

@@ -170,9 +170,12 @@ public sealed interface StoreCommand {
    * Counts a shell on a shared line, if one may open. Gives a {@link LineSummary}.
    *
    * @param permit random and not 0, so that a request which is decided twice counts once
+   * @param untilMs if not 0, the server gives up then, so a later one is a {@link
+   *     latchkey.model.Refusal#CONFLICT} and counts nothing
    */
   @Since(2)
-  record Exec(Line line, Prefix address, long permit) implements FromServer {}
+  record Exec(Line line, Prefix address, long permit, @Since(3) long untilMs)
+      implements FromServer {}
 
   /** The device says that it has restarted. Gives {@link Done}. */
   @Since(2)

@@ -9,6 +9,7 @@ import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.ALICE;
 import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import latchkey.simulation.world.Habits;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -239,6 +241,37 @@ class ShellRightsTest {
 
     world.runFor(ofSeconds(15));
     assertThat(second.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void anExecThatReachesItsShardAfterItsServerGaveUpCountsNoShell(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(WEST).logIn(ALICE, SWITCH);
+    var far = world.region(EAST).server();
+    assertThat(shell.runAt(far, "show version").await()).isEqualTo(PERMITTED);
+    int east = Region.ALL.indexOf(EAST);
+    int west = Region.ALL.indexOf(WEST);
+    world.network().setExtraDelay(east, west, 4000);
+    assertThat(shell.another().execAt(far).await().isYes()).isFalse();
+    world.network().setExtraDelay(east, west, 0);
+    world.runFor(ofSeconds(6));
+
+    assertThat(shell.stop()).isEqualTo(DONE);
+
+    assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void butAShardWhoseClockIsAheadStillCountsOneThatIsInTime(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(WEST).logIn(ALICE, SWITCH);
+    world.homeOf(SWITCH).forEach(member -> member.machine().setClockError(10_000));
+    world.runFor(ofSeconds(5));
+
+    assertThat(shell.another().execAt(world.region(EAST).server()).await()).isEqualTo(PERMITTED);
+
+    assertThat(shell.stop()).isEqualTo(DONE);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
   }
 
   private static Shell openWithAnExec(Shell shell) {

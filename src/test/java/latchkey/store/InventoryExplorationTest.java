@@ -36,6 +36,23 @@ class InventoryExplorationTest {
   }
 
   @Test
+  void aRestartAtAnAddressThatANetworkRegainedEndsNoShellOfTheBoxThatLeftIt() {
+    var host = new Place("a", HOSTS.get(0), Platform.NXOS, "west");
+    var network = new Place("b", InventoryEdit.WIDE, Platform.NXOS, "east");
+    var atTheBox = new Place("c", HOSTS.get(1), Platform.NXOS, "east");
+    var elsewhere = new Place("c", HOSTS.get(3), Platform.NXOS, "east");
+    var withItsBox =
+        new InventoryEdit("", List.of(elsewhere), Map.of(atTheBox.prefix(), elsewhere.prefix()));
+    var plot =
+        new Plot(
+            Platform.NXOS,
+            InventoryEdit.putting(host, network),
+            List.of(InventoryEdit.putting(elsewhere), InventoryEdit.putting(atTheBox), withItsBox));
+
+    assertThat(wrongAnswers(Level.NEWEST, plot)).isEmpty();
+  }
+
+  @Test
   void bothKindsOfWrongAnswerAreFoundInTheEarlierHandOver() {
     int earlier = Feature.HAND_OVER_BY_BOX.level() - 1;
     for (String kind : List.of("a revoked shell is permitted", "a good shell is denied")) {

@@ -1,6 +1,7 @@
 package latchkey.store.shells;
 
 import java.util.List;
+import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Line;
@@ -47,7 +48,9 @@ final class RecordCounter {
       }
       table.own(device.key).held = Lists.plus(device.held, record);
       if (kind == HeldRecord.Kind.RESTART) {
-        endShellsBefore(device, record); // Those that have opened here need not wait.
+        // Lines that have opened meanwhile need not wait. An older one may be that of another box,
+        // which has left this address with a record that has yet to fetch it.
+        endShellsBefore(device, record, it -> numbering.awaitedOn(device, it) == 0);
       }
     }
   }
@@ -123,17 +126,17 @@ final class RecordCounter {
 
   private void countRestart(DeviceLines device, HeldRecord record) {
     if (isFirstCopy(record)) {
-      endShellsBefore(device, record);
+      endShellsBefore(device, record, _ -> true);
     }
   }
 
-  private void endShellsBefore(DeviceLines device, HeldRecord record) {
+  private void endShellsBefore(DeviceLines device, HeldRecord record, Predicate<Line> affected) {
     Report restart = record.report();
     long madeS = restart.times().madeS();
     long afterMs = DeviceClock.lastMomentBefore(madeS, record.line().box(), device.clocks);
     for (TrackedLine tracked : table.lines.of(device)) {
       Line line = tracked.line();
-      if (line.box().equals(record.line().box())) {
+      if (line.box().equals(record.line().box()) && affected.test(line)) {
         LineState state = table.stateOf(tracked);
         table.put(
             device,
