@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes everything that a new lab needs on disk, as {@code init} would, and launches nothing. */
 final class Planner {
-  /** With a server's usual flags, 300 that take in a million marks need 145 GB. */
+  /** With the usual flags, servers that share a core take half as long again to start. */
   private static final int CROWD = 60;
 
   private Planner() {}
