@@ -49,9 +49,7 @@ public final class JavaCommand {
   /** The same for a JVM that writes this cache when it exits. */
   public static List<String> recording(String role, Cache cache) throws IOException {
     List<String> command = withFlags(role);
-    // Only a method that is optimized leaves a profile, so none may wait longer than usual for
     // that.
-    command.removeIf(flag -> flag.startsWith("-XX:Tier4"));
     command.addAll(List.of("-XX:AOTCacheOutput=" + cache.path(), "-cp", jar().toString()));
     return command;
   }
