@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.ALREADY_USED;
 import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -26,6 +27,8 @@ import latchkey.model.Growth;
 import latchkey.model.Growths;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
 import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Listing;
@@ -277,6 +280,59 @@ class GrowthTest {
       assertThat(next.name()).isEqualTo(BACKUP + "+1");
       assertThat(shells.get(at).run("show version").isYes()).isFalse();
     }
+  }
+
+  @InWorlds
+  void aLocalLockStopsATokenThatHasMoved(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+    List<Shell> unspent = addDevices(world).stream().map(it -> west.connect(job, it)).toList();
+    beginOneStep(world);
+    awaitTheEnd(world);
+
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    var admin =
+        new SignIn(
+            "admin", 2, 0, west.server().view().index(), world.scheduler().wallMs() + 60_000);
+    world
+        .history()
+        .lockHere(Subject.principal(BACKUP), admin, WEST)
+        .sendTo(west.server())
+        .awaitYes();
+
+    assertThat(unspent.stream().map(Shell::redeem)).containsOnly(LOCKED);
+  }
+
+  @InWorlds
+  void aDirectoryThatHasLostAGrowthLearnsItAgain(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    List<Device> devices = addDevices(world);
+    Member survivor = world.directory().getFirst();
+    survivor.backUp();
+    beginOneStep(world);
+    if (world.scheduler().oneIn(2)) {
+      awaitTheEnd(world);
+    }
+
+    survivor.rollBack();
+    world.directory().stream().skip(1).forEach(Member::wipe);
+    world.directory().forEach(Member::cutPower);
+    world.directory().stream().skip(1).forEach(Member::start);
+    survivor.startWithOverride();
+    world.runFor(ofSeconds(20));
+    awaitTheEnd(world);
+
+    var another =
+        new Growth(WEST.number(), latest(world).from(), latest(world).to() - 1, 1, 0, 0, List.of());
+    assertThat(world.servers(EAST).getFirst().grow(another).await()).isEqualTo(Outcome.CONFLICT);
+    assertThat(world.servers())
+        .allMatch(it -> it.view().growths().all().equals(List.of(latest(world))));
+    var job = world.region(EAST).signIn(BACKUP);
+    devices.forEach(
+        it ->
+            assertThat(world.region(EAST).logIn(job, it).run("show version")).isEqualTo(PERMITTED));
   }
 
   private static void assertNothingIsRevived(World world, List<Shell> shells) {

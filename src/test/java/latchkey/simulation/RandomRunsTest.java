@@ -23,6 +23,11 @@ class RandomRunsTest {
     assertThat(Seeds.run(RandomRun.Mode.MOVING, 1, 24, 4).failures()).isEmpty();
   }
 
+  @Test
+  void soItDoesInRunsThatAllAddShards() {
+    assertThat(Seeds.run(RandomRun.Mode.GROWING, 1, 8, 4).failures()).isEmpty();
+  }
+
   @InWorlds
   void aSeedReplaysExactly(long seed) {
     RandomRun first = new RandomRun(seed).run();
