@@ -42,7 +42,7 @@ import latchkey.wire.Level;
 public final class RandomRun {
   /** Which runs the seeds stand for. */
   public enum Mode {
-    /** Every kind, of which a third move devices, and a fifth take local locks. */
+    /** Every kind, of which a third move devices, a fifth take local locks, and a tenth add shards. */
     MIXED,
     /** The same kinds, but each moves devices, and more often. */
     MOVING,
@@ -81,7 +81,8 @@ public final class RandomRun {
     this.mode = mode;
     locksLocally = mode == Mode.LOCKING || new SplittableRandom(~seed).nextInt(5) == 0;
     chance = new Scheduler(seed);
-    grows = mode == Mode.GROWING;
+    // By its last digit, so that every other seed is the run that it always was.
+grows = mode == Mode.GROWING || (mode == Mode.MIXED && seed % 10 == 4);
   }
 
   /** Throws an {@link AssertionError} at the first invariant that fails. */
