@@ -111,4 +111,4 @@ must bar the line, since the box may have moved too. Coarse records for each box
 ## Moving live shells between shards
 
 Resharding can use the step that a renumbering uses: lines are copied with their marks applied and keep their rights, while records are held back.
-What is missing is to send that copy to another shard with the index at which its marks were applied, and to hold commands for that moment.
+What is missing is to send that copy to another shard with the index at which its marks were applied, and to hold commands for that moment. [Adding shards](adding-shards.md) does that.
