@@ -142,7 +142,11 @@ class GrowthTest {
         .shard(WEST, growth.receiverOf(0))
         .forEach(it -> it.machine().isolate(senders::contains, true, true));
 
-    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED, NO_STORE);
+    List<Outcome> answers = runAtOnce(world, shells);
+    assertThat(answers).containsOnly(PERMITTED, NO_STORE);
+    Device away = shells.get(answers.indexOf(NO_STORE)).mint().device();
+    assertThat(world.region(WEST).tryMint(world.region(WEST).signIn(BACKUP), away))
+        .isEqualTo(NO_STORE);
     world.shard(WEST, growth.receiverOf(0)).forEach(it -> it.machine().rejoin());
     awaitTheEnd(world);
     assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED);

@@ -82,7 +82,7 @@ public final class RandomRun {
     locksLocally = mode == Mode.LOCKING || new SplittableRandom(~seed).nextInt(5) == 0;
     chance = new Scheduler(seed);
     // By its last digit, so that every other seed is the run that it always was.
-grows = mode == Mode.GROWING || (mode == Mode.MIXED && seed % 10 == 4);
+    grows = mode == Mode.GROWING || (mode == Mode.MIXED && seed % 10 == 4);
   }
 
   /** Throws an {@link AssertionError} at the first invariant that fails. */
