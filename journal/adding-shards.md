@@ -71,3 +71,18 @@ The first 1,600 random runs were clean, which proves little. So we broke the cod
 | Marks since the fence are not applied; a forwarded request does not wait; the receiver decides before it has the parcels | 0 each |
 
 The last three need something to happen in the few milliseconds of a step. `GrowthTest` holds a step open for each of them.
+
+## Sweeps
+
+Before the change landed, 10,400 fresh seeds that all add shards gave two failures, and no revoked shell ran. We traced both to the counting of shells on devices that send no start records, 20 s and 85 s after the device had moved.
+In 420610234 a stop with no times went to a shell that an admin had closed, so the line stayed live. In 430620673 an abandoned login took a later one's exec, and a good second shell was denied.
+Those seeds are other runs now. On 9db9953 with the day's changes to the counting, 4,000 fresh seeds from 442690000 were clean, and one run in ten has added shards since.
+
+## At the peak
+
+Both runs are of 9db9953, as [the manual](../docs/performance.md#adding-shards-at-the-peak) describes. A step took 190 ms, of which 160 ms are two round trips between regions. The steps did not show in the waits:
+in the first run, the p99 of a whole login over 10 s was 50 to 131 ms before the move, and 55 to 115 ms during it, up to the first kill.
+
+That run, with seed 332545, failed by our own script's fault. Each machine looked for itself whether its member led, up to 0.5 s apart, so the receiver's new leader was killed as well as the old one.
+The shard had no majority for 7 s. It denied 2,960 commands and held mints for up to 7.5 s, and the checker counted 154 mints that the load had no connection left for against P12. Nothing was permitted wrongly, and the move went on by itself.
+The script now names one moment for all machines. The second run, with seed 82619, passed.

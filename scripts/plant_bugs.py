@@ -24,6 +24,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-late-witness-hands-nothing-over": [("store/EraCrossing", "&& crosses(part)", "&& false")],
     "a-late-witness-takes-an-early-image": [
         ("directory/DirectoryClient", "completedFuture(found.index())", "completedFuture(0L)")
+    ],
     "a-moved-token-is-unknown": [("store/Tokens", "return forwarded.get(hash);", "return null;")],
     "moved-mints-are-numbered-afresh": [
         ("store/Tokens", "lastNumber = Math.max(lastNumber, theirNewestMint);", "")

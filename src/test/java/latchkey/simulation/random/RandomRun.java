@@ -42,7 +42,9 @@ import latchkey.wire.Level;
 public final class RandomRun {
   /** Which runs the seeds stand for. */
   public enum Mode {
-    /** Every kind, of which a third move devices, a fifth take local locks, and a tenth add shards. */
+    /**
+     * Every kind, of which a third move devices, a fifth take local locks, and a tenth add shards.
+     */
     MIXED,
     /** The same kinds, but each moves devices, and more often. */
     MOVING,
