@@ -1,5 +1,7 @@
 # Ten times the peak
 
+The first sections are of 0.1.0, in one region. [The last](#in-all-three-regions) is of 0.3.0, in all three and with the workload's faults.
+
 One region carried 631,000 authorizations and 30,000 logins a second with no wrong answer in 53 million, no time-out, and
 more load for each core than at the peak. **The waits at that size are not known**, because the load fell seconds behind.
 
@@ -48,3 +50,51 @@ While the million marks were being written for the last run, two shards changed 
 |---|---|---|
 | From idle to 4,500 sessions a second, one job sending half; 659065 | 9 just-started servers beside their load, 2 shards, 20 s | No time-out. From the send, the others' p99 was 4.3 ms to authorize, 41 to redeem and 72 to mint. After the first 4 s all were under 20 ms |
 | The peak, with every device spreading its requests; 405550 | 24 servers, 1 shard, load across the network, 60 s of warm-up | It holds, on 20.5 and 1.8 cores. Authorizing took 6.7 ms, and 25 at p99, with up to three round trips of 2 ms in that. The load was 2 ms late |
+
+## In all three regions
+
+A load process can now play one region's devices (66dc0ef), so each can sit beside a server in any region. These runs are `tenfold` whole, with its kills of a shard's leader and of a server, and default flags.
+Each server shared a 6-core machine with its load, and had about 12,000 exchanges a second, which a tunnel can still carry when the server is killed. Store members had 3 or 4 cores.
+The rest of the set-up is that of [the storms](the-storms-at-full-size.md#set-up). Each row is one run.
+
+| Times the peak; commit, seed | Servers, shards | Verdict | Authorizations a second | Cores: servers, stores, load | Authorize p50, p99 ms | Redeem p50, p99 ms | The load's lateness, p99 ms | Round trip in a region, p99 ms |
+|---|---|---|---|---|---|---|---|---|
+| 1; 9db9953 with 54093ae and 2445300, 300216 | 9, 3 | Passed | 64,792 | 15.8, 5.2, 14.8 | 0.6, 21 | 12, 43 | 6.5 | 7.4 |
+| 3; bc1c2db with 54093ae, 496055 | 27, 4 | Passed | 194,940 | 46.8, 9.4, 44.0 | 0.7, 30 | 19, 129 | 11 | 8.8 |
+| 10; as the first, 235653 | 90, 12 | **Failed** | 647,433 | 158.7, 29.8, 141.1 | 1.0, 96 | 30, 410 | 76 | 6 to 29, on the machines that we read |
+
+```mermaid
+xychart-beta
+  title "Cores of servers and stores"
+  x-axis "Times the peak" [1, 3, 10]
+  y-axis 0 --> 200
+  bar [21.0, 56.2, 188.5]
+```
+
+```mermaid
+xychart-beta
+  title "p99 in ms: to redeem (bars), to authorize (line)"
+  x-axis "Times the peak" [1, 3, 10]
+  y-axis 0 --> 450
+  bar [43, 129, 410]
+  line [21, 30, 96]
+```
+
+**At ten times, 44 good commands of 87.6 million were denied.** Forty were one round of probes. All were sent within 0.2 s, in the warm-up, when one shard's leader fell silent with no fault.
+We do not know why it did. Its successor was elected within 0.6 s, but answered the oldest requests only 1.2 s later, which is past the 1.75 s that a command waits. That shard had 2,700 logins a second, and its successor had never led.
+The same 2 s account for the examples of the run's 222 unexplained failures. The two kills, and one more change of leader with no fault, denied nothing. The run was not repeated.
+
+Cost grows in step with the load, and waits grow faster. **The targets of 70 cores, 3 ms and 10 ms are all missed**, by more than the network's round trips. The servers' machines were 51 to 86% busy, with the load ahead of the server in priority,
+so some of each wait is for a CPU. These are the cores at ten times, before the first fault.
+
+| Threads | User | Kernel | The busiest one |
+|---|---|---|---|
+| Servers: TACACS+ | 34.5 | 47.6 | 0.19 |
+| Servers: the loop that asks the store | 19.0 | 6.2 | 0.33 |
+| Servers: writing, copying and compressing audit records | 19.0 | 10.0 | 0.18 |
+| Servers: the API, and passwords | 9.0 | 4.6 | 0.07 |
+| Servers: marking garbage | 6.8 | 0.4 | 0.07 |
+| Stores: the loop | 11.6 | 1.8 | 0.73 |
+| Stores: Raft, and audit copies | 3.9 | 5.8 | 0.18 |
+
+The kernel's share of the TACACS+ threads alone is two thirds of the 70 cores. The older runs took half as many cores. They had fewer and busier servers, one copy of the audit log and other machines, and we did not separate those causes.
