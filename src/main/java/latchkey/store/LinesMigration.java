@@ -16,6 +16,9 @@ import latchkey.wire.Feature;
  * had expired without a bar are left behind: only a hash of each was kept, which no mark can find.
  */
 final class LinesMigration {
+  /** A device asks for a login's first shell within this time. */
+  private static final long EXEC_DUE_MS = 2000;
+
   private LinesMigration() {}
 
   static void copy(FirstLevelLines from, Shells to, Mirror mirror, long lastMint, long nowMs) {
@@ -54,14 +57,19 @@ final class LinesMigration {
         : new LineState(logins, count, expiresAtMs, lastMint, nowMs);
   }
 
-  /** A shell that has started has had its exec, so that the next one is another shell's. */
+  /**
+   * A shell that has started has had its exec, so that the next one is another shell's. So has one
+   * whose login is not brand new, though its start may be lost or no longer tied to it.
+   */
   private static Shell shellOf(Login login, int level, long nowMs) {
     long id = login.token().serial();
     Shell shell = Shell.opened(id, login.openedAtMs(), login.expiresAtMs());
     var start = new Report(id, login.task(), DeviceTimes.NONE, Report.UNTIMED, nowMs);
     long exec = Feature.CAUTIOUS_GUESSES.isOnAt(level) ? Shell.FIRST_LEVEL_EXEC : id;
+    boolean asked =
+        Feature.CAUTIOUS_GUESSES.isOnAt(level) && nowMs - login.openedAtMs() > EXEC_DUE_MS;
     return login.task().isEmpty()
-        ? shell
+        ? shell.withExec(asked ? id : 0)
         : shell.withExec(exec).startedBy(start, login.expiresAtMs());
   }
 }

@@ -320,6 +320,22 @@ class FormerShellsTest {
   }
 
   @InWorlds
+  void itDoesSoJustAfterTheCloseTooIfTheClosedShellIsTooOldForTheElapsedTime(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var showsTheClock = west.connect(west.signIn(BOB), SWITCH);
+    assertThat(List.of(showsTheClock.redeem(), showsTheClock.stop())).containsOnly(ACCEPTED, DONE);
+    var closed = runWithNoRecords(world, west.connect(alice, SWITCH), 40);
+    assertThat(west.closeLineOf(closed)).isEqualTo(DONE);
+    var next = runWithNoRecords(world, west.connect(alice, SWITCH), 2);
+
+    assertThat(next.stop()).isEqualTo(DONE);
+
+    assertThat(next.run("show version")).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
   void soDoesAnElapsedTimeThatIsTooLongForTheClosedOne(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

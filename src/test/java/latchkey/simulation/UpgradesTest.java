@@ -156,6 +156,39 @@ class UpgradesTest {
   }
 
   @InWorlds
+  void aSecondShellTakesNoPlaceOfOneFromBeforeTheUpgradeThatHasNoStart(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.region(WEST);
+    var first = west.connect(west.signIn(BACKUP), SWITCH);
+    assertThat(List.of(first.redeem(), first.exec())).containsExactly(Outcome.ACCEPTED, PERMITTED);
+    world.runFor(ofSeconds(3));
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    var second = first.another();
+
+    assertThat(List.of(second.exec(), second.start(), second.stop()))
+        .containsExactly(PERMITTED, Outcome.DONE, Outcome.DONE);
+
+    assertThat(first.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aStartWhoseNoteWasLostAddsNoShellBesideItsOwn(long seed) {
+    World world = atTheFirstLevel(seed);
+    var west = world.server(WEST, 0);
+    var shell = west.connect(west.signIn(BACKUP), SWITCH);
+    assertThat(shell.redeem()).isEqualTo(Outcome.ACCEPTED);
+    assertThat(shell.start()).isEqualTo(Outcome.DONE);
+    world.runFor(ofSeconds(100)); // Level 1 keeps a note for 90 s.
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(List.of(shell.start(), shell.stop())).containsOnly(Outcome.DONE);
+
+    assertThat(shell.run("show version")).isEqualTo(Outcome.NO_LOGIN);
+  }
+
+  @InWorlds
   void aStopThatComesAgainAfterTheUpgradeAndAMoveEndsNoLaterShell(long seed) {
     World world = atTheFirstLevel(seed);
     var west = world.region(WEST);

@@ -15,6 +15,9 @@ record RightsGuess(List<Shell> shells) {
   /** A device may count a shell's time from before its password was typed. */
   static final long PROMPT_MS = 10_000;
 
+  /** From a redemption to its shell, at a device that has had to try several servers. */
+  private static final long SLOWEST_LOGIN_MS = 20_000;
+
   /** A device rounds the elapsed time to seconds, and its record takes a moment to come. */
   private static final long ROUNDING_MS = 1000;
 
@@ -100,7 +103,13 @@ record RightsGuess(List<Shell> shells) {
     if (doubts.cautious() && pointsTo(counted, stop)) {
       long byElapsedMs = shells.getFirst().openedAtMs() + stop.elapsedMs() - PROMPT_MS;
       long madeAfterMs = Math.max(doubts.madeAfterMs(), byElapsedMs);
-      if (find(shell -> !shell.counts() && shell.goneAtMs() >= madeAfterMs) == NOWHERE) {
+      long loggedInAfterMs = doubts.madeAfterMs() - stop.elapsedMs() - SLOWEST_LOGIN_MS;
+      if (find(
+              it ->
+                  !it.counts()
+                      && it.goneAtMs() >= madeAfterMs
+                      && it.openedAtMs() >= loggedInAfterMs)
+          == NOWHERE) {
         return counted;
       }
     }

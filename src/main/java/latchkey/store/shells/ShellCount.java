@@ -140,7 +140,16 @@ public record ShellCount(
       }
     }
     if (waiting == NOWHERE) {
-      return with(fresh);
+      // Level 1 may have counted this very record, and its server not have heard so.
+      boolean copy =
+          doubts.cautious()
+              && find(
+                      it ->
+                          it.counts()
+                              && it.startedAtTheFirstLevel()
+                              && it.task().equals(start.task()))
+                  != NOWHERE;
+      return copy ? this : with(fresh);
     }
     List<Shell> places = bringingAnExecTo(waiting, doubts).shells;
     Shell started = places.get(waiting).startedBy(start, newestExpiryMs);
