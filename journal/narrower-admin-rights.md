@@ -51,6 +51,18 @@ A table is only as good as its list of calls. Comparing it with `openapi.yaml` w
 | `unlock` may release anyone but an admin | 2 cells wrong |
 | A path that is in neither the table nor the manual | The path's name |
 
+## A detour through local locks
+
+Trying the features together on a lab found one more. The directory knows no local lock, so a sync could rename a box under a held one, and the box gave tokens at once. Renaming
+it during the cut was worse, since nobody meant any harm: at the heal the lock was saved on a name that no longer existed.
+
+| Option | Verdict |
+|---|---|
+| The witness copies a lock to each record that inherits the box | An admin's rename would then lift a saved lock and not a local one, and one import into a locked network could make 450,000 locks |
+| **The server asks every witness before a sync's change, and takes a silent region's devices for locked** | Chosen. It needs no new format. In a cut it costs a sync one second, and fails it if it renames, moves or removes a device there |
+
+A change of region now counts too, or the sync could move a device out of the silent region and rename it afterwards. A rename that is saved just before the lock is taken, and that its region has yet to hear of, still gets past.
+
 ## What remains
 
 - A help desk that once enrolled as an engineer keeps that password, and gains from any later promotion. The engineer cannot sign in meanwhile, which is how it shows.

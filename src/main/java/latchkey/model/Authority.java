@@ -3,6 +3,7 @@ package latchkey.model;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -125,35 +126,64 @@ public final class Authority {
             .collect(toSet());
     edits.forEach(
         edit -> {
-          switch (edit) {
-            case Edit.PutDevice(Device device) -> checkStaysLocked(device, locked);
-            case Edit.RemoveDevice(String name) -> checkNotAmong(locked, name);
-            default -> throw onlyAnAdmin("change anything but devices");
+          if (!(edit instanceof Edit.PutDevice || edit instanceof Edit.RemoveDevice)) {
+            throw onlyAnAdmin("change anything but devices");
+          }
+          if (!locked.isEmpty()) {
+            displacedBy(edit).forEach(device -> checkNotAmong(locked, device.name()));
           }
         });
   }
 
-  private void checkStaysLocked(Device device, Set<String> locked) {
-    if (locked.isEmpty()) {
+  /**
+   * The same for local locks, which the directory knows nothing of. Any device of a region that has
+   * not answered may be under one, and that is a {@link Refusal#CONFLICT}.
+   */
+  public void checkKeepsLocalLocks(
+      List<Edit> edits, Set<String> lockedDevices, List<String> silentRegions) {
+    if (caller.admin() || (lockedDevices.isEmpty() && silentRegions.isEmpty())) {
       return;
     }
-    Device old = estate.devices().get(device.name());
-    if (old != null && old.addresses().equals(device.addresses())) {
-      return;
-    }
-    checkNotAmong(locked, device.name());
-    for (Prefix address : device.addresses()) {
-      Device there = estate.deviceAt(address);
-      if (there != null) {
-        checkNotAmong(locked, there.name());
+    edits.stream()
+        .flatMap(this::displacedBy)
+        .forEach(
+            device -> {
+              checkNotAmong(lockedDevices, device.name());
+              if (silentRegions.contains(device.region())) {
+                throw new Refused(
+                    Refusal.CONFLICT,
+                    "The region %s does not answer, and may have a local lock on %s. Until it answers, only an admin may remove that device, or change its region or what is at its address."
+                        .formatted(device.region(), device.name()));
+              }
+            });
+  }
+
+  /** The devices that the edit removes, moves, or takes an address from. */
+  private Stream<Device> displacedBy(Edit edit) {
+    return switch (edit) {
+      case Edit.RemoveDevice(String name) -> Stream.ofNullable(estate.devices().get(name));
+      case Edit.PutDevice(Device device) -> {
+        Device old = estate.devices().get(device.name());
+        boolean stays =
+            old != null
+                && old.addresses().equals(device.addresses())
+                && old.region().equals(device.region());
+        yield stays
+            ? Stream.empty()
+            : Stream.concat(
+                Stream.ofNullable(old),
+                device.addresses().stream().map(estate::deviceAt).filter(Objects::nonNull));
       }
-    }
+      default -> Stream.empty();
+    };
   }
 
   private static void checkNotAmong(Set<String> locked, String device) {
     if (locked.contains(device)) {
       throw onlyAnAdmin(
-          "remove the locked device " + device + ", or change what is at its address");
+          "remove the locked device "
+              + device
+              + ", or change its region or what is at its address");
     }
   }
 

@@ -37,7 +37,19 @@ public final class LocalLocking {
    *
    * @param unanswered regions that may have others
    */
-  public record Listing(Map<String, List<LocalLock>> byRegion, List<String> unanswered) {}
+  public record Listing(Map<String, List<LocalLock>> byRegion, List<String> unanswered) {
+    public static final Listing NONE = new Listing(Map.of(), List.of());
+
+    /** The names of the devices that any of them is on. */
+    public Set<String> devices() {
+      return byRegion.values().stream()
+          .flatMap(List::stream)
+          .map(LocalLock::subject)
+          .filter(subject -> subject.kind() == Subject.Kind.DEVICE)
+          .map(Subject::device)
+          .collect(toSet());
+    }
+  }
 
   /** Any list that lacks a lock has run out within 2 s of the answer, as P6 asks of a mark. */
   private static final long ANSWER_DELAY_MS = LocalLock.LIST_HOLDS_MS - 2000;
@@ -118,7 +130,7 @@ public final class LocalLocking {
   public CompletableFuture<Listing> everywhere() {
     return Feature.LOCAL_LOCKS.isOnAt(core.mirror.level())
         ? core.loop.call(this::askEveryWitness)
-        : completedFuture(new Listing(Map.of(), List.of()));
+        : completedFuture(Listing.NONE);
   }
 
   /**

@@ -34,6 +34,7 @@ class LocalLockIT {
               """
           principals:
             - {name: job-1, kind: job, admin_rights: [revoke]}
+            - {name: job-5, kind: job, admin_rights: [inventory]}
             - {name: job-2, kind: job, groups: [operator, vendors]}
             - {name: job-3, kind: job, groups: [operator, vendors]}
           """);
@@ -54,10 +55,11 @@ class LocalLockIT {
       assertThat(fleet.run("job-2", router, "tty1", SHOW)).isEqualTo("yes");
       assertThat(inWest(1, "lock", "--here", "ghost", "device:gone"))
           .contains("ghost, device:gone.");
-      assertThat(inWest(0, "lock", "--here", "job-0", "--key-file", responder))
+      assertThat(inWest(0, "lock", "--here", "job-0", "device:west-ios-1", "--key-file", responder))
           .contains("Locked in west only")
           .doesNotContain("Saved");
       operator.run("lock", "job-1", "--lab", dir, "--region", "east", "--no-report");
+      assertThat(removeAsTheSync(lab, "west-ios-1")).contains("west does not answer");
       assertThat(inWest(0, "lock", "--here", "group:vendors", "--json", "--reason", "ticket 7"))
           .contains("\"local\"", "\"west\"", "principal:job-3");
       assertThat(fleet.run("job-2", router, "tty1", SHOW)).isNotEqualTo("yes");
@@ -71,13 +73,15 @@ class LocalLockIT {
       lab.heal("west");
       Patience.await(
           PATIENCE,
-          () -> west.localLocks(lab.file().adminKey()).join().locks().size() == 1,
+          () -> west.localLocks(lab.file().adminKey()).join().locks().size() == 2,
           () -> "the admin's locks were never saved");
       assertThat(inWest(0, "status"))
-          .contains("local locks: 1")
+          .contains("local locks: 2")
           .containsPattern("on principal:job-0 in west, by sign-in:.*:job-1 at .*: held");
       assertThat(fleet.run("job-2", router, "tty1", SHOW)).isEqualTo("no (locked)");
       assertThat(inWest(0, "get", "locks")).containsPattern("principal:job-0 +local:west");
+      assertThat(removeAsTheSync(lab, "west-ios-1")).contains("remove the locked device");
+      assertThat(removeAsTheSync(lab, "west-eos-0")).contains("1 removed");
       operator.run("unlock", "job-0", "--lab", dir, "--region", "east");
       assertThat(inWest(0, "audit", "--event", "local_lock", "--user", "job-2"))
           .contains("ticket 7");
@@ -86,6 +90,13 @@ class LocalLockIT {
           .hasSize(4);
       assertThat(fleet.logIn("job-0", router, "tty2")).isEqualTo("yes");
     }
+  }
+
+  private String removeAsTheSync(Lab lab, String device) throws IOException, InterruptedException {
+    Path key = Files.writeString(dir.resolve("sync.key"), lab.file().jobs().get(5).key());
+    Path file = Files.writeString(dir.resolve("sync.yaml"), "remove: {devices: [" + device + "]}");
+    return Launcher.run(dir, "apply", file, "--lab", dir, "--region", "east", "--key-file", key)
+        .output();
   }
 
   private String inWest(int exitCode, Object... words) throws IOException, InterruptedException {

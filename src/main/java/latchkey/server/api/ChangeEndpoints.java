@@ -67,6 +67,9 @@ final class ChangeEndpoints implements AutoCloseable {
       boolean dryRun,
       Function<View, Planned> planner) {}
 
+  /** What a change is planned on, and who may make it. */
+  private record Ground(Changes.Basis basis, Authority authority, LocalLocking.Listing local) {}
+
   private record Planned(List<Edit> edits, Diff diff, Iterator<List<String>> auditRecords) {}
 
   private final Broker broker;
@@ -184,12 +187,12 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private CompletableFuture<ChangeReply> edit(Call call, Editing editing) {
     Arrival arrival = Bodies.arrival(call, broker);
-    return basis(call, arrival, editing.need())
-        .thenComposeAsync(basis -> edit(call, arrival, editing, basis, MAX_PLANS), changeWorker);
+    return ground(call, arrival, editing.need())
+        .thenComposeAsync(ground -> edit(call, arrival, editing, ground, MAX_PLANS), changeWorker);
   }
 
   /** A plan's diff and its errors show the estate, so its admin is judged before it is made. */
-  private CompletableFuture<Changes.Basis> basis(Call call, Arrival arrival, Need need) {
+  private CompletableFuture<Ground> ground(Call call, Arrival arrival, Need need) {
     return broker
         .changes()
         .latest(arrival)
@@ -198,7 +201,17 @@ final class ChangeEndpoints implements AutoCloseable {
                 broker
                     .signIns()
                     .judge(call.bearer(), need, "change", call.source())
-                    .thenApply(_ -> basis));
+                    .thenCompose(by -> ground(basis, by)));
+  }
+
+  /** Local locks bind no admin, who therefore waits for no region that is cut off. */
+  private CompletableFuture<Ground> ground(Changes.Basis basis, SignIn by) {
+    var authority = Authority.of(basis.view().estate(), by.principal());
+    CompletableFuture<LocalLocking.Listing> local =
+        authority.meets(Need.ADMIN)
+            ? completedFuture(LocalLocking.Listing.NONE)
+            : broker.localLocking().everywhere();
+    return local.thenApply(listing -> new Ground(basis, authority, listing));
   }
 
   /**
@@ -206,9 +219,13 @@ final class ChangeEndpoints implements AutoCloseable {
    * the request is late: the other change may be its sender's second thought.
    */
   private CompletableFuture<ChangeReply> edit(
-      Call call, Arrival arrival, Editing editing, Changes.Basis basis, int plansLeft) {
+      Call call, Arrival arrival, Editing editing, Ground ground, int plansLeft) {
+    Changes.Basis basis = ground.basis();
     View view = basis.view();
     Planned plan = editing.planner().apply(view);
+    ground
+        .authority()
+        .checkKeepsLocalLocks(plan.edits(), ground.local().devices(), ground.local().unanswered());
     Diff diff = plan.diff();
     if (editing.dryRun()) {
       return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
@@ -239,10 +256,10 @@ final class ChangeEndpoints implements AutoCloseable {
                   || basis.isLate()) {
                 return failedFuture(failure);
               }
-              return basis(call, arrival, editing.need())
+              return ground(call, arrival, editing.need())
                   .thenComposeAsync(
                       now ->
-                          now.view().estate() == view.estate()
+                          now.basis().view().estate() == view.estate()
                               ? failedFuture(failure)
                               : edit(call, arrival, editing, now, plansLeft - 1),
                       changeWorker);
