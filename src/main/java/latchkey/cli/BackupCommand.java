@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 final class BackupCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
-      description = "An earlier file is replaced only once the new one is whole.")
+      description = "An earlier backup is replaced only once the new one is whole.")
   private Path file = Path.of("");
 
   @Option(
@@ -67,6 +67,9 @@ final class BackupCommand implements Callable<Integer> {
     if (!Files.isDirectory(requireNonNull(folder))) {
       throw new NoSuchFileException(folder.toString());
     }
+    if (Files.exists(file) && !isReplaceable(file)) {
+      throw new IOException(file + " is no backup, so it is not replaced. Name another file");
+    }
     Path draft =
         Files.createTempFile(folder, file.getFileName() + ".", ".draft", SecretFile.OWNER_ONLY);
     try (Connection connection = cluster.connect()) {
@@ -77,6 +80,16 @@ final class BackupCommand implements Callable<Integer> {
       return heading;
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  /** A slip of the hand must not cost a key. */
+  private static boolean isReplaceable(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      return Files.size(file) == 0 || Backup.begins(in);
     }
   }
 

@@ -93,6 +93,12 @@ public final class Backup {
     file.write(out.getMessageDigest().digest());
   }
 
+  /** Whether the file begins as a backup does, though it may be damaged further on. */
+  public static boolean begins(InputStream file) throws IOException {
+    byte[] start = file.readNBytes(Integer.BYTES);
+    return start.length == Integer.BYTES && ByteBuffer.wrap(start).getInt() == MAGIC;
+  }
+
   /** Checks that a file is whole, with no key and in bounded memory. Throws the reason if not. */
   public static Heading check(InputStream file) throws IOException {
     return read(file, _ -> {}).heading();

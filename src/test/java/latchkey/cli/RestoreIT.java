@@ -30,6 +30,9 @@ class RestoreIT {
       }
       operator.run("apply", dir.resolve("leaver.yaml"), dir.resolve("suspect.yaml"), "--lab", dir);
       assertThat(operator.run("backup", backup, "--lab", dir)).contains("is a whole backup");
+      Path key = dir.resolve("leaver.key");
+      assertThat(Launcher.run(dir, "backup", key, "--lab", dir).output()).contains("is no backup");
+      assertThat(key).content().startsWith("lk_");
       Path removal = Files.writeString(dir.resolve("gone.yaml"), "remove: {principals: [leaver]}");
 
       LabFile.Device router = fleet.device("west-ios-0");
