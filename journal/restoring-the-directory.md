@@ -56,6 +56,24 @@ Two holes turned up on the way.
 The obvious command after a restore, `status --wait` with the new admin's key, failed at once on real processes, because the server that it asked had not yet heard of that admin.
 It now keeps waiting while that server is not `current`.
 
+## Moves that the restore lost
+
+A later trial on a lab moved and renamed devices after the backup, revoked a shell on each, and restored with every store down. The late witnesses had the old records locked, as designed. But a lock only postpones the question.
+With a plain `unlock`, the next login revived the revoked shell on three of nine boxes. Applying the files first seemed to cure that, and only by luck: one move, applied again, gets the same generation as the lost one, and so finds its lines.
+When each device had moved twice, six of nine revoked shells ran.
+
+| Option | Verdict |
+|---|---|
+| Refuse the unlock until the record is as the witness had it | Does nothing for two moves |
+| The witness hands its lineages to the directory | They would have to be merged with whatever was applied since, under generation numbers that both histories have used |
+| Every shard counts a restore as a loss of state | Safe, but everyone gets a long name on every shared line, until each of 45,000 devices is closed |
+| **A shard compares its lineages as it enters the era, and counts a loss only for the boxes whose history is gone** | Chosen (`LostMoves`). Hand-overs already carry such a loss to later records, and no format changes |
+
+A shard that was cut off before the move has nothing to compare, so there the order of `apply` and `unlock` still matters. Nor is a box covered that was first added after the backup, and is added again under another name or in another region.
+
+The same trial asked whether a cut region really enforces its denials throughout. It did not for a replaced password. The restored directory took the old one, and the index of that sign-in, being in a later era, was above every mark that the region had.
+Refusing all such sign-ins would shut out every engineer, so the region refuses only those on whom it has a mark. A replacement that is older than the horizon has no mark left.
+
 ## Evidence
 
 The feature is f896d74. The last sweep, and the runs with 450,000 devices, are of bc1c2db.

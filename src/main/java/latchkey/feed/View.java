@@ -16,6 +16,7 @@ import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -44,6 +45,20 @@ public record View(
   public View(
       long index, int level, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
     this(index, level, estate, marks, staged, Chain.UNKNOWN, Growths.NONE);
+  }
+
+  /**
+   * Why this sign-in cannot be used now, or null. One from a later era seems newer than every mark
+   * here. But its directory may have lost those marks, and so have taken a password that was
+   * replaced. Nothing is decided about such a sign-in until this view has entered that era.
+   */
+  public @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
+    Refusal refusal = marks.againstUse(signIn, nowMs);
+    boolean inDoubt =
+        Eras.of(signIn.epoch()) > Eras.of(index)
+            && signIn.keySerial() == 0
+            && marks.standings().get(Subject.principal(signIn.principal()).id()) != null;
+    return refusal == null && inDoubt ? Refusal.NO_LEASE : refusal;
   }
 
   /**

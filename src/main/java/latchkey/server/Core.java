@@ -131,7 +131,7 @@ final class Core {
   @Nullable Refusal againstUse(SignIn signIn) {
     return localLocks().holds(signIn.principal())
         ? Refusal.LOCKED
-        : view().marks().againstUse(signIn, lease.timeMs());
+        : view().againstUse(signIn, lease.timeMs());
   }
 
   /** A known principal's name, or nothing: the rest may be a secret, typed at the wrong prompt. */

@@ -111,7 +111,7 @@ public final class Mints {
     CompletableFuture<Issue> atItsHome() {
       core.localLocks().checkClear(signIn.principal(), deviceName);
       View view = core.view();
-      Refusal refusal = view.marks().againstUse(signIn, core.lease.timeMs());
+      Refusal refusal = view.againstUse(signIn, core.lease.timeMs());
       Device device = view.estate().devices().get(deviceName);
       if (refusal != null || device == null) {
         throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);

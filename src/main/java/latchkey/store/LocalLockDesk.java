@@ -69,7 +69,7 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
     Refusal refusal =
         state.localLocks().holds(by.principal())
             ? Refusal.LOCKED
-            : view.marks().againstUse(by, signInTimeMs());
+            : view.againstUse(by, signInTimeMs());
     if (refusal != null) {
       throw new Refused(refusal);
     }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
+import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
+import latchkey.feed.View;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
@@ -262,7 +264,12 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   private void accept(Page page) {
+    View before = mirror.view();
     mirror.accept(page);
+    if (Feature.BACKUPS.isOnAt(before.level())
+        && Eras.of(mirror.index()) > Eras.of(before.index())) {
+      shells().allowForLostMoves(before.estate(), isHome, nowMs);
+    }
     localLocks.dropSettled();
     migrateIfDue();
     transfers.follow(nowMs);

@@ -7,6 +7,7 @@ import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_LEASE;
 import static latchkey.simulation.world.Outcome.NO_ROLE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -42,12 +43,14 @@ import latchkey.model.Subject;
 import latchkey.restore.Survivors;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.Invitee;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Recovery;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
 /** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
@@ -136,6 +139,23 @@ class LostDirectoryTest {
             "lock principal:" + DEPLOY,
             "lock device:" + LOCKED_DEVICE.name(),
             "lock device:" + REMOVED_DEVICE.name());
+  }
+
+  @InWorlds
+  void aCutRegionTakesNoNewSignInFromAPasswordThatItKnowsToBeReplaced(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var east = world.region(EAST);
+    var backup = at(world, EAST).backUp();
+    leaveOnlyWestKnowing(
+        world, () -> Invitee.invitedAt(west.server(), ALICE).enrolAt(west.server(), 0).awaitYes());
+    at(world, EAST).restore(backup, world.directory());
+    vouchForCentral(world);
+    awaitNewEra(world, backup, WEST.others());
+    world.runFor(ofSeconds(90));
+
+    assertThat(west.tryMint(east.signIn(ALICE), ROUTER)).isEqualTo(NO_LEASE);
+    assertThat(west.logIn(east.signIn(BOB), ROUTER).run("show version")).isEqualTo(PERMITTED);
   }
 
   @InWorlds
@@ -293,6 +313,72 @@ class LostDirectoryTest {
     assertTakenAway(world);
     assertThat(world.region(WEST).logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
     assertThat(shell.run("show version")).isEqualTo(BARRED);
+  }
+
+  @InWorlds
+  void aShellUnderALostMoveStaysDeadWhenTheOldRecordIsUnlocked(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    var revoked = revokeAShellAndLoseItsMoves(world, switchIn(CENTRAL));
+
+    assertThat(east.unlock(Subject.device(SWITCH.name()), 0)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(east.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(east.run(revoked, "show version")).isIn(REVOKED, BARRED);
+  }
+
+  @InWorlds
+  void aShellUnderTwoLostMovesStaysDeadWhenTheLastIsAppliedAgain(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    Device last = switchIn(CENTRAL);
+    var revoked = revokeAShellAndLoseItsMoves(world, switchIn(EAST), last);
+
+    assertThat(east.apply(new Edit.PutDevice(last))).isEqualTo(SAVED);
+    assertThat(east.unlock(Subject.device(SWITCH.name()), 0)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(5));
+
+    assertThat(east.logIn(BACKUP, last).run("show version")).isEqualTo(PERMITTED);
+    assertThat(east.run(revoked, "show version")).isIn(REVOKED, BARRED);
+  }
+
+  @InWorlds
+  void aMoveThatTheRestoreKeepsCostsNoNumberedName(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    var backup = at(world, EAST).backUp();
+    assertThat(east.apply(new Edit.PutDevice(switchIn(CENTRAL)))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(5));
+    world.directory().forEach(Member::wipe);
+
+    at(world, EAST).restore(backup, world.directory());
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(east.logIn(BACKUP, switchIn(CENTRAL)).name()).isEqualTo(BACKUP);
+  }
+
+  /** The restore reaches no witness, so it has only the backup. */
+  private static Shell revokeAShellAndLoseItsMoves(World world, Device... moves) {
+    var east = world.region(EAST);
+    var backup = at(world, EAST).backUp();
+    for (Device move : moves) {
+      assertThat(east.apply(new Edit.PutDevice(move))).isEqualTo(SAVED);
+      world.runFor(ofSeconds(5));
+    }
+    Shell shell = east.logIn(BACKUP, moves[moves.length - 1]);
+    assertThat(east.revoke(shell)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(Member::wipe);
+    shards(world).forEach(shard -> shard.forEach(Node::kill));
+    at(world, EAST).restore(backup, world.directory());
+    shards(world).forEach(shard -> shard.forEach(Node::start));
+    awaitNewEra(world, backup, Region.ALL);
+    return shell;
+  }
+
+  private static Device switchIn(Region region) {
+    return Population.device(SWITCH.name(), SWITCH.prefix(), region, SWITCH.platform());
   }
 
   private static void takeAway(Client admin) {

@@ -222,7 +222,7 @@ public final class Inheritance {
     device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, grewAtMs);
   }
 
-  private void addForAll(DeviceLines device, long lowest, long grewAtMs, Predicate<Line> exposed) {
+  void addForAll(DeviceLines device, long lowest, long grewAtMs, Predicate<Line> exposed) {
     if (lowest > 0) {
       device.lowestForAll = Math.max(device.lowestForAll, lowest);
       device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, grewAtMs);

@@ -54,9 +54,14 @@ final class Numbering {
   /** Any principal may have a shell on any device, under any number that was given out so far. */
   void stateLost(long index, long nowMs) {
     lostAtIndex = loss == 0 ? index : Math.min(lostAtIndex, index);
-    long minute = Duration.ofMillis(nowMs - FIRST_MINUTE_MS).toMinutes();
-    loss = Math.max(Math.max(loss + 1, minute), FIRST_LOSS_BLOCK);
+    loss = freshBlock(nowMs);
     lostAtMs = nowMs;
+  }
+
+  /** A block above every number that was given out before this minute. */
+  long freshBlock(long nowMs) {
+    long minute = Duration.ofMillis(nowMs - FIRST_MINUTE_MS).toMinutes();
+    return Math.max(Math.max(loss + 1, minute), FIRST_LOSS_BLOCK);
   }
 
   /** The first number that no lost shell can have, or 0 if none can be open on the device. */

@@ -175,6 +175,7 @@ public final class ShellListing {
     boolean unasked = record != null && record.platform().lineKind() == LineKind.UNASKED;
     return record != null
             && !hasLeft.test(device.key.name())
+            && device.key.equals(table.device(device.key.name()).key)
             && (revoked || numbering.aboveLostShells(device) > 0)
             && (!filter.onlyUnstoppable() || unasked)
         ? row(device, "", Scope.DEVICE, revoked, unasked, nowMs)

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
 import latchkey.feed.Mirror;
+import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Minted;
+import latchkey.model.Place;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.wire.Feature;
@@ -206,6 +208,11 @@ public final class Shells {
         table.put(table.deviceOf(tracked), line, state);
       }
     }
+  }
+
+  /** The directory has begun an era, and may have lost moves that this earlier estate has. */
+  public void allowForLostMoves(Estate before, Predicate<Place> isHome, long nowMs) {
+    new LostMoves(table, numbering, inheritance()).allowFor(before, isHome, nowMs);
   }
 
   /** Takes over a line that was kept in another form, with every mark so far applied. */
