@@ -33,6 +33,7 @@ Eight alternating starts each, as the median and the range, while the machine wa
 |---|---|---|---|
 | 3bca5c1 | 3.49 (2.76 to 3.97) | 5.82 (4.69 to 6.72) | 355 |
 | d59e16f | 2.49 (2.15 to 2.72) | 3.88 (3.38 to 4.23) | 154 |
+| **The same without its compiler settings**, as it now is | 2.50 (2.21 to 2.75) | 4.16 (3.70 to 4.58) | 165 |
 
 A small storm filled an 8-CPU machine: 300 sessions a second, the whole fleet, a million marks, and two restarts of a cut region's two servers, with their snapshots deleted or old. One run each, with seed 771. The builds were made before these commits were rebased.
 
@@ -48,7 +49,31 @@ At 400 sessions a second, 63d366f gained next to nothing: 17.1 s against 17.9. I
 
 ## Each change by itself
 
-ABLATION
+Each row undoes one change in d59e16f or a build just after it. It gives the extra CPU, scaled by the fixed work, as the median of seven or eight alternating starts.
+
+| Without | CPU | MB |
+|---|---|---|
+| AES-GCM from libsodium, in the same format (5e856da) | +17% | Same |
+| Reading old audit files after the warm-up (5e856da). That only moves their cost | +11% | +30 |
+| A cache recorded from one real server (2f2cd15) | +10% | +26 |
+| A warm-up of 400 connections in 5 round trips, not 1,200 in 20 (63d366f) | +10% | +5 |
+| Dialling the witness beside the snapshot (63d366f) | Within the noise | Same |
+| A heap that follows its data (9804dc4) | Within the noise | +43 |
+| Less inlining in the quick compiler (9804dc4, since removed) | +5% | +7 |
+| That, and the optimizing compiler after 65,536 calls and not 16,384 (the same) | +11%, and the same time | +10 |
+
+The first row is more than the 0.05 s of the profile, which had two flags that hurried the JDK's cipher to the optimizing compiler. That compiler gets no CPU on a full machine, and the flags are gone.
+
+Five changes were not timed apart. The jars lost their signatures, which a log of loaded classes showed as about 0.2 s before `main`. Zstandard goes through JNI, which saves 0.05 s of linking. A table is edited with no map of touched
+buckets (1ffed96), and an image is assembled as its parts arrive (3c4e792), so its 21 MB are not held beside the view. A server plays alone only while its store seems to be down (4cf9b9b).
+
+## A gain that was a loss
+
+We kept the two compiler settings on an argument: a method repays its optimization only after some 100,000 calls. We did not measure them under steady load, though [an earlier entry](starting-many-jvms.md#wrong-guesses) says to.
+At the peak on separate machines, 40 to 50 s after a cold start, 18 servers then took 24.3 cores in place of 20.0, and a command's p99 rose from 91 to 307 ms. So both were removed.
+
+On one machine, with two servers and about 3,000 commands a second each, the request threads' user time was then 103 µs a command at 3bca5c1, 181 with the settings, and 106 and 108 without them. We did not part the two settings.
+The small storm above was not run again after their removal.
 
 ## What we tried and dropped
 
@@ -72,7 +97,7 @@ ABLATION
 
 ## Why `crowded.options` stays
 
-Twenty-four idle servers restarted at once on eight CPUs, twice each way.
+Twenty-four idle servers of 4cf9b9b restarted at once on eight CPUs, twice each way.
 
 | | Last answer after | CPU-seconds each | MB each |
 |---|---|---|---|
@@ -84,8 +109,8 @@ The defaults now fit such a machine's memory, but not the 8 s.
 
 ## What is left
 
-Compiling is still 40% of a start, and JDK 25's cache holds no machine code. The rest would need designs that we did not build: codecs made at build time (about a tenth), devices decoded at their first use
-(about a fifth, and 15 MB), and certificates checked by BoringSSL (about 6%). About 50 of the 154 MB are the cache, and 40 the live data.
+Compiling is still nearly half of a start, and JDK 25's cache holds no machine code. The rest would need designs that we did not build: codecs made at build time (about a tenth), devices decoded at their first use
+(about a fifth, and 15 MB), and certificates checked by BoringSSL (about 6%). About 50 of the 165 MB are the cache, and 40 the live data.
 
 ## Four CPUs
 
