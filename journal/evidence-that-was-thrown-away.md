@@ -79,10 +79,32 @@ None permits a revoked shell or denies a good one.
 
 | Case | Seeds | What it costs |
 |---|---|---|
-| [A stop beside a closed shell](records-in-doubt.md#what-cannot-be-decided), with no starts and no times | Dense 120841064 and 120823418, growing 420610234 | The line keeps its rights until its login expires |
+| [A stop beside a closed shell](records-in-doubt.md#what-cannot-be-decided), with no starts and no times | Dense 120841064, 120823418 and 150810725, growing 420610234 | The line keeps its rights until its login expires |
 | One stop for two shells with one task, from the newer one's first second, with no elapsed time | Dense 120820674 | The same |
-| An exec that was counted twice, on a device with no times or within 3 s of the next login. It looks like a second shell whose start is late | 130880740 | The same |
+| An exec that was counted twice, on a device with no times or within 3 s of the next login. It looks like a second shell whose start is late | 130880740, 591308250 | The same |
 | A closed shell with no start takes the next one's, and no restart follows | Dense 120870932, locking 627096150 | A numbered name, until an admin closes the line |
+
+## The last sweeps
+
+| Commit | Mixed seeds | Failed | Moving seeds | Failed |
+|---|--:|--:|--:|--:|
+| 3bca5c1 | 26,400 | 7 | 26,400 | 0 |
+| Just before 1f763f8 | 12,000 | 2 | 12,000 | 0 |
+| Just before 535351d | 12,000 | 0 | | |
+| 8e29153 | 10,000 | 3 | 10,000 | 0 |
+| 37da7b3 | 10,000 | 2 | 10,000 | 0 |
+
+So the mixed runs fail about 1.6 times in 10,000, against 2.7 before. Counts this small do not show a gain. Nearly every failure had a cause of its own, so the tail is long.
+At 8e29153 all 66 planted bugs were caught, and the exploration of three edits was clean.
+
+The three at 8e29153 are fixed in 37da7b3.
+
+- In 873101798 level 1 had untied a shell from its start. After the upgrade a second shell took its place, and **its stop emptied the line**. A login that is 2 s old at the upgrade now counts as having had its exec.
+- In 873105474 level 1 counted a start, its server did not hear so, and the retry added a shell. A start with the task of a shell from level 1 now adds none.
+- In 873106502 a timely stop went to a shell that had just been closed, but had logged in over a minute before the stop's shell began.
+
+**One fault is open.** In 591304547 two logins opened 3 ms apart at level 1, which tied each start to the other login. After the upgrade one stopped and its login's rights ended, and **the other was denied**.
+Giving every migrated shell the newest rights would fix it, but would lend rights to shells whose starts had come before that login. Level 1 does not keep which ties were in doubt.
 
 ## Closing what the admin saw
 
