@@ -8,7 +8,7 @@ import java.util.List;
  * @param waitingFor why the shards that were asked for have not been added yet
  */
 public record GrowthReply(int shards, int stepsDone, int steps, List<String> waitingFor) {
-  public boolean isFinished() {
+  public boolean hasFinished() {
     return stepsDone == steps && waitingFor.isEmpty();
   }
 }

@@ -82,7 +82,7 @@ public final class Grower {
 
   private boolean isFinished(Topology.Region region) {
     GrowthReply last = replies.get(region.name());
-    return last != null && last.isFinished() && last.shards() == region.shards().size();
+    return last != null && last.hasFinished() && last.shards() == region.shards().size();
   }
 
   private boolean ask(Topology.Region region) throws IOException {

@@ -57,7 +57,7 @@ record ClusterPicture(
       nodes.add(member(id, id.equals(Layout.directoryMember(name)) ? "directory" : "store"));
     }
     GrowthReply progress = GrowthEndpoints.progress(layout, layout.indexOf(name), List.of());
-    GrowthReply growth = progress.isFinished() ? null : progress;
+    GrowthReply growth = progress.hasFinished() ? null : progress;
     RegionReport report = survey.regions().get(name);
     if (report == null) {
       return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes, null, growth);

@@ -111,6 +111,21 @@ class ApiIT {
         .isEqualTo("local");
     assertThat(call(200, "/v1/local-locks", admin, null).get("unanswered")).isEmpty();
     call(200, "/v1/upgrades", admin, "{'dry_run': true}");
+    String shard =
+        "[%1$s, %1$s, %1$s]".formatted("{'address': {'host': '127.0.0.1', 'port': 7400}}");
+    String growth = "{'region': 'west', 'shards': [%s]}";
+    assertThat(call(200, "/v1/growths", admin, growth.formatted(shard)).get("shards").asInt())
+        .isOne();
+    call(409, "/v1/growths", admin, growth.formatted(""));
+    for (String bad :
+        List.of(
+            "[]",
+            "null",
+            "[null, null, null]",
+            shard.replace("7400", "0"),
+            shard.replace("127.0.0.1", "a b"))) {
+      call(400, "/v1/growths", admin, growth.formatted(bad));
+    }
     for (RecordKind kind : RecordKind.values()) {
       assertThat(call(200, "/v1/" + kind.plural(), admin, null).get("records")).isNotEmpty();
     }
