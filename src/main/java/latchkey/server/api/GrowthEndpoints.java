@@ -3,6 +3,7 @@ package latchkey.server.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import latchkey.api.GrowthReply;
@@ -56,7 +57,12 @@ record GrowthEndpoints(Broker broker) {
   }
 
   private List<Growth.Address> addresses(int region, List<List<GrowthRequest.Member>> shards) {
-    if (shards.size() > Token.MAX_SHARDS || shards.stream().anyMatch(it -> it.size() != MEMBERS)) {
+    if (shards == null
+        || shards.size() > Token.MAX_SHARDS
+        || shards.stream()
+            .anyMatch(
+                it ->
+                    it == null || it.size() != MEMBERS || it.stream().anyMatch(Objects::isNull))) {
       throw Refused.invalid(
           "A region has up to " + Token.MAX_SHARDS + " shards, of three members each.");
     }
@@ -70,6 +76,9 @@ record GrowthEndpoints(Broker broker) {
         via.keySet().forEach(this::indexOf);
         for (Layout.Region from : layout.regions()) {
           GrowthRequest.Address to = via.getOrDefault(from.name(), member.address());
+          if (to == null || to.host() == null) {
+            throw Refused.invalid(ids.get(at) + " needs an address, with a host.");
+          }
           addresses.add(new Growth.Address(ids.get(at), from.name(), to.host(), to.port()));
         }
       }

@@ -122,6 +122,9 @@ class ApiIT {
             "[]",
             "null",
             "[null, null, null]",
+            "[{}, {}, {}]",
+            shard.replace("'host': '127.0.0.1', ", ""),
+            shard.replace("}}", "}, 'via': {'east': null}}"),
             shard.replace("7400", "0"),
             shard.replace("127.0.0.1", "a b"))) {
       call(400, "/v1/growths", admin, growth.formatted(bad));
