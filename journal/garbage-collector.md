@@ -75,3 +75,10 @@ A server grows by about 80 MB at a time. Both promote after one collection, sinc
 
 The flags were timed only together. In alternating runs the four processes held 2.7 and 2.7 GB against 8.7 and 8.4, and later builds hold 1.9 to 2.2. A member now stops for 6 to 7 ms about every
 1.5 s, where it stopped for 13 to 29. A server stops for 4.7 ms about every 0.7 s. That is 0.7% of the time, and with the queue that each pause leaves, it keeps a cached command's p99 above 4 ms.
+
+## Marking a small heap
+
+9804dc4 made a server's heap follow its data too, which saves memory at a start. At the peak the heap then stayed at 294 MB around 70 MB of data, and G1 marked all of it every two seconds, with a pause of 6 to 13 ms each time.
+Its adaptive rule keeps room for a whole young generation, and that is most of such a heap. So servers now mark when old data fills 40% of the heap, which is also the share at which the heap is resized. A higher figure would make it grow at every marking.
+
+At 700 logins a second on two like machines, 90 s had 2 markings and 368 ms of pauses with the fixed rule, and 12 and 518 ms without. The second machine fell behind, so their waits cannot be compared.
