@@ -81,6 +81,21 @@ public final class Changes {
       List<String> reasons,
       String source,
       Arrival arrival) {
+    return mark(credential, requestId, false, asked, reasons, source, arrival);
+  }
+
+  /**
+   * @param mayVary whether a retry may hold other marks, as it does once a group has changed. It is
+   *     then a change of its own, so this must be false for a request that lifts anything
+   */
+  CompletableFuture<Saved> mark(
+      String credential,
+      String requestId,
+      boolean mayVary,
+      List<Mark> asked,
+      List<String> reasons,
+      String source,
+      Arrival arrival) {
     Optional<SignIn> signedIn = SignIn.verify(credential, core.keyring);
     List<Mark> marks = signedIn.map(signIn -> asMeantBy(signIn, asked)).orElse(asked);
     Optional<SignIn> by = signedIn.map(signIn -> forLogout(signIn, marks));
@@ -92,7 +107,7 @@ public final class Changes {
         change(
             stake,
             by,
-            requestId,
+            mayVary ? requestId + ' ' + content.high() + ' ' + content.low() : requestId,
             content,
             origin -> {
               checkMarks(origin.by(), marks);

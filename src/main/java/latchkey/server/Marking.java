@@ -67,8 +67,10 @@ public final class Marking {
                   }
                 }
               }
+              boolean mayVary =
+                  !members.isEmpty() && asked.stream().allMatch(each -> each.kind().revokes());
               return changes
-                  .mark(credential, requestId, marks, reasons, source, arrival)
+                  .mark(credential, requestId, mayVary, marks, reasons, source, arrival)
                   .exceptionallyCompose(failure -> namingAllUnknown(failure, marks, arrival))
                   .thenApply(saved -> new Marked(saved, List.copyOf(members)));
             });

@@ -37,6 +37,7 @@ class LocalLockIT {
             - {name: job-5, kind: job, admin_rights: [inventory]}
             - {name: job-2, kind: job, groups: [operator, vendors]}
             - {name: job-3, kind: job, groups: [operator, vendors]}
+            - {name: job-6, kind: job, groups: [interns]}
           """);
       Path responder = Files.writeString(dir.resolve("key"), lab.file().jobs().get(1).key());
       operator.run("apply", estate, "--lab", dir);
@@ -48,6 +49,7 @@ class LocalLockIT {
       assertThat(inWest(0, "revoke", "group:vendors"))
           .contains("Saved", "principal:job-2 principal:job-3", "latchkey lock job-2 job-3");
       assertThat(fleet.logIn("job-2", router, "tty1")).isEqualTo("yes");
+      aRetryMarksWhoeverHasJoinedTheGroup(operator);
 
       lab.cut("west");
       assertThat(inWest(3, "lock", "job-2")).contains("latchkey lock --here");
@@ -90,6 +92,14 @@ class LocalLockIT {
           .hasSize(4);
       assertThat(fleet.logIn("job-0", router, "tty2")).isEqualTo("yes");
     }
+  }
+
+  private void aRetryMarksWhoeverHasJoinedTheGroup(Operator operator) throws Exception {
+    Object[] revoke = {"revoke", "group:interns", "--retry", "0123456789abcdef", "--no-report"};
+    assertThat(inWest(0, revoke)).contains("principal:job-6").doesNotContain("job-7");
+    String joiner = "principals: [{name: job-7, kind: job, groups: [interns]}]";
+    operator.run("apply", Files.writeString(dir.resolve("joiner.yaml"), joiner), "--lab", dir);
+    assertThat(inWest(0, revoke)).contains("Saved", "principal:job-6 principal:job-7");
   }
 
   private String removeAsTheSync(Lab lab, String device) throws IOException, InterruptedException {
