@@ -54,7 +54,7 @@ Each row undoes one change in d59e16f or a build just after it. It gives the ext
 | Without | CPU | MB |
 |---|---|---|
 | AES-GCM from libsodium, in the same format (5e856da) | +17% | Same |
-| Reading old audit files after the warm-up (5e856da). That only moves their cost | +11% | +30 |
+| Reading old audit files after the warm-up (5e856da). That only moves their cost. A server that exports reads them at once, since `ExportIT` caught it reporting no lag | +11% | +30 |
 | A cache recorded from one real server (2f2cd15) | +10% | +26 |
 | A warm-up of 400 connections in 5 round trips, not 1,200 in 20 (63d366f) | +10% | +5 |
 | Dialling the witness beside the snapshot (63d366f) | Within the noise | Same |

@@ -92,14 +92,23 @@ final class ServerAudit implements Trail, Retention {
   void start(Supplier<View> view, BooleanSupplier serves) {
     this.view = view;
     levelIsCurrent = serves;
+    if (exports()) {
+      shelf.start(this); // Until then an exporter would report that it owes nothing.
+    }
     copies.start();
     exporters.start();
     writer.reportStrangers(lane.loop());
   }
 
-  /** Searches, repairs and exports need this. Keeping new records does not. */
+  /** Searches and repairs need this. Keeping new records does not. */
   void readOldFiles() {
-    shelf.start(this);
+    if (!exports()) {
+      shelf.start(this);
+    }
+  }
+
+  private boolean exports() {
+    return !exporters.lags().isEmpty();
   }
 
   /** For any thread. */
