@@ -117,3 +117,5 @@ Giving every migrated shell the newest rights would fix it, but would lend right
 | **Listings are kept beside the sign-in** | A script must list first, which is an upgrade step |
 
 A close that is refused keeps nothing of what it found, so repeating it does not get it through.
+
+A separate model review: the split of `LinesTest` kept every line of the old file. `CountedLinesTest` is stricter, since it keeps its last assertion and demands two refusals. The other changes to existing tests add cases or follow a signature, and no check of shells in the simulation was loosened.

@@ -86,3 +86,5 @@ seeds 9601, 9602, 9701 and 9702 all passed, with 46,010 cases of P15 between the
 Reading those runs' audit logs found a fault that the checker had not asked about. In three of the four, the short heal was enough to save two locks, but not for the news to come back. The storm
 then killed the server that would have written their `mark` records, so the log never said that they were saved. A saving that is still open after 1.5 s is now recorded with no index, like any mark in doubt.
 Seed 9703 met the same heal after that change, passed, and had those records.
+
+A separate model review: accepting `locked` is as strict for a run with no local lock. Otherwise it holds only for the lock's own subject, from its sending until the server has its settlement. It does not ask for the lock's region, but `LocalLockCheck` fails a server that holds another region's lock. P3 is narrower: a retry of a code sign-in may now be refused under a local lock.

@@ -87,3 +87,5 @@ The feature is f896d74. The last sweep, and the runs with 450,000 devices, are o
 - Our first try at that last step gave the folder of one store member for each region, and the restore found nothing: that member held no copy of the records. Its report was true, since it said that all after
   the backup was unknown, but the removed job was back. The runbook now asks for every folder that is left.
 - The first report of a replay listed 5,000 new devices that lacked their secrets, and only 50 notes are shown. What the replay has locked or removed now comes first.
+
+A separate model review: `RestoreIT` is new, so it weakens nothing. A spent token's receipt lasts 65 s, so `unknown_token` is as right as `already_used`, and a yes still fails. But the test judges no denial under load, not even of a login from after the restore.

@@ -41,3 +41,5 @@ Each session weighs about as many members as it keeps CPUs busy: four for a load
 
 This changes the drill's conditions and none of its rules. It has two costs. The load is later on a full machine, which the report shows, and a run is still unjudged at 500 ms. And a machine whose CPUs are all used counts as
 [overloaded](the-load-generator.md#knowing-overload-21ab1a7), where a refused mint is right. The last row had that excuse for about half of its run. So read the number of sessions that were told to wait, and not the verdict alone.
+
+A separate model review: no rule changed, but the drill is weaker evidence. The weights were changed after failing runs, each passing row is one run, and the overload excuse covered half of the last. The calm run shows that the old weights were wrong. These passes do not show that the product improved.

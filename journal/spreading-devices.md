@@ -45,3 +45,5 @@ Both drills passed.
 So the busiest server ends with 1.35 times the mean, against 3.4. Each row is one run. The first is of a later commit whose servers cost a fifth more, which may explain part of its waits.
 
 The drill's checker accepts one such break for each device and each start of a server, and no other.
+
+A separate model review: `HangUps` makes the checker weaker. It is narrow in kind, but asks neither that the server was crowded nor that the cluster was at level 3, and it takes the start of a run for a launch. So in a run of under six minutes it forgives one broken command record for each such device and server, even with no fault. It forgives no answer to a command. `Renewal.overShare` is safe beside 0.2.0, since it is not sent below level 3 and then reads as false, but it has no named feature.

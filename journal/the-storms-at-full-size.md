@@ -92,3 +92,5 @@ With `crowded`, the examples of silence after each storm came from three or four
 We stopped one more run before its load began, to take in the second change.
 
 While the million standing marks were written, in about 30 s, most of the 300 servers had no lease for 10 to 30 s. That is 6 GB through one leader. No load was running yet.
+
+A separate model review: 2445300 raised two limits in `GroupCommitTest` by 250 ms. That is weaker, and follows a deliberate change: behind a slow disk, a crash can lose 250 ms of refusals' records. The limit of 25 ms is now tested again for a disk that answers, and the longer limits are numbers that do not follow the code's constants. bd0fb5d forgives a little more, since any fault during an unsent request's wait now explains it. That is the true span, and it is how a sent request is judged.

@@ -12,6 +12,8 @@ import latchkey.runtime.Loop;
 import latchkey.simulation.machine.Network;
 import latchkey.simulation.machine.Scheduler;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupCommitTest {
   private final Scheduler scheduler = new Scheduler(1);
@@ -62,7 +64,7 @@ class GroupCommitTest {
     commit.submit("hangs", 1);
     scheduler.runFor(1);
     var later = commit.submit("later", 1);
-    scheduler.runFor(GroupCommit.LONGEST_BEHIND_MS + GroupCommit.LONGEST_OPEN_MS);
+    scheduler.runFor(270);
     sync(1);
     assertThat(later).isCompleted();
   }
@@ -92,8 +94,9 @@ class GroupCommitTest {
     assertThat(commit.lost()).isEqualTo(1);
   }
 
-  @Test
-  void whateverTheSizesAndDelaysEveryItemIsWrittenOnceInOrderAndSoon() {
+  @ParameterizedTest
+  @CsvSource({"false, 25", "true, 275"})
+  void whateverTheSizesAndDelaysEveryItemIsWrittenOnceInOrderAndSoon(boolean hangs, int limitMs) {
     var commit = new GroupCommit<String>(loop, this::write, Long.MAX_VALUE);
     var sent = new ArrayList<String>();
     for (int step = 0; step < 3000; step++) {
@@ -111,7 +114,12 @@ class GroupCommitTest {
         scheduler.runFor(scheduler.between(0, 8));
       }
       if (scheduler.oneIn(20)) {
-        scheduler.runFor(GroupCommit.LONGEST_BEHIND_MS + GroupCommit.LONGEST_OPEN_MS + 5);
+        for (int ms = 0; ms < limitMs; ms++) {
+          if (!hangs) {
+            syncs.forEach(sync -> sync.complete(null));
+          }
+          scheduler.runFor(1);
+        }
         assertThat(groups.stream().flatMap(List::stream).toList()).isEqualTo(sent);
       }
     }
