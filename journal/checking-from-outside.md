@@ -354,7 +354,7 @@ A model that wrote none of the product read the design, the README and the pages
 | What a search says just after a server's loss, recovered records, and where copies are put | Listed as not checked |
 | The order of work in an overload, most fair shares, and a crowd at a new server | Listed as not checked. The [runs at the peak](separate-machines.md#restarts-and-a-power-loss-at-the-peak) had such a crowd |
 
-The [README](../independent-check/README.md#results-on-separate-machines) has the two runs that followed. In the second, P13's rule missed one change. We first took it for a lost record. It was there under its index, with the request id
+[Another entry](half-failures-from-outside.md#two-runs-after-020) has the two runs that followed. In the second, P13's rule missed one change. We first took it for a lost record. It was there under its index, with the request id
 `[token]7a3cb98`: the first 25 digits of a random id had passed for a token. We left the rule as it is, since an admin who looks for that id would not find it either, and [fixed the masking](masking-commands.md#an-id-that-passed-for-a-token). A fault on a member was left out, 4 and 3 times, when its group was not seen to be whole.
 
 Two shorter runs came before those, with 270 s of load, about 30 faults, and no machine destroyed.

@@ -94,6 +94,50 @@ Each cell gives the cases, with the violations in bold. A dash means that the ru
 Run G had the half failures and the regions' faults in 240 s, without the hung directory disk or a destroyed machine. In it, one bad
 member held up a login for at most 0.75 s. The last permit came 0.81 s after "saved", or 1.4 s after a heal.
 
+### Two runs after 0.2.0
+
+These runs used 19 virtual machines: 2 cores for each member, 4 for each of the six servers, and 8 for the load. Their speeds differ by up to
+a factor of two. The regions were 40, 60 and 80 ms apart. There were 1,800 devices, logins lasted 60 s, and the ceiling was 45 s. Each run was
+given a new cluster and asked for 200 sessions a second for 580 s.
+
+The faults overlapped: cuts of regions and links, one of them past the ceiling; kills, reboots, pauses, isolations and a slow disk; wipes and rollbacks; and deleted, replayed
+or damaged snapshots. Then one region lost its power. Last, a server's machine and a store member's were destroyed and replaced. The seed chose the victims. Each cell gives the cases, with the violations in bold.
+
+| Commit, seed | fffccb2, 477997 | 0166927, 941197 |
+|---|--:|--:|
+| Faults, counted for each process | 86 | 82 |
+| P1 | 8,316 | 8,595 |
+| P2 | 13,669 | 14,375 |
+| P3 | 1,360 | 1,353 |
+| P4 | 330 | 291 |
+| P5 | 65,815 | 71,925 |
+| P6 | 176,774 | 186,606 |
+| P7 | 27,566 | 28,532 |
+| P8 | 3,007 | 3,032 |
+| P9 | 68,687 | 74,122 |
+| P10 | 11,994 | 9,555 |
+| P11 | 264,178 | 192,760 |
+| P12 | 174,861 | 128,446 |
+| Accounting records kept (A1) | 216,505 | 223,235 |
+| Other records kept (P13) | 339,330 | 349,379 **(1)** |
+| Answered in 2 s (D3) | 670,513 | 698,109 |
+| Served (S1) | 873,128 | 898,354 |
+
+The first run passed. **The second failed**, on one record of a job's logout. The record was kept, but the log had [masked](../docs/audit.md#secrets-and-users-text) part of its random request id as if that were a token, so the check
+could not find it. 6d192d7 fixed that. No other rule had a violation. In the second run, the last permit came 1.47 s after "saved", or 2.27 s after a heal.
+
+### With a growing region
+
+The [README](../independent-check/README.md#results-on-separate-machines) has the run at 36d2a8c. It was the only full run, and no rule was changed for it.
+A trial of 45 s at a8133cd, with seed 1, 7 faults and a growth, tested the set-up first. It had no violation in 115,178 calls, but was too short to give every rule a case.
+
+- The faults were drawn beforehand, so none could wait until its group was whole. A member that had lost its disk was given 20 s without a cut before its group's next kill, pause or disk fault.
+- The checker was told of the added shard from the start, and a fault on a machine named both members there. The move of 23 steps took 10 s. It began as a directory member came back from a power loss.
+- The machines' faults were widened by 0.15 s for the clocks, and the processes' by 0.02 s after correcting for each clock's offset.
+- The load's machine was 57% busy. The grown region's store machines were 45 to 58% busy, and each was full for 9 to 26 s of the run.
+- Two servers logged that they could not keep audit records while they were isolated, and one lacked 3 or 4 records just after two of its restarts. No success or acknowledged record was missing.
+- No member's machine was destroyed this time, and no process was starved.
+
 ## Wrong guesses, all in the check
 
 - The load ran out of threads at 360 sessions a second. We first blamed the sessions that linger. The cause was the lock around the
