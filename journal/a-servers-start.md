@@ -117,3 +117,18 @@ Compiling is still nearly half of a start, and JDK 25's cache holds no machine c
 The light independent check used to fail on four CPUs with late answers. With the changes up to 9804dc4 and the early warm-up that we dropped, six runs on two such machines had none: the slowest command took 1.83 s, and one machine was 60% busy.
 Two of the six failed all the same, on one wrong permit in the same session, which has nothing to do with speed. An exec request from another region was refused after 1.5 s, its shell started and stopped, and a command 15 s later was permitted.
 The link between those regions was cut for the next 6 s, so we infer that the exec arrived when it healed, after the start record, and counted as a second shell.
+
+## Later
+
+With [late execs counting nothing](evidence-that-was-thrown-away.md) (8e29153), the lighter check passed six runs of six on three machines with 4 CPUs.
+
+The compiler settings that 4a308ad took back were also in the only alternating runs of the peak that we made that day. They were on one 32-CPU virtual machine, where the C server that does nothing took 3.3 to 3.4 cores.
+
+| | Cores | GB | Redemption p50, p99 ms | Record p50, p99 | Cached command p50, p99 | CPUs withheld by the host |
+|---|---|---|---|---|---|---|
+| a548f32 | 10.9 | 8.4 | 17, 156 | 9.7, 119 | 0.44, 18 | 0.2 |
+| | 10.2 | 8.9 | 21, 125 | 12, 53 | 0.77, 23 | 0.8 |
+| 2445300 | 9.3 | 1.8 | 22, 125 | 39, 135 | 2.4, 72 | 1.8 |
+| | 9.4 | 1.7 | 9.0, 50 | 13, 57 | 0.51, 19 | 0.2 |
+
+In a third run of each, the load ended during its warm-up and gave no figures. A change to the compiler's settings needs a run of the peak as well as of the start.
