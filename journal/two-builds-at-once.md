@@ -54,3 +54,9 @@ With logins alone, at 11,000 a second, the server's loop was 77% busy and the le
 
 At the peak, two kills of the shard's leader held logins up for at most 617 and 613 ms, against an aim of 540. In three kills the new leader served 80 to 135 ms after the first refused connection. We take the rest to be the kernel freeing the dead process's memory before it closes its sockets, but did not time that.
 The load then ran out of HTTPS connections and was itself 0.5 s late, so these runs cannot show that no cached command waited. A step from idle to one and a half times the peak ended with the load out of sockets.
+
+## All of it together
+
+65bd185 and 7e7fe5b then ran side by side, while the host withheld two CPUs. Each server took 3.7 cores and each shard 1.7, so **these changes gained no CPU that we can measure**. The newer build's waits were up to a quarter shorter, and it had the quieter half.
+
+Two runs of the whole peak at 7e7fe5b came in the same bad quarter of an hour. With 3.1 CPUs withheld it took 8.4 cores, a redemption took 46 ms at the median, and the load reported some wrong or missing answers. We did not keep which. With 1.1 withheld it took 9.5 cores and 17 ms, and every answer was right.
