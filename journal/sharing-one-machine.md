@@ -43,3 +43,20 @@ This changes the drill's conditions and none of its rules. It has two costs. The
 [overloaded](the-load-generator.md#knowing-overload-21ab1a7), where a refused mint is right. The last row had that excuse for about half of its run. So read the number of sessions that were told to wait, and not the verdict alone.
 
 A separate model review: no rule changed, but the drill is weaker evidence. The weights were changed after failing runs, each passing row is one run, and the overload excuse covered half of the last. The calm run shows that the old weights were wrong. These passes do not show that the product improved.
+
+## Three fresh seeds of each
+
+These ran in turn on a 32-CPU virtual machine with nothing else on it, at ad895cd and a8133cd. "Withheld" is how long its CPUs waited for their host's. No run had a wrong permit or denial, and none had the excuse of overload for more than 2 s.
+
+| Workload, seed | Withheld s | Verdict | Sessions told to wait | Completed | The load's lateness, p99 ms |
+|---|---|---|---|---|---|
+| `half-failures`, 615888409 | 71 | Passed | 0 | 99.7% | 9 |
+| `half-failures`, 372106730 | 102 | Passed | 0 | 99.7% | 15 |
+| `half-failures`, 1067894343 | 203 | **Failed**: 418 mints from other regions were refused | 275 | 99.7% | 38 |
+| `restart-storm`, 278342600 | 83 | Passed | 14,096 | 89.5% | 16 |
+| `restart-storm`, 72897452 | 62 | Passed | 14,830 | 89.4% | 11 |
+| `restart-storm`, 1020613431 | 228 | **Failed**: 1,516 cases of P7, all refused mints | 20,509 | 88.1% | 27 |
+
+The first failure may come from bc1c2db, which holds another region's mint for 0.5 s where a local one gets 1.5 s. No local mint was refused in that run. We have not tested that.
+
+Before these weights, 0166927 failed all three of its storms, with 77 to 86% complete and a last answer after 6.1 to 7.5 s. Servers also start faster now, so these runs cannot say what the weights gained by themselves.
