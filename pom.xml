@@ -4,7 +4,7 @@
 
   <groupId>latchkey</groupId>
   <artifactId>latchkey</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <name>Latchkey</name>
   <description>Short-lived, single-use logins for routers and switches</description>
 

@@ -90,7 +90,31 @@ public enum Feature {
   /** A mark or a code from another region than the leader's takes three round trips. */
   SHORT_WAY_TO_THE_LEADER(3),
   /** The directory can be backed up and restored, and a late witness adds what it denies. */
-  BACKUPS(3);
+  BACKUPS(3),
+
+  /** A close acts only on lines with no event since their listing, and hides no shell. */
+  EXACT_CLOSES(4),
+
+  /** A shard counts a shell that it is unsure of, and keeps what a later mark needs to hit it. */
+  SHELLS_IN_DOUBT(4),
+
+  /** A shell is listed wherever its lines are, with all that a disconnect needs. */
+  WHOLE_LISTINGS(4),
+
+  /** A local lock holds its box under any name, at every server that decides for its region. */
+  LOCAL_LOCKS_THAT_FOLLOW(4),
+
+  /** The directory checks a change against every kind of newer event, and keeps an admin. */
+  GUARDED_CHANGES(4),
+
+  /** A shard or a directory that cannot show that it lost nothing errs toward denial. */
+  CAUTIOUS_RESTORES(4),
+
+  /** A copy of an audit record counts only where it is known to be kept. */
+  SURE_COPIES(4),
+
+  /** A leader that cannot reach its source of marks gives way to a member that can. */
+  LEADERS_IN_REACH(4);
 
   private final int level;
 

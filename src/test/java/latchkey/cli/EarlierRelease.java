@@ -15,7 +15,8 @@ import java.nio.file.Path;
  */
 public enum EarlierRelease {
   V0_1_0("2775af4", 1),
-  V0_2_0("a548f32", 2);
+  V0_2_0("a548f32", 2),
+  V0_3_0("7e2e881", 3);
 
   private final String commit;
   private final int level;

@@ -2,6 +2,7 @@ package latchkey.formats;
 
 import static latchkey.cli.EarlierRelease.V0_1_0;
 import static latchkey.cli.EarlierRelease.V0_2_0;
+import static latchkey.cli.EarlierRelease.V0_3_0;
 import static latchkey.formats.Release.call;
 import static latchkey.formats.Release.field;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,15 +50,27 @@ class ReleasesAgreeIT {
   @ParameterizedTest
   @MethodSource("seeds")
   void allAgreeOnWhatThisReleaseLogsAtTheFirstLevel(long seed) throws Exception {
-    compare(new RandomRun(seed).runAtTheFirstLevel(), V0_1_0, V0_2_0);
+    compare(new RandomRun(seed).runAtTheFirstLevel(), V0_1_0, V0_2_0, V0_3_0);
   }
 
   /** Most of its runs begin at level 2, and some commit that level on the way. */
   @ParameterizedTest
   @MethodSource("seeds")
+  void allAgreeOnWhatTheSecondReleaseLogs(long seed) throws Exception {
+    compare(worldOf(V0_2_0, seed), V0_2_0, V0_3_0);
+  }
+
+  /** Most of its runs begin at level 3, and some commit that level on the way. */
+  @ParameterizedTest
+  @MethodSource("seeds")
   void bothAgreeOnWhatTheLastReleaseLogs(long seed) throws Exception {
-    Object run = call(LOADED.get(V0_2_0).make("simulation.random.RandomRun", seed), "run");
-    compare(field(run, "world"), V0_2_0);
+    compare(worldOf(V0_3_0, seed), V0_3_0);
+  }
+
+  private static Object worldOf(EarlierRelease release, long seed)
+      throws ReflectiveOperationException {
+    Object run = call(LOADED.get(release).make("simulation.random.RandomRun", seed), "run");
+    return field(run, "world");
   }
 
   private static void compare(Object world, EarlierRelease... releases)
