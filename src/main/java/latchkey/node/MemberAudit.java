@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
@@ -29,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 /** A member's part in the audit log: its own few records and, in a store, copies of others'. */
 final class MemberAudit {
   private static final long FILE_BYTES = 128 << 20;
+  private static final long TIME_GAP_MS = 500;
 
   private record Own(Shelf shelf, Loop loop) {}
 
   private final Node node;
   private @Nullable Own own;
+  private volatile long timeMs;
 
   /** Whether the retention lets a file go. Only a store knows what exporters wait for. */
   private volatile Predicate<Extent> released = _ -> false;
@@ -44,6 +47,16 @@ final class MemberAudit {
     if (Files.exists(node.config.auditDir().resolve(Shelf.LIVE_FILE))) {
       own();
     }
+  }
+
+  /** {@code groupTimeMs} is asked on the node's loop. */
+  void followTime(LongSupplier groupTimeMs) {
+    node.loop.every(TIME_GAP_MS, () -> timeMs = groupTimeMs.getAsLong());
+  }
+
+  /** The group's time a moment ago, or an earlier one while that is unknown. */
+  long timeMs() {
+    return timeMs;
   }
 
   /** Returns once the record is on disk. A step that cannot be audited does not happen. */
