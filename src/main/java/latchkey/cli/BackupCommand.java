@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import latchkey.api.BackupReply;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Parameters;
 final class BackupCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
-      description = "An earlier backup is replaced only once the new one is whole.")
+      description = "An earlier backup of this cluster is replaced, once the new one is whole.")
   private Path file = Path.of("");
 
   @Option(
@@ -68,18 +69,43 @@ final class BackupCommand implements Callable<Integer> {
       throw new NoSuchFileException(folder.toString());
     }
     if (Files.exists(file) && !isReplaceable(file)) {
-      throw new IOException(file + " is no backup, so it is not replaced. Name another file");
+      throw new IOException(
+          file + " is no backup that this release reads, so it is not replaced. Name another file");
     }
     Path draft =
         Files.createTempFile(folder, file.getFileName() + ".", ".draft", SecretFile.OWNER_ONLY);
     try (Connection connection = cluster.connect()) {
       Iterator<byte[]> pieces = pieces(connection.client(), connection.credential());
       DurableFile.writeDraft(draft, out -> Backup.write(pieces, out));
-      Backup.Heading heading = check(draft);
-      DurableFile.rename(draft, file);
-      return heading;
+      return replace(file, draft);
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  /** Throws unless the draft is whole, and has all that a whole backup in the file has. */
+  static Backup.Heading replace(Path file, Path draft) throws IOException {
+    Backup.Heading fresh = check(draft);
+    Backup.Heading old = wholeBackupIn(file).orElse(fresh);
+    if (!old.cluster().equals(fresh.cluster())) {
+      throw new IOException(
+          "%s is a backup of cluster %s, so it is not replaced. Name another file"
+              .formatted(file, Terminal.oneLine(old.cluster())));
+    }
+    if (old.index() > fresh.index()) {
+      throw new IOException(
+          "%s is at index %d and the server only at %d, so it is not replaced. The server's region may be cut off: ask another one, or name another file"
+              .formatted(file, old.index(), fresh.index()));
+    }
+    DurableFile.rename(draft, file);
+    return fresh;
+  }
+
+  private static Optional<Backup.Heading> wholeBackupIn(Path file) {
+    try {
+      return Optional.of(check(file));
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 

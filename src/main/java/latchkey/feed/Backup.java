@@ -93,10 +93,12 @@ public final class Backup {
     file.write(out.getMessageDigest().digest());
   }
 
-  /** Whether the file begins as a backup does, though it may be damaged further on. */
+  /** Whether the file begins as a backup of this release or an earlier one does. */
   public static boolean begins(InputStream file) throws IOException {
-    byte[] start = file.readNBytes(Integer.BYTES);
-    return start.length == Integer.BYTES && ByteBuffer.wrap(start).getInt() == MAGIC;
+    var start = ByteBuffer.wrap(file.readNBytes(2 * Integer.BYTES));
+    return start.remaining() >= Integer.BYTES
+        && start.getInt() == MAGIC
+        && (start.remaining() < Integer.BYTES || start.getInt() <= Level.NEWEST);
   }
 
   /** Checks that a file is whole, with no key and in bounded memory. Throws the reason if not. */
