@@ -6,6 +6,8 @@ import latchkey.wire.Since;
 /**
  * What a member says of itself.
  *
+ * @param term that of its last applied entry, or of its last entry while it has not caught up. So
+ *     it is 0 only for an empty disk
  * @param waitingFor in words for an operator, while it has not caught up with its floor, or cannot
  *     tell the time
  * @param slowestCommitMs the longest time from appending an entry to applying it, among the entries

@@ -124,8 +124,9 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     return ledAtMs;
   }
 
+  /** See {@link MemberStatus#term}. */
   public long term() {
-    return applied.term();
+    return waitingFor() == null ? applied.term() : log.end().term();
   }
 
   public @Nullable String waitingFor() {

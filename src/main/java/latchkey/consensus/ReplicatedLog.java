@@ -26,6 +26,11 @@ public interface ReplicatedLog {
    */
   @Nullable String waitingFor();
 
+  /** The last entry on this member's disk, whether or not it is known to be committed. */
+  default Position end() {
+    return Position.START;
+  }
+
   /** See {@link MemberStatus#slowestSyncMs}. */
   default long slowestSyncMs() {
     return 0;

@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.GroupService;
+import latchkey.consensus.Position;
 import latchkey.consensus.Replica;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.Surroundings;
@@ -109,7 +111,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     progress.recheck();
     if (replica.isLeader() && foundingReign != replica.reign()) {
       foundingReign = replica.reign();
-      if (!state.isFounded()) {
+      // In a later era an empty directory is one that was lost, and witnesses would copy it.
+      if (!state.isFounded() && replica.term() >>> Position.ERA_SHIFT == 0) {
         replica.submit(founding, founding.level());
       }
     }
@@ -146,6 +149,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           progress
               .await(() -> markIndex() >= index, Math.min(patienceMs, MAX_PATIENCE_MS))
               .thenApply(_ -> new Applied(markIndex(), state.mirror().view().chain()));
+      case DirectoryRequest.Fetch _ when !state.isFounded() ->
+          failedFuture(new Refused(Refusal.NO_MAJORITY));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
       case DirectoryRequest.AskAPeer() ->
@@ -192,7 +197,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
 
   @Override
   public long markIndex() {
-    return state.mirror().index();
+    return state.isFounded() ? state.mirror().index() : 0;
   }
 
   private boolean isNear(Identity caller) {

@@ -12,6 +12,19 @@ import latchkey.wire.Codec;
 public record SignIn(String principal, long serial, long keySerial, long epoch, long expiresAtMs) {
   private static final Codec<SignIn> CODEC = Codec.of(SignIn.class);
 
+  /** These bits of an engineer's serial are those of its enrolment's version. */
+  private static final long ENROLMENT_BITS = (1 << 24) - 1;
+
+  /** The serial of an engineer's sign-in, which shows the password that it was made with. */
+  public static long serialFor(Enrolment enrolment, long random) {
+    return (random & ~ENROLMENT_BITS) | (enrolment.version() & ENROLMENT_BITS);
+  }
+
+  /** For an engineer's. */
+  public boolean wasMadeWith(Enrolment enrolment) {
+    return serial == serialFor(enrolment, serial);
+  }
+
   /** Empty unless this cluster signed exactly this text. Says nothing of expiry or marks. */
   public static Optional<SignIn> verify(String credential, Keyring keyring) {
     return keyring.verify(Keyring.Purpose.SIGN_IN, credential).map(CODEC::decode);

@@ -34,10 +34,11 @@ public record Survivors(Surroundings around) {
   /** A process that has just started may miss a deadline over its first handshakes. */
   private static final int TRIES = 3;
 
-  /** The directory members that answer and have data, each with its index. */
+  /** The directory members that answer and have data, each with the term of its last entry. */
   public CompletableFuture<Map<String, Long>> directoryMembers() {
     var directory = new DirectoryClient(around);
-    return indexes(directory.members(), directory::describe);
+    return positive(
+        directory.members(), it -> directory.describe(it).thenApply(MemberStatus::term));
   }
 
   /** Brings the mirror up to the furthest witness that answers. Never fails. */
@@ -52,7 +53,8 @@ public record Survivors(Surroundings around) {
 
   private CompletableFuture<Testimony> hear(String region, Mirror mirror) {
     var witness = new StoreClient(around, around.layout().witnessOf(region));
-    return indexes(witness.members(), witness::describe)
+    return positive(
+            witness.members(), it -> witness.describe(it).thenApply(MemberStatus::markIndex))
         .thenCompose(indexes -> fetchFromAny(witness, indexes, mirror))
         .thenCompose(
             index ->
@@ -110,28 +112,25 @@ public record Survivors(Surroundings around) {
         .exceptionally(_ -> 0L);
   }
 
-  private static CompletableFuture<Map<String, Long>> indexes(
-      List<String> members, Function<String, CompletableFuture<MemberStatus>> describe) {
-    var indexes = new TreeMap<String, Long>();
+  /** The members that answer with a number above 0. */
+  private static CompletableFuture<Map<String, Long>> positive(
+      List<String> members, Function<String, CompletableFuture<Long>> ask) {
+    var numbers = new TreeMap<String, Long>();
     return CompletableFuture.allOf(
             members.stream()
                 .map(
                     member ->
-                        indexOf(member, describe, TRIES)
-                            .thenAccept(index -> index.ifPresent(it -> indexes.put(member, it))))
+                        numberOf(member, ask, TRIES)
+                            .thenAccept(number -> number.ifPresent(it -> numbers.put(member, it))))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> indexes);
+        .thenApply(_ -> numbers);
   }
 
-  private static CompletableFuture<Optional<Long>> indexOf(
-      String member, Function<String, CompletableFuture<MemberStatus>> describe, int tries) {
-    return describe
-        .apply(member)
-        .thenApply(status -> Optional.of(status.markIndex()).filter(index -> index > 0))
+  private static CompletableFuture<Optional<Long>> numberOf(
+      String member, Function<String, CompletableFuture<Long>> ask, int tries) {
+    return ask.apply(member)
+        .thenApply(number -> Optional.of(number).filter(it -> it > 0))
         .exceptionallyCompose(
-            _ ->
-                tries > 1
-                    ? indexOf(member, describe, tries - 1)
-                    : completedFuture(Optional.empty()));
+            _ -> tries > 1 ? numberOf(member, ask, tries - 1) : completedFuture(Optional.empty()));
   }
 }

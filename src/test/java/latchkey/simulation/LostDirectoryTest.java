@@ -82,6 +82,37 @@ class LostDirectoryTest {
   }
 
   @InWorlds
+  void noOverrideFoundsALostDirectoryAnew(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    takeAway(world.region(WEST));
+    world.runFor(ofSeconds(1));
+    world.directory().forEach(Member::wipe);
+    Member overridden = world.directory().getFirst();
+    overridden.startWithOverride();
+    world.directory().forEach(Node::start);
+    world.runFor(ofSeconds(30));
+
+    assertThat(overridden.overrides()).isEmpty();
+    assertThat(world.directory())
+        .allMatch(it -> it.status().waitingFor().orElse("").contains("latchkey restore"));
+    assertThat(at(world, EAST).membersWithData()).isEmpty();
+    at(world, EAST).restore(backup, world.directory());
+    awaitNewEra(world, backup, Region.ALL);
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void aMemberThatRestartedAloneStillShowsThatItHasItsData(long seed) {
+    var world = World.threeRegions(seed);
+    world.directory().subList(1, 3).forEach(Member::wipe);
+    world.directory().getFirst().restart();
+    world.runFor(ofSeconds(5));
+
+    assertThat(at(world, EAST).membersWithData()).containsExactly("west-directory");
+  }
+
+  @InWorlds
   void noEarlierCodeTokenSignInOrShellWorksAgain(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

@@ -44,6 +44,7 @@ public final class Floor {
   private final Peers peers;
   private final PromiseKeeper keeper;
   private final @Nullable FloorOverride override;
+  private final boolean needsData;
   private final CompletableFuture<Void> found = new CompletableFuture<>();
 
   private volatile @Nullable Position floor;
@@ -59,6 +60,7 @@ public final class Floor {
   /**
    * @param recordLoop tries the record again after a failure. Raft may block {@code loop} until a
    *     promise is kept, so this must then be another.
+   * @param needsData no override starts this group on empty logs, since others would copy its state
    */
   public Floor(
       String self,
@@ -67,13 +69,15 @@ public final class Floor {
       Disk disk,
       Peers peers,
       PromiseRecord record,
-      @Nullable FloorOverride override) {
+      @Nullable FloorOverride override,
+      boolean needsData) {
     this.self = self;
     this.loop = loop;
     this.disk = disk;
     this.peers = peers;
     this.keeper = new PromiseKeeper(recordLoop, record);
     this.override = override;
+    this.needsData = needsData;
   }
 
   /** Completes once the floor's term is on the disk with its vote spent, and in the record. */
@@ -223,7 +227,7 @@ public final class Floor {
       adopt(recorded, "its promise record");
     } else if (vouched) {
       adopt(FloorRules.fromPeers(ownPromise(), answers.values()), "both peers");
-    } else if (override != null && loop.monotonicMs() >= overrideAtMs) {
+    } else if (override != null && loop.monotonicMs() >= overrideAtMs && mayOverride(answers)) {
       long known = max(ownPromise(), highestPromise(answers.values())).term();
       var era = new Promise(FloorRules.newEra(known, loop.wallMs()), longest);
       override
@@ -292,11 +296,18 @@ public final class Floor {
     if (!absent.isEmpty()) {
       lacking = "an answer from " + String.join(" and ", absent);
     } else if (!FloorRules.vouch(answer(), answers.values())) {
-      lacking = "a second member that still has its data (failing that, an operator's override)";
+      lacking =
+          mayOverride(answers)
+              ? "a second member that still has its data (failing that, an operator's override)"
+              : "the data that 'latchkey restore' writes, since all three disks are empty";
     } else {
       lacking = null;
     }
     return lacking == null;
+  }
+
+  private boolean mayOverride(Map<String, Answer> answers) {
+    return !needsData || max(disk.position(), longestLog(answers.values())).index() > 0;
   }
 
   private static String describe(Position position) {

@@ -13,6 +13,17 @@ final class FloorRules {
 
   private static final Instant FIRST_ERA = Instant.parse("2025-01-01T00:00:00Z");
 
+  /** The clock gives an era for each minute up to this one, and then for each quarter hour. */
+  private static final long LAST_BY_THE_MINUTE = 1 << 21;
+
+  private static final long MINUTES_PER_LATER_ERA = 15;
+
+  /**
+   * Reached in 2086, or by a wrong clock. From era 2^22 on, an index of the feed would pass for the
+   * number of a local lock, and from 2^23 on it would not fit a JSON number.
+   */
+  private static final long LAST_BY_THE_CLOCK = (1 << 22) - (1 << 16);
+
   private FloorRules() {}
 
   static Position max(Position a, Position b) {
@@ -60,7 +71,9 @@ final class FloorRules {
    */
   static long newEra(long highestTerm, long wallMs) {
     long minutes = Duration.between(FIRST_ERA, Instant.ofEpochMilli(wallMs)).toMinutes();
-    long era = Math.max((highestTerm >>> Position.ERA_SHIFT) + 1, Math.min(minutes, 1 << 30));
+    long slowed = LAST_BY_THE_MINUTE + (minutes - LAST_BY_THE_MINUTE) / MINUTES_PER_LATER_ERA;
+    long byClock = Math.min(Math.min(minutes, slowed), LAST_BY_THE_CLOCK);
+    long era = Math.max((highestTerm >>> Position.ERA_SHIFT) + 1, byClock);
     return era << Position.ERA_SHIFT;
   }
 }

@@ -30,6 +30,7 @@ import latchkey.consensus.health.Health;
 import latchkey.consensus.health.Precedence;
 import latchkey.link.Credentials;
 import latchkey.link.Halt;
+import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
@@ -106,7 +107,8 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     link = new TlsLink(raftLoop, host.credentials(), host.addresses());
     peers =
         new Peers(options.members().stream().filter(id -> !id.equals(self)).toList(), this::ask);
-    floor = new Floor(self, raftLoop, loop, data, peers, record, override);
+    boolean needsData = host.credentials().identity().kind() == Identity.Kind.DIRECTORY;
+    floor = new Floor(self, raftLoop, loop, data, peers, record, override, needsData);
     storage = new Storage(data, floor, host.onFailure());
     snapshots = new SnapshotAdapter(self, options.members(), storage, link);
     compaction = new Compaction(data.snapshots(), options.compactAfterBytes());
@@ -191,6 +193,11 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   @Override
   public @Nullable String waitingFor() {
     return floor.waitingFor();
+  }
+
+  @Override
+  public Position end() {
+    return floor.answer().actual();
   }
 
   @Override

@@ -16,7 +16,17 @@ import latchkey.model.Place;
  * since are under records that nothing leads to any more, so no hand-over will bring them. Their
  * boxes are therefore treated as after a loss of state, and pass that on to whatever inherits them.
  */
-record LostMoves(LineTable table, Numbering numbering, Inheritance inheritance) {
+public final class LostMoves {
+  private final LineTable table;
+  private final Numbering numbering;
+  private final Inheritance inheritance;
+
+  LostMoves(LineTable table, Numbering numbering, Inheritance inheritance) {
+    this.table = table;
+    this.numbering = numbering;
+    this.inheritance = inheritance;
+  }
+
   /** Call it when the mirror has entered a later era, with the estate that it had until then. */
   void allowFor(Estate before, Predicate<Place> isHome, long nowMs) {
     Estate now = table.mirror.view().estate();

@@ -17,6 +17,8 @@ import java.util.function.UnaryOperator;
 import latchkey.consensus.Position;
 import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
+import latchkey.feed.Eras;
+import latchkey.model.LocalLock;
 import latchkey.runtime.Loop;
 import org.junit.jupiter.api.Test;
 
@@ -165,6 +167,18 @@ class FloorTest {
   }
 
   @Test
+  void noClockMakesAnIndexPassForALocalLock() {
+    long previous = 0;
+    for (int year : List.of(2028, 2029, 2033, 2080, 9999)) {
+      long wallMs = Instant.parse(year + "-06-01T00:00:00Z").toEpochMilli();
+      long era = FloorOverride.eraAfter(0, wallMs);
+      assertThat(era).isGreaterThan(previous);
+      assertThat(LocalLock.isNumber(Eras.firstIndexOf(era + 10_000))).isFalse();
+      previous = era;
+    }
+  }
+
+  @Test
   void oneMemberWithoutARecordStaysInItsStretch() {
     b.holds(2, 5).recorded().start();
     c.holds(2, 5).recorded().start();
@@ -261,7 +275,7 @@ class FloorTest {
 
     void start() {
       var others = List.of("a", "b", "c").stream().filter(other -> !other.equals(id)).toList();
-      floor = new Floor(id, loop, loop, this, new Peers(others, this::ask), this, override);
+      floor = new Floor(id, loop, loop, this, new Peers(others, this::ask), this, override, false);
       up.put(id, this);
       found = floor.find();
       loop.run(500);

@@ -53,7 +53,8 @@ public final class RaftModel implements ReplicatedLog {
       SimulatedProcess process,
       MemberDisk disk,
       PromiseRecord record,
-      FloorOverride override) {
+      FloorOverride override,
+      boolean needsData) {
     this.group = group;
     this.process = process;
     this.disk = disk;
@@ -61,7 +62,15 @@ public final class RaftModel implements ReplicatedLog {
     peers = group.members.stream().filter(member -> !member.equals(id)).toList();
     disk.sync();
     floor =
-        new Floor(id, process, process, disk, new Peers(peers, this::askFloor), record, override);
+        new Floor(
+            id,
+            process,
+            process,
+            disk,
+            new Peers(peers, this::askFloor),
+            record,
+            override,
+            needsData);
     health = new Health(id, peers, group.timing.electionMs(), process.sideLoop(), new Watched());
     precedence = new Precedence(id, group.timing.electionMs(), process);
     syncer = new Syncer(process, disk, floor, health);
@@ -93,6 +102,11 @@ public final class RaftModel implements ReplicatedLog {
   @Override
   public String waitingFor() {
     return floor.waitingFor();
+  }
+
+  @Override
+  public Position end() {
+    return floor.answer().actual();
   }
 
   @Override

@@ -52,7 +52,7 @@ public final class Member extends Node {
   @Override
   void run(Surroundings around) {
     PromiseRecord record = shard == null ? new PromiseInWitness(around) : memory;
-    log = new RaftModel(group, process(), disk, record, override);
+    log = new RaftModel(group, process(), disk, record, override, shard == null);
     override = null;
     var service =
         shard == null

@@ -1,6 +1,7 @@
 package latchkey.simulation.world;
 
 import java.util.List;
+import java.util.Set;
 import latchkey.feed.Backup;
 import latchkey.feed.Mirror;
 import latchkey.restore.Rebuilt;
@@ -20,6 +21,12 @@ public record Recovery(Server server) {
                         begun -> new Backup.Contents(begun.backup().heading(), server.view())),
             _ -> Outcome.DONE)
         .awaitYes();
+  }
+
+  /** The directory members for whose sake a restore would refuse. */
+  public Set<String> membersWithData() {
+    var survivors = new Survivors(server.around());
+    return server.ask(_ -> survivors.directoryMembers(), _ -> Outcome.DONE).awaitYes().keySet();
   }
 
   /** Adds what the witnesses in reach know, and starts these members on the result. */
