@@ -134,6 +134,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   }
 
   /** The group's time now, and never less than the last entry's. */
+  @Override
   public long nowMs() {
     return Math.max(timeMs, clock.nowMs());
   }

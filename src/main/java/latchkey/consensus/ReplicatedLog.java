@@ -49,6 +49,11 @@ public interface ReplicatedLog {
     /** With true, every entry of earlier terms has been applied, and this member may append. */
     void leading(boolean leading);
 
+    /** The group's time, or an earlier one while that is unknown. */
+    default long nowMs() {
+      return 0;
+    }
+
     /** Freezes the state as it is now. The result is written out later, on another thread. */
     Frozen freeze();
 

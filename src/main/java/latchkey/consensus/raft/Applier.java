@@ -86,6 +86,11 @@ final class Applier extends StateMachineAdapter {
     return leader;
   }
 
+  long nowMs() {
+    Listener driven = listener;
+    return driven == null ? 0 : driven.nowMs();
+  }
+
   /** The term that the listener knows itself to lead, or 0. */
   long leadingTerm() {
     return leadingTerm;

@@ -190,6 +190,11 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     return applier.leader();
   }
 
+  /** See {@link Listener#nowMs}. Call it on the loop. */
+  public long nowMs() {
+    return applier.nowMs();
+  }
+
   @Override
   public @Nullable String waitingFor() {
     return floor.waitingFor();
