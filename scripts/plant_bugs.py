@@ -230,7 +230,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-restart-ends-newer-shells": [
         ("store/shells/LineState", "it.startedAtS() != 0 && it.startedAtS() < deviceTimeS", "true")
     ],
-    "a-late-close-ends-newer-shells": [("store/shells/Shells", "if (!unchanged)", "if (false)")],
+    "a-late-close-ends-newer-shells": [("store/shells/Closes", "if (!unchanged)", "if (false)")],
     "a-moved-box-inherits-nothing": [
         (
             "store/shells/Inheritance",

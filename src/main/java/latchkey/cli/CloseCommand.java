@@ -46,7 +46,7 @@ final class CloseCommand implements Callable<Integer> {
 
   /**
    * @param closed in a dry run, those that would be
-   * @param changed left open, because they were no longer as listed
+   * @param changed left open, because they were no longer as listed, or a hand-over is due
    * @param unseen left open, because this admin has not listed them
    * @param inUse left open, because they have a live login and nothing revoked
    * @param moved left open, because the admin may have checked the box at a former address
@@ -144,8 +144,8 @@ final class CloseCommand implements Callable<Integer> {
           closing.add(asSeen);
         }
       }
-      close(client, credential, closing, report);
-      output.report(report, describe(report));
+      List<String> refusals = close(client, credential, closing, report);
+      output.report(report, describe(report, refusals));
       boolean complete =
           Stream.of(report.changed(), report.unseen(), report.moved(), report.unanswered())
               .allMatch(List::isEmpty);
@@ -200,10 +200,13 @@ final class CloseCommand implements Callable<Integer> {
             || name.number() == LoginName.parse(requireNonNullElse(line.loginName(), "")).number());
   }
 
-  private void close(Client client, String credential, List<LineSpec> lines, Report report) {
+  /** Gives a line of text for each that was refused. */
+  private List<String> close(
+      Client client, String credential, List<LineSpec> lines, Report report) {
+    var refusals = new ArrayList<String>();
     if (dryRun) {
       report.closed().addAll(lines);
-      return;
+      return refusals;
     }
     for (List<LineSpec> some : lines.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
       List<CompletableFuture<LineSpec>> sent =
@@ -211,24 +214,30 @@ final class CloseCommand implements Callable<Integer> {
               .map(it -> client.closeLine(credential, new CloseRequest(it, reason)))
               .toList();
       for (int at = 0; at < some.size(); at++) {
-        (isClosed(sent.get(at)) ? report.closed() : report.changed()).add(some.get(at));
+        String conflict = conflictIn(sent.get(at));
+        (conflict == null ? report.closed() : report.changed()).add(some.get(at));
+        if (conflict != null) {
+          refusals.add("Left open: %s. %s".formatted(LoginTable.describe(some.get(at)), conflict));
+        }
       }
     }
+    return refusals;
   }
 
-  private static boolean isClosed(CompletableFuture<LineSpec> reply) {
+  /** Null if the line is closed. */
+  private static @Nullable String conflictIn(CompletableFuture<LineSpec> reply) {
     try {
       Connection.await(reply);
-      return true;
+      return null;
     } catch (ProblemException e) {
       if (e.problem().code().equals(Refusal.CONFLICT.code())) {
-        return false;
+        return e.problem().detail();
       }
       throw e;
     }
   }
 
-  private static String describe(Report report) {
+  private static String describe(Report report, List<String> refusals) {
     String closed = report.dryRun() ? "Would close the line of " : "Closed the line of ";
     return Stream.of(
             report.closed().stream().map(it -> closed + LoginTable.describe(it)),
@@ -237,11 +246,7 @@ final class CloseCommand implements Callable<Integer> {
                     it ->
                         "Left open, since it is in good use (--all closes it too): "
                             + LoginTable.describe(it)),
-            report.changed().stream()
-                .map(
-                    it ->
-                        "Left open, since it has gained a shell or a bar, or has moved, since you listed it. List it and check its box again: "
-                            + LoginTable.describe(it)),
+            refusals.stream(),
             report.unseen().stream()
                 .map(
                     it ->

@@ -70,10 +70,10 @@ public record Platform(
 
   /**
    * An unasked line has no bars, so if such a device does ask, a new login would revive a revoked
-   * shell. Junos is known not to, and every release has judged a command in its name.
+   * shell.
    */
   public boolean mayAskAboutCommands() {
-    return lineKind != LineKind.UNASKED || equals(JUNOS);
+    return lineKind != LineKind.UNASKED;
   }
 
   @Override

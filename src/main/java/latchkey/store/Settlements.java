@@ -93,8 +93,10 @@ final class Settlements {
     }
 
     CompletableFuture<Object> begin() {
-      if (origins.isEmpty()) {
+      if (origins.isEmpty() && !Feature.EXACT_CLOSES.isOnAt(state.level())) {
         return movedTooOften();
+      } else if (origins.isEmpty()) {
+        pages.add(Inherited.ofUnknownRecords(heir));
       }
       origins.removeIf(origin -> byBox && heir.continues(origin.from()));
       return run();

@@ -249,6 +249,9 @@ final class Tokens {
 
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
+    if (lines.get() instanceof CountedLines counted) {
+      counted.shells.attempted(line, nowMs);
+    }
     Refusal refusal = objection(token, redeem);
     if (refusal != null) {
       return spend(token, redeem, refusal, nowMs).redemption(false, Optional.empty());

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lines in the API's words, as they are listed and as a close takes them back. */
 final class LineSpecs {
-  private static final Pattern SEEN = Pattern.compile("([0-9]{1,18})-([0-9]{1,9})(-barred)?");
+  private static final Pattern SEEN =
+      Pattern.compile("([0-9]{1,18})-([0-9]{1,9})(-barred)?(?:-([0-9a-f]{1,16}))?");
 
   private LineSpecs() {}
 
@@ -37,9 +38,7 @@ final class LineSpecs {
         orAbsent(line.devicePort()),
         line.number() == 0 ? null : spelt(line, view),
         orAbsent(line.box()),
-        seen.atMs() == 0
-            ? null
-            : seen.atMs() + "-" + seen.generation() + (seen.barred() ? "-barred" : ""));
+        seen.atMs() == 0 ? null : textOf(seen));
   }
 
   /** A device that was removed can still have its lines closed. */
@@ -92,12 +91,21 @@ final class LineSpecs {
     return new LoginName(principal, name.number());
   }
 
+  private static String textOf(Seen seen) {
+    String fingerprint = seen.fingerprint() == 0 ? "" : "-" + Long.toHexString(seen.fingerprint());
+    return seen.atMs() + "-" + seen.generation() + (seen.barred() ? "-barred" : "") + fingerprint;
+  }
+
   private static Seen seenOf(String text) {
     Matcher parts = SEEN.matcher(text);
     if (!parts.matches()) {
       throw Refused.invalid("'seen' takes the value that the line was listed with.");
     }
     return new Seen(
-        Long.parseLong(parts.group(1)), Integer.parseInt(parts.group(2)), parts.group(3) != null);
+        Long.parseLong(parts.group(1)),
+        Integer.parseInt(parts.group(2)),
+        parts.group(3) != null,
+        Long.parseUnsignedLong(requireNonNullElse(parts.group(4), "0"), 16),
+        false);
   }
 }

@@ -44,9 +44,9 @@ public record CoarseRecord(
     return new CoarseRecord(firstUnused, firstUnused, unasked, unasked, ownPortsBelow, 0);
   }
 
-  /** For a line with a port of its own. */
-  static CoarseRecord ofOwnPort(Line line) {
-    return new CoarseRecord(0, 0, false, false, line.number() + 1, 0);
+  /** For lines under lower numbers that have ports of their own. */
+  static CoarseRecord ofOwnPortsBelow(long number) {
+    return new CoarseRecord(0, 0, false, false, number, 0);
   }
 
   /** Whether it stands for any shell that a later login could revive, or that nothing can stop. */

@@ -149,7 +149,7 @@ public final class Inheritance {
     onSettled.accept(device);
   }
 
-  /** An admin has seen that the device has none of the shells that other records would bring. */
+  /** Only below {@link Feature#EXACT_CLOSES} does a close give up what is still due. */
   void forgo(String name) {
     Lineage heir = table.lineageOf(name);
     if (heir != null) {
@@ -168,7 +168,7 @@ public final class Inheritance {
       if (line != null) {
         table.put(device, line, table.stateOf(device, line).joining(state), 0);
         copied.add(line);
-      } else if (state.hasShells()) {
+      } else if (state.mayHaveShells()) {
         CoarseRecord record = coarse(tracked.line(), heir.place());
         add(device, tracked.line().user(), record, state.grewAtMs());
       }
@@ -182,7 +182,8 @@ public final class Inheritance {
     Prefix boxes = inherited.boxes().orElse(Prefix.EVERYWHERE);
     Predicate<Line> exposed = line -> isOn(boxes, line);
     device.inheritedAtMint = newestMint;
-    for (Bequest.Held held : page.lines()) {
+    for (Bequest.Held sent : page.lines()) {
+      Bequest.Held held = withItsClosedShells(sent, heir);
       Line line = asTheHeirNamesIt(held, heir).movedTo(heir.place(), inherited.from()).orElse(null);
       if (line != null) {
         LineState merged = table.stateOf(device, line).inheriting(held.state(), newestMint, nowMs);
@@ -191,18 +192,32 @@ public final class Inheritance {
         CoarseRecord record = coarse(held.line(), heir.place());
         add(device, held.line().user(), record, nowMs);
         bar(device, held.line().user(), record, exposed);
+      } else if (held.state().mayHaveShells()) {
+        add(device, held.line().user(), CoarseRecord.ofOwnPortsBelow(held.line().number() + 1), 0);
       }
     }
     Arrays.stream(page.records()).forEach(id -> records.add(heir.place().name(), id));
     boolean shared = heir.place().platform().lineKind() == LineKind.SHARED;
     for (CoarseEntry entry : page.coarse()) {
-      CoarseRecord record = shared ? entry.record().onSharedLines() : entry.record();
+      CoarseRecord numbered = withUnaskedNumbers(entry.record(), inherited, heir);
+      CoarseRecord record = shared ? numbered.onSharedLines() : numbered;
       add(device, entry.principal(), record.revoked(), nowMs);
       bar(device, entry.principal(), record, exposed);
     }
     if (inherited.boxes().isPresent() || page.lowestForAll() > device.lowestForAll) {
       addForAll(device, page.lowestForAll(), nowMs, exposed);
     }
+  }
+
+  /**
+   * No mark on a former record's token would find them here, so they are revoked like the others.
+   * On a port of its own, the login that could revive one proves that it has ended.
+   */
+  private static Bequest.Held withItsClosedShells(Bequest.Held held, Lineage heir) {
+    boolean ownPort = heir.place().platform().lineKind() == LineKind.OWN_PORT;
+    return ownPort && !held.line().isOverRadius()
+        ? held
+        : new Bequest.Held(held.line(), held.state().reopened());
   }
 
   /** Shells that are gone from a port must still take their late stops once ports share a line. */
@@ -214,6 +229,20 @@ public final class Inheritance {
         ? Line.of(
             line.device(), LineKind.SHARED, line.box(), line.loginName(), line.remoteAddress(), "")
         : line;
+  }
+
+  /**
+   * The record may have had the wrong platform, and a coarse record keeps no number of an unasked
+   * line. So every name that the former record can have given out is taken to have a shell.
+   */
+  private CoarseRecord withUnaskedNumbers(CoarseRecord record, Inherited inherited, Lineage heir) {
+    boolean comesToAsk =
+        inherited.from().platform().lineKind() == LineKind.UNASKED
+            && heir.place().platform().lineKind() != LineKind.UNASKED;
+    long lowest = Math.max(record.firstUnused(), inherited.page().lowestForAll());
+    return record.unasked() && comesToAsk && table.has(Feature.SHELLS_IN_DOUBT)
+        ? record.with(CoarseRecord.ofOwnPortsBelow(Numbering.aboveAllBefore(heir, lowest)), 0)
+        : record;
   }
 
   private void add(DeviceLines device, String principal, CoarseRecord record, long grewAtMs) {

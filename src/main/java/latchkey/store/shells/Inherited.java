@@ -1,6 +1,8 @@
 package latchkey.store.shells;
 
+import java.util.List;
 import java.util.Optional;
+import latchkey.model.Lineage;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.wire.Since;
@@ -10,4 +12,11 @@ import latchkey.wire.Since;
  *
  * @param boxes no shell in it is on another of the heir's boxes
  */
-public record Inherited(Place from, Bequest page, @Since(3) Optional<Prefix> boxes) {}
+public record Inherited(Place from, Bequest page, @Since(3) Optional<Prefix> boxes) {
+  /** Stands for former records that can no longer be traced, on which anybody may have a shell. */
+  public static Inherited ofUnknownRecords(Lineage heir) {
+    long lowest = Numbering.aboveAllBefore(heir, 0);
+    var page = new Bequest(List.of(), List.of(), new long[0], lowest, 0, 0);
+    return new Inherited(heir.place(), page, Optional.of(Prefix.EVERYWHERE));
+  }
+}

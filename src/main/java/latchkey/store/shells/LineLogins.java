@@ -1,7 +1,15 @@
 package latchkey.store.shells;
 
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
 import latchkey.wire.Since;
@@ -16,13 +24,16 @@ import latchkey.wire.Since;
  * @param unnamedRevoked a mark may have hit a login that is not named
  * @param unnamedUntilMs no login that is not named has rights after this. It is 0 until one of them
  *     is known to have logged out
+ * @param unnamedFromMs none of those that has rights expires before this, so a shell with an
+ *     earlier expiry is none of theirs. It is 0 if that is unknown
  */
 public record LineLogins(
     List<Named> named,
     List<SignIn> signIns,
     boolean anyToken,
     boolean unnamedRevoked,
-    @Since(3) long unnamedUntilMs) {
+    @Since(3) long unnamedUntilMs,
+    @Since(4) long unnamedFromMs) {
 
   /**
    * One login. Once revoked it stays so, even after its mark is pruned.
@@ -55,7 +66,7 @@ public record LineLogins(
     }
   }
 
-  public static final LineLogins NONE = new LineLogins(List.of(), List.of(), false, false, 0);
+  public static final LineLogins NONE = new LineLogins(List.of(), List.of(), false, false, 0, 0);
   public static final int MAX_NAMED = 256;
   private static final int MAX_SIGN_INS = 64;
 
@@ -81,6 +92,10 @@ public record LineLogins(
         && named.stream().allMatch(login -> login.openedAtMs() > timeMs);
   }
 
+  boolean isEmpty() {
+    return named.isEmpty() && !hasUnnamed();
+  }
+
   public boolean hasUnnamed() {
     return anyToken || unnamedRevoked || !signIns.isEmpty();
   }
@@ -94,7 +109,7 @@ public record LineLogins(
     if (unnamedUntilMs == 0 && Lists.indexOf(named, Named::loggedOut) == Lists.NOWHERE) {
       return expiryMs;
     }
-    long untilMs = Math.min(expiryMs, lastUnnamedRightsMs());
+    long untilMs = expiryMs < unnamedFromMs ? 0 : Math.min(expiryMs, lastUnnamedRightsMs());
     for (Named login : named) {
       if (!login.loggedOut() && login.expiresAtMs() <= expiryMs) {
         untilMs = Math.max(untilMs, login.expiresAtMs());
@@ -104,20 +119,59 @@ public record LineLogins(
   }
 
   public LineLogins with(Named login) {
-    var more =
-        new LineLogins(Lists.plus(named, login), signIns, anyToken, unnamedRevoked, unnamedUntilMs);
-    if (named.size() < (signIns.isEmpty() && !anyToken ? MAX_NAMED : MAX_NAMED_BESIDE_UNNAMED)) {
+    LineLogins more = plus(login);
+    return isFull() ? more.unnamingOldest(more.named.size() - MAX_NAMED_BESIDE_UNNAMED) : more;
+  }
+
+  /**
+   * The same, but a login keeps its name while it gives an open shell its rights, so that its
+   * logout is seen.
+   *
+   * @param shellsMs the expiries that the open shells were given
+   */
+  LineLogins with(Named login, Supplier<List<Long>> shellsMs) {
+    LineLogins more = plus(login);
+    if (!isFull()) {
       return more;
     }
-    return more.unnamingOldest(more.named.size() - MAX_NAMED_BESIDE_UNNAMED);
+    long nowMs = login.openedAtMs();
+    List<Named> old = more.named.subList(0, more.named.size() - MAX_NAMED_BESIDE_UNNAMED);
+    var live = new TreeMap<Long, Named>();
+    more.named.stream()
+        .filter(it -> it.rightsUntilMs() > nowMs)
+        .forEach(it -> live.putIfAbsent(it.expiresAtMs(), it));
+    Set<Named> needed =
+        shellsMs.get().stream()
+            .map(live::floorEntry)
+            .filter(Objects::nonNull)
+            .map(Map.Entry::getValue)
+            .distinct()
+            .limit(MAX_NAMED - MAX_NAMED_BESIDE_UNNAMED)
+            .collect(toSet());
+    List<Named> leaving = Lists.keeping(old, it -> !needed.contains(it));
+    long fromMs =
+        leaving.stream()
+            .mapToLong(Named::rightsUntilMs)
+            .filter(untilMs -> untilMs > nowMs)
+            .reduce(lastUnnamedRightsMs() > nowMs ? unnamedFromMs : Long.MAX_VALUE, Math::min);
+    return leaving.isEmpty() ? more : more.unnaming(leaving, true, fromMs);
+  }
+
+  private LineLogins plus(Named login) {
+    return new LineLogins(
+        Lists.plus(named, login), signIns, anyToken, unnamedRevoked, unnamedUntilMs, unnamedFromMs);
+  }
+
+  private boolean isFull() {
+    return named.size() >= (signIns.isEmpty() && !anyToken ? MAX_NAMED : MAX_NAMED_BESIDE_UNNAMED);
   }
 
   public LineLogins withAnyToken() {
-    return new LineLogins(named, List.of(), true, unnamedRevoked, unnamedUntilMs);
+    return new LineLogins(named, List.of(), true, unnamedRevoked, unnamedUntilMs, unnamedFromMs);
   }
 
   public LineLogins withUnnamedRevoked() {
-    return new LineLogins(named, List.of(), anyToken, true, unnamedUntilMs);
+    return new LineLogins(named, List.of(), anyToken, true, unnamedUntilMs, unnamedFromMs);
   }
 
   /** This very object if the marks change nothing. */
@@ -129,7 +183,13 @@ public record LineLogins(
             || signIns.stream().anyMatch(marks::mayHitATokenOf);
     boolean allOut = marks.logOutTheLastOf(signIns);
     var after =
-        new LineLogins(checked, signIns, anyToken, revoked, allOut ? LONG_AGO_MS : unnamedUntilMs);
+        new LineLogins(
+            checked,
+            signIns,
+            anyToken,
+            revoked,
+            allOut ? LONG_AGO_MS : unnamedUntilMs,
+            unnamedFromMs);
     return after.equals(this) ? this : after;
   }
 
@@ -138,14 +198,26 @@ public record LineLogins(
     return unnamingOldest(firstLive == Lists.NOWHERE ? named.size() : firstLive);
   }
 
-  /** Keeps only the sign-ins of these logins, or if those are many, not even them. */
   private LineLogins unnamingOldest(int count) {
+    List<Named> oldest = named.subList(0, count);
+    return unnaming(
+        oldest,
+        false,
+        oldest.stream().mapToLong(Named::expiresAtMs).reduce(unnamedFromMs, Math::min));
+  }
+
+  /**
+   * Keeps only the sign-ins of these logins, or if those are many, not even them.
+   *
+   * @param outOfTurn older logins stay, so the last expiry of these can no longer be read off them
+   */
+  private LineLogins unnaming(List<Named> leaving, boolean outOfTurn, long fromMs) {
     List<SignIn> known = signIns;
     boolean any = anyToken;
     boolean revoked = unnamedRevoked;
-    boolean anyOut = unnamedUntilMs != 0;
+    boolean anyOut = outOfTurn || unnamedUntilMs != 0;
     long untilMs = lastUnnamedRightsMs();
-    for (Named login : named.subList(0, count)) {
+    for (Named login : leaving) {
       anyOut |= login.loggedOut();
       untilMs = Math.max(untilMs, login.rightsUntilMs());
       revoked |= login.revoked();
@@ -154,8 +226,9 @@ public record LineLogins(
         known = any ? List.of() : Lists.plus(known, login.token().signIn());
       }
     }
-    return new LineLogins(
-        List.copyOf(named.subList(count, named.size())), known, any, revoked, anyOut ? untilMs : 0);
+    var kept = new ArrayList<>(named);
+    leaving.forEach(kept::remove);
+    return new LineLogins(List.copyOf(kept), known, any, revoked, anyOut ? untilMs : 0, fromMs);
   }
 
   /** A login loses its name before its expiry only on a line that is too full, oldest first. */
@@ -168,10 +241,30 @@ public record LineLogins(
         : LONG_AGO_MS;
   }
 
+  /** Without those that a mark has surely hit. */
+  LineLogins unrevoked(Predicate<SignIn> spared) {
+    return new LineLogins(
+        Lists.keeping(named, login -> !login.revoked()),
+        Lists.keeping(signIns, spared),
+        anyToken,
+        false,
+        0,
+        0);
+  }
+
+  LineLogins onlyNamed() {
+    return new LineLogins(named, List.of(), false, false, 0, 0);
+  }
+
   /** For logins that are proven to have no shell. */
   LineLogins without(Predicate<Named> ended) {
     return new LineLogins(
-        Lists.keeping(named, ended.negate()), signIns, anyToken, unnamedRevoked, unnamedUntilMs);
+        Lists.keeping(named, ended.negate()),
+        signIns,
+        anyToken,
+        unnamedRevoked,
+        unnamedUntilMs,
+        unnamedFromMs);
   }
 
   /** With the other's logins too, as they are. */

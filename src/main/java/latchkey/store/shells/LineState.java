@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.RadiusSession;
+import latchkey.model.SignIn;
+import latchkey.wire.Since;
 
 /**
  * All that is known of one line, and the steps that change it. A line remembers each login for as
@@ -20,9 +22,20 @@ import latchkey.model.RadiusSession;
  * @param grewAtMs when a shell was last added, so that an admin who looked earlier has not seen it
  */
 public record LineState(
-    LineLogins logins, ShellCount count, long expiresAtMs, long lastMint, long grewAtMs) {
+    LineLogins logins,
+    ShellCount count,
+    long expiresAtMs,
+    long lastMint,
+    long grewAtMs,
+    @Since(4) ClosedLogins setAside) {
 
   public static final LineState EMPTY = new LineState(LineLogins.NONE, ShellCount.NONE, 0, 0, 0);
+
+  /** Of a line that no admin has closed. */
+  public LineState(
+      LineLogins logins, ShellCount count, long expiresAtMs, long lastMint, long grewAtMs) {
+    this(logins, count, expiresAtMs, lastMint, grewAtMs, ClosedLogins.NONE);
+  }
 
   /**
    * A token that has been redeemed.
@@ -36,13 +49,23 @@ public record LineState(
     return count.open() > 0;
   }
 
+  /** Whether a shell that starts here can be put down to a login. */
+  boolean hasLogins() {
+    return hasShells() || !logins.isEmpty();
+  }
+
   public boolean isBarred() {
     return logins.anyRevoked();
   }
 
   /** Whether there is nothing left to remember. */
   public boolean isEmpty() {
-    return !hasShells() && count.shells().isEmpty() && count.earlyStops().isEmpty();
+    return !mayHaveShells() && count.shells().isEmpty() && count.earlyStops().isEmpty();
+  }
+
+  /** Also if they are only those that an admin has closed. */
+  boolean mayHaveShells() {
+    return hasShells() || !setAside.isEmpty();
   }
 
   /** Whether the stop record of any of its shells, open or gone, may still come. */
@@ -82,10 +105,16 @@ public record LineState(
   /** This very object if the marks change nothing. */
   public LineState after(NewMarks marks) {
     LineLogins checked = logins.after(marks);
-    return checked.equals(logins) ? this : with(checked);
+    ClosedLogins closed = setAside.after(marks);
+    if (checked.equals(logins) && closed.equals(setAside)) {
+      return this;
+    }
+    LineState after = with(checked).with(closed);
+    return closed.logins().anyRevoked() ? after.reopened() : after;
   }
 
-  public LineState logIn(LineKind kind, Opening opening, Doubts doubts) {
+  /** With {@code keepsRights}, a crowded line goes on naming the logins that its shells rest on. */
+  public LineState logIn(LineKind kind, Opening opening, Doubts doubts, boolean keepsRights) {
     assert admits(kind, opening.mint());
     long nowMs = opening.nowMs();
     long untilMs = nowMs + opening.lifetimeMs();
@@ -93,13 +122,15 @@ public record LineState(
     LineState before = isReplacedBy(kind, opening.mint()) ? closed(nowMs) : this;
     ShellCount kept = before.count.tidied(nowMs);
     ShellCount older = doubts.cautious() && !before.hasShells() ? kept.withNoStartInDoubt() : kept;
+    LineLogins left = leftBeside(kind, opening.mint());
+    var login = new LineLogins.Named(opening.token(), nowMs, untilMs, false, false, ownMint);
     return new LineState(
-        leftBeside(kind, opening.mint())
-            .with(new LineLogins.Named(opening.token(), nowMs, untilMs, false, false, ownMint)),
+        keepsRights ? left.with(login, kept::rightsMs) : left.with(login),
         older.with(Shell.opened(opening.token().serial(), nowMs, untilMs)),
         Math.max(before.expiresAtMs, untilMs),
         opening.lastMint(),
-        nowMs);
+        nowMs,
+        setAside);
   }
 
   /**
@@ -111,11 +142,31 @@ public record LineState(
     return counted(count.exec(permit, nowMs, rightsMs, doubts), nowMs);
   }
 
+  /** A user was looked up, which comes before a login and before any further session of one. */
+  LineState lookedUp(long permit, long nowMs) {
+    return counted(count.lookedUp(permit, nowMs), nowMs);
+  }
+
+  /** A token has come, so one look-up was that of its login. */
+  LineState withoutALookUp(long nowMs) {
+    return counted(count.withoutALookUp(nowMs), nowMs);
+  }
+
+  /** For a shell that may also be of the other line's logins. */
+  LineState sharingLoginsOf(LineState other) {
+    return new LineState(
+        logins.joining(other.logins),
+        count,
+        Math.max(expiresAtMs, other.expiresAtMs),
+        lastMint,
+        grewAtMs,
+        setAside);
+  }
+
   /** A shell that starts where none is counted is that of some login which was forgotten. */
   public LineState start(LineKind kind, Report start, Doubts doubts) {
-    LineState after =
-        counted(count.start(start, expiresAtMs, here(kind, doubts)), start.arrivedAtMs());
-    if (hasShells() || !after.hasShells()) {
+    LineState after = recorded(count.start(start, expiresAtMs, here(kind, doubts)), start);
+    if (hasLogins() || !after.hasShells()) {
       return after;
     }
     return kind == LineKind.OWN_PORT ? this : after.with(LineLogins.NONE.withAnyToken());
@@ -131,7 +182,7 @@ public record LineState(
       return this;
     }
     ShellCount left = count.stop(stop, expiresAtMs, here(kind, doubts));
-    LineState after = counted(left, stop.arrivedAtMs());
+    LineState after = recorded(left, stop);
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
       after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));
     }
@@ -166,11 +217,12 @@ public record LineState(
    */
   public LineState restarted(long deviceTimeS, long afterMs, long nowMs, Doubts doubts) {
     if (grewAtMs < afterMs) {
-      return closed(nowMs);
+      return with(ClosedLogins.NONE).closed(nowMs);
     }
     Predicate<Shell> older = it -> it.startedAtS() != 0 && it.startedAtS() < deviceTimeS;
     ShellCount sorted = doubts.cautious() ? count.unswapping(older, expiresAtMs, nowMs) : count;
-    return counted(sorted.ending(older, nowMs), nowMs);
+    return with(setAside.ending(sorted.shells(), older))
+        .counted(sorted.ending(older, nowMs), nowMs);
   }
 
   /** No shell is left. */
@@ -178,10 +230,28 @@ public record LineState(
     return counted(count.endingAll(nowMs), nowMs);
   }
 
+  /** No revoked shell is left. {@code spared} tells the sign-ins that no mark names. */
+  LineState setAside(Predicate<SignIn> spared, long nowMs) {
+    return with(setAside.joining(ClosedLogins.of(this, spared)).tidied(nowMs)).closed(nowMs);
+  }
+
+  /** As if no admin had closed it, but that the shells get no rights back. */
+  LineState reopened() {
+    return setAside.isEmpty()
+        ? this
+        : new LineState(
+            setAside.logins().joining(logins),
+            count.reopening(setAside.owed()),
+            expiresAtMs,
+            lastMint,
+            grewAtMs);
+  }
+
   /** This very object if nothing is old enough to drop. */
   public LineState tidied(long nowMs) {
     ShellCount kept = count.tidied(nowMs);
-    return kept.equals(count) ? this : counted(kept, nowMs);
+    ClosedLogins closed = setAside.tidied(nowMs);
+    return kept.equals(count) && closed.equals(setAside) ? this : with(closed).counted(kept, nowMs);
   }
 
   /** Keeps less of the logins and shells that expired before this time, and forgets none. */
@@ -191,7 +261,8 @@ public record LineState(
         count.untrackingExpired(beforeMs),
         expiresAtMs,
         lastMint,
-        grewAtMs);
+        grewAtMs,
+        setAside);
   }
 
   /** With the shells that another device record had on this line, which bar it until they end. */
@@ -201,7 +272,8 @@ public record LineState(
         count.inheriting(other.count),
         Math.max(expiresAtMs, other.expiresAtMs),
         newestMint,
-        nowMs);
+        nowMs,
+        setAside);
   }
 
   /** With the shells that the same record had on this line at another address, and their rights. */
@@ -213,7 +285,8 @@ public record LineState(
             count.inheriting(other.count),
             Math.max(expiresAtMs, other.expiresAtMs),
             Math.max(lastMint, other.lastMint),
-            Math.max(grewAtMs, other.grewAtMs));
+            Math.max(grewAtMs, other.grewAtMs),
+            setAside.joining(other.setAside));
   }
 
   /** There may be shells here that are not counted, of any of the principal's credentials. */
@@ -229,7 +302,7 @@ public record LineState(
   /** About how many logins' worth of memory this takes. */
   public int weight() {
     int records = count.shells().size() + count.earlyStops().size();
-    return Math.max(1, Math.max(logins.named().size(), records));
+    return Math.max(1, Math.max(logins.named().size() + setAside.logins().named().size(), records));
   }
 
   /**
@@ -280,14 +353,26 @@ public record LineState(
   }
 
   private LineState with(LineLogins changed) {
-    return new LineState(changed, count, expiresAtMs, lastMint, grewAtMs);
+    return new LineState(changed, count, expiresAtMs, lastMint, grewAtMs, setAside);
   }
 
+  private LineState with(ClosedLogins changed) {
+    return new LineState(logins, count, expiresAtMs, lastMint, grewAtMs, changed);
+  }
+
+  /** A shell that leaves the count at a start or a stop has had both, even if it was closed. */
+  private LineState recorded(ShellCount next, Report record) {
+    return with(setAside.ending(count.shells(), it -> !next.keeps(it.id())))
+        .counted(next, record.arrivedAtMs());
+  }
+
+  /** A closed login can open a shell beside a newer one, so it is kept while any is counted. */
   private LineState counted(ShellCount next, long nowMs) {
     int open = next.open();
+    ClosedLogins owing = setAside.owed().isEmpty() ? ClosedLogins.NONE : setAside;
     return open == 0
-        ? new LineState(LineLogins.NONE, next.endingAll(nowMs), 0, lastMint, grewAtMs)
+        ? new LineState(LineLogins.NONE, next.endingAll(nowMs), 0, lastMint, grewAtMs, owing)
         : new LineState(
-            logins, next, expiresAtMs, lastMint, open > count.open() ? nowMs : grewAtMs);
+            logins, next, expiresAtMs, lastMint, open > count.open() ? nowMs : grewAtMs, setAside);
   }
 }

@@ -183,7 +183,7 @@ final class LineTable {
   /** The state must have every mark applied. */
   void put(DeviceLines device, Line line, LineState state) {
     TrackedLine old = lines.get(device, line);
-    boolean hadShells = old != null && old.state().hasShells();
+    boolean hadShells = old != null && old.state().mayHaveShells();
     put(device, line, state, hadShells ? requireNonNull(old).sinceIndex() : mirror.index());
   }
 
@@ -242,14 +242,15 @@ final class LineTable {
   }
 
   /** Leaves only a coarse record of the line. */
-  void coarsen(DeviceLines device, Line line, LineState state) {
+  void coarsen(DeviceLines device, Line line, LineState exact) {
+    LineState state = exact.reopened();
     put(device, line, LineState.EMPTY);
     if (state.hasShells()) {
       namesakes.outlive(device, line, state.isBarred());
       CoarseRecord old = coarseOf(device, line.user());
       CoarseRecord record =
           line.kind() == LineKind.OWN_PORT
-              ? old.with(CoarseRecord.ofOwnPort(line), mirror.index())
+              ? old.with(CoarseRecord.ofOwnPortsBelow(line.number() + 1), mirror.index())
               : old.with(line, state.isBarred(), mirror.index());
       put(device, line.user(), record);
       device.coarseGrewAtMs = Math.max(device.coarseGrewAtMs, state.grewAtMs());

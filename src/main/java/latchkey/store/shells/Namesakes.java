@@ -52,6 +52,23 @@ final class Namesakes {
         : asked;
   }
 
+  /** The line's state for a further shell, which may be of a login from any address. */
+  LineState forAFurtherShell(DeviceLines device, Line line) {
+    LineState state = table.stateOf(device, line);
+    if (table.has(Feature.SHELLS_IN_DOUBT)) {
+      for (TrackedLine tracked : of(device, line)) {
+        state = tracked.line().equals(line) ? state : state.sharingLoginsOf(table.stateOf(tracked));
+      }
+    }
+    return state;
+  }
+
+  /** The line's own state, or the same as for a further shell if it has no login of its own. */
+  LineState orTheirs(DeviceLines device, Line line) {
+    LineState own = table.stateOf(device, line);
+    return own.hasShells() ? own : forAFurtherShell(device, line);
+  }
+
   /** This line is about to be forgotten, so the others must allow for its shells. */
   void outlive(DeviceLines device, Line line, boolean barred) {
     for (TrackedLine tracked : of(device, line)) {
@@ -73,14 +90,14 @@ final class Namesakes {
   }
 
   /** Those that have shells. None on a platform whose addresses tell lines apart. */
-  private List<TrackedLine> of(DeviceLines device, Line line) {
+  List<TrackedLine> of(DeviceLines device, Line line) {
     if (!spansAddresses(line)) {
       return List.of();
     }
     Predicate<Line> onTheBox = it -> it.box().isEmpty() || it.box().equals(line.box());
     return table.linesOf(device, line.user(), line.number(), line.number() + 1).stream()
         .filter(it -> it.line().kind() == LineKind.SHARED && onTheBox.test(it.line()))
-        .filter(it -> it.state().hasShells())
+        .filter(it -> it.state().mayHaveShells() && table.stateOf(it).hasShells())
         .toList();
   }
 

@@ -100,6 +100,11 @@ final class Numbering {
     return device.settled >= generation ? 0 : generation * BLOCK;
   }
 
+  /** Above any number that a former record took, if the lowest that it gave out was this one. */
+  static long aboveAllBefore(Lineage heir, long lowest) {
+    return Math.max(heir.generation() * BLOCK, lowest + SLACK + 1);
+  }
+
   /** The generation whose inheritance may hold a shell on this line, or 0 if none is awaited. */
   int awaitedOn(DeviceLines device, Line line) {
     Lineage lineage = table.lineageOf(device.key.name());

@@ -23,7 +23,7 @@ final class PackedLine {
   /**
    * What can be read without unpacking.
    *
-   * @param allOpen it has shells, and keeps none that has gone, and no stop record
+   * @param allOpen it has shells, and keeps none that has gone, no stop record and no closed login
    */
   record Head(
       long number,
@@ -61,7 +61,7 @@ final class PackedLine {
         return false;
       }
     }
-    return tracked.state().count().earlyStops().isEmpty();
+    return tracked.state().count().earlyStops().isEmpty() && tracked.state().setAside().isEmpty();
   }
 
   static Head headOf(TrackedLine tracked) {
@@ -76,7 +76,8 @@ final class PackedLine {
         state.weight(),
         state.hasShells()
             && count.open() == count.untracked() + count.shells().size()
-            && count.earlyStops().isEmpty(),
+            && count.earlyStops().isEmpty()
+            && state.setAside().isEmpty(),
         state.isBarred());
   }
 
@@ -167,6 +168,7 @@ final class PackedLine {
     put(4L * logins.signIns().size() + flags(logins.anyToken(), logins.unnamedRevoked()));
     logins.signIns().forEach(signIn -> put(signIn, state.grewAtMs()));
     put(logins.unnamedUntilMs());
+    put(logins.unnamedFromMs());
   }
 
   private LineLogins logins(Line line, Head head, long lastMint, long grewAtMs) {
@@ -188,7 +190,7 @@ final class PackedLine {
     var signIns = new SignIn[rest / 4];
     Arrays.setAll(signIns, _ -> signIn(line.user(), grewAtMs));
     return new LineLogins(
-        List.of(named), List.of(signIns), (rest & 1) != 0, (rest & 2) != 0, number());
+        List.of(named), List.of(signIns), (rest & 1) != 0, (rest & 2) != 0, number(), number());
   }
 
   private void put(SignIn signIn, long grewAtMs) {

@@ -78,7 +78,11 @@ final class RecordCounter {
     if (isNews(known, line, record) && isRecent(table.own(known.key), line, start)) {
       DeviceLines device = table.own(known.key);
       Line counting = table.counting(device, line);
-      LineState state = table.stateOf(device, counting);
+      LineState own = table.stateOf(device, counting);
+      LineState state =
+          own.count().awaitsAFirstStart()
+              ? own
+              : table.namesakes.forAFurtherShell(device, counting);
       Doubts doubts = former.doubtsOn(device, line, state, start);
       if (doubts.cautious() && line.kind() == LineKind.SHARED && start.times().madeS() != 0) {
         var clock = DeviceClock.readFrom(line.box(), start);
@@ -91,7 +95,7 @@ final class RecordCounter {
       // The login that such a shell belongs to may have been revoked at any time.
       long horizon = table.mirror.view().marks().horizon();
       NewMarks all = table.marksSince(horizon, line.user(), line.device());
-      table.put(device, counting, state.hasShells() ? after : after.after(all));
+      table.put(device, counting, state.hasLogins() ? after : after.after(all));
     } else if (start.times().madeS() == 0
         && line.kind() != LineKind.UNASKED
         && table.has(Feature.CAUTIOUS_GUESSES)

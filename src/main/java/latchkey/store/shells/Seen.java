@@ -1,16 +1,34 @@
 package latchkey.store.shells;
 
+import latchkey.wire.Since;
+
 /**
  * What an admin saw. A close that names it ends nothing that came later, however late it arrives.
  *
  * @param atMs the shard's time then
  * @param generation of the device's record, or {@link #ANY_GENERATION}
+ * @param fingerprint of the logins, shells and marks that were listed, or 0
+ * @param confirmed the device itself has said since that none of the shells is left
  */
-public record Seen(long atMs, int generation, boolean barred) {
+public record Seen(
+    long atMs,
+    int generation,
+    boolean barred,
+    @Since(4) long fingerprint,
+    @Since(4) boolean confirmed) {
   public static final int ANY_GENERATION = -1;
+
+  /** Of a whole device, or below the feature level that has fingerprints. */
+  public Seen(long atMs, int generation, boolean barred) {
+    this(atMs, generation, barred, 0, false);
+  }
 
   /** For a close that names nothing but was sent no earlier than this. */
   public static Seen everythingBefore(long atMs) {
     return new Seen(atMs, ANY_GENERATION, true);
+  }
+
+  public Seen confirmedByTheDevice() {
+    return new Seen(atMs, generation, barred, fingerprint, true);
   }
 }

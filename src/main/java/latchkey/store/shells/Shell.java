@@ -24,6 +24,13 @@ public record Shell(
     String task,
     long startedAtS) {
 
+  /** Names a shell that a line may no longer keep. */
+  public record Id(long id) {
+    static Id of(Shell shell) {
+      return new Id(shell.id);
+    }
+  }
+
   /** How much is known of its end. */
   public enum State {
     OPEN,
@@ -52,6 +59,9 @@ public record Shell(
   /** In place of a task, if a start that looked like a copy may have been this shell's own. */
   private static final String SOME_TASK = "?";
 
+  /** In place of the end of its rights, for a look-up that may have opened no shell. */
+  private static final long ONLY_LOOKED_UP = -1;
+
   private static final long ROUNDING_S = 2;
 
   /** A device may count a shell's time from before its password was typed. */
@@ -59,6 +69,15 @@ public record Shell(
 
   public static Shell opened(long id, long nowMs, long untilMs) {
     return new Shell(id, State.OPEN, nowMs, untilMs, 0, false, "", 0);
+  }
+
+  /** Anybody can cause a look-up, so it counts for a bar and has no rights until it starts. */
+  static Shell lookedUp(long permit, long nowMs) {
+    return new Shell(permit, State.PROBABLY_STOPPED, nowMs, ONLY_LOOKED_UP, permit, false, "", 0);
+  }
+
+  boolean isALookUp() {
+    return untilMs == ONLY_LOOKED_UP;
   }
 
   boolean counts() {
@@ -219,6 +238,12 @@ public record Shell(
   Shell probablyStopped() {
     State next = counts() ? State.PROBABLY_STOPPED : State.GONE_AND_STOPPED;
     return new Shell(id, next, openedAtMs, untilMs, exec, started, task, startedAtS);
+  }
+
+  /** For one that is gone only by an admin's word. It counts again, and has no rights. */
+  Shell reopened() {
+    return new Shell(
+        id, State.PROBABLY_STOPPED, openedAtMs, openedAtMs, exec, started, task, startedAtS);
   }
 
   Shell gone(long nowMs) {

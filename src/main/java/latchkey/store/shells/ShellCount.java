@@ -51,6 +51,9 @@ public record ShellCount(
 
   private static final int MAX_EARLY_STOPS = 64;
 
+  /** Past this many that no login or start has followed, only a close empties the line. */
+  private static final int MAX_LOOK_UPS = 16;
+
   public int open() {
     int open = untracked;
     for (Shell shell : shells) {
@@ -66,6 +69,14 @@ public record ShellCount(
       untilMs = shell.state() == Shell.State.OPEN ? Math.max(untilMs, shell.untilMs()) : untilMs;
     }
     return untilMs;
+  }
+
+  /** When the rights of each shell end that still has any. */
+  List<Long> rightsMs() {
+    return shells.stream()
+        .filter(it -> it.state() == Shell.State.OPEN)
+        .map(Shell::untilMs)
+        .toList();
   }
 
   boolean isAllProbablyStopped() {
@@ -113,6 +124,27 @@ public record ShellCount(
             shells, waiting, doubts.cautious() ? filled.lastingUntil(untilMs) : filled));
   }
 
+  ShellCount lookedUp(long permit, long nowMs) {
+    if (find(shell -> shell.exec() == permit) != NOWHERE) {
+      return this;
+    }
+    return Lists.keeping(shells, Shell::isALookUp).size() < MAX_LOOK_UPS
+        ? with(Shell.lookedUp(permit, nowMs))
+        : new ShellCount(shells, earlyStops, Math.max(1, untracked), blurred);
+  }
+
+  /** This very object if none is recent. One that a start may have followed has lost its exec. */
+  ShellCount withoutALookUp(long nowMs) {
+    int at =
+        Lists.lastIndexOf(shells, it -> it.isALookUp() && it.exec() != 0 && it.expectsStart(nowMs));
+    return at == NOWHERE ? this : having(Lists.without(shells, at));
+  }
+
+  /** Whether a login's first shell has yet to start. */
+  boolean awaitsAFirstStart() {
+    return find(Shell::isOpenWithNoStart) != NOWHERE;
+  }
+
   ShellCount start(Report start, long newestExpiryMs, Doubts doubts) {
     long nowMs = start.arrivedAtMs();
     Shell fresh =
@@ -125,7 +157,8 @@ public record ShellCount(
             ? guess().startedBy(start, oldest, doubts)
             : oldest;
     if (early != NOWHERE) {
-      int guessed = find(it -> it.awaitsStart(nowMs) && it.state() != Shell.State.OPEN);
+      int guessed =
+          find(it -> it.awaitsStart(nowMs) && it.state() != Shell.State.OPEN && !it.isALookUp());
       int ended = guessed != NOWHERE ? guessed : waiting;
       boolean awaited = earlyStops.get(early).awaited();
       var paired = new ShellCount(shells, Lists.without(earlyStops, early), untracked, blurred);
@@ -361,6 +394,22 @@ public record ShellCount(
         : having(shells.stream().map(Shell::withItsStartBeyondDoubt).toList());
   }
 
+  /** Counts these closed shells again. One that is no longer kept can end only by another close. */
+  ShellCount reopening(List<Shell.Id> ids) {
+    boolean allKept = ids.stream().allMatch(it -> keeps(it.id()));
+    return new ShellCount(
+        shells.stream()
+            .map(it -> !it.counts() && ids.contains(Shell.Id.of(it)) ? it.reopened() : it)
+            .toList(),
+        earlyStops,
+        untracked + (allKept ? 0 : 1),
+        blurred);
+  }
+
+  boolean keeps(long id) {
+    return find(shell -> shell.id() == id) != NOWHERE;
+  }
+
   ShellCount endingAll(long nowMs) {
     List<EarlyStop> leftOver =
         earlyStops.stream().map(it -> it.isSpent() ? it : EarlyStop.of(it.stop(), false)).toList();
@@ -377,7 +426,7 @@ public record ShellCount(
         kept,
         earlyStops,
         untracked + shells.size() - kept.size(),
-        blurred || find(expired.and(shell -> !shell.started())) != NOWHERE);
+        blurred || find(expired.and(shell -> !shell.started() && !shell.isALookUp())) != NOWHERE);
   }
 
   /** Drops what was kept only for records that will not come any more. */

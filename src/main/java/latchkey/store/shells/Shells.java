@@ -10,11 +10,9 @@ import latchkey.feed.Mirror;
 import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
-import latchkey.model.Lineage;
 import latchkey.model.Minted;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
-import latchkey.model.Refused;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +28,7 @@ public final class Shells {
   private final Numbering numbering;
   private final FormerShells former;
   private final RecordCounter counter;
+  private final LookUps lookUps;
   private final Sweep sweep;
   private final RecentRecords records = new RecentRecords();
 
@@ -38,6 +37,7 @@ public final class Shells {
     numbering = new Numbering(table);
     former = new FormerShells(table, numbering, records);
     counter = new RecordCounter(table, numbering, records, former);
+    lookUps = new LookUps(table, numbering);
     sweep = new Sweep(table, former);
   }
 
@@ -131,18 +131,32 @@ public final class Shells {
     LineState before = table.stateOf(device, line);
     boolean besideUnknown =
         line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
-    LineState after = before.logIn(line.kind(), opening, former.doubtsOn(device, line));
+    LineState after =
+        before.logIn(
+            line.kind(),
+            opening,
+            former.doubtsOn(device, line),
+            table.has(Feature.SHELLS_IN_DOUBT));
     table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
   }
 
-  /** Counts a shell if the line permits one. */
+  /** Counts a shell if the line permits one, or a look-up where those take the place of execs. */
   public Verdict exec(Line line, long permit, long nowMs) {
     Verdict verdict = verdict(line, nowMs);
-    if (verdict.refusal() == null) {
-      DeviceLines device = requireNonNull(numbering.keeperOf(line));
-      table.change(device, line, state -> state.exec(permit, nowMs, former.doubtsOn(device, line)));
+    if (lookUps.comeFirstOn(line)) {
+      lookUps.count(line, permit, nowMs);
+    } else if (verdict.refusal() == null) {
+      DeviceLines device = table.own(requireNonNull(numbering.keeperOf(line)).key);
+      Line counting = table.counting(device, line);
+      LineState state = table.namesakes.orTheirs(device, counting);
+      table.put(device, counting, state.exec(permit, nowMs, former.doubtsOn(device, line)));
     }
     return verdict;
+  }
+
+  /** A token is about to be spent on this line, whether or not it logs in. */
+  public void attempted(Line line, long nowMs) {
+    lookUps.explainOne(line, nowMs);
   }
 
   public boolean hasShells(Line line) {
@@ -163,35 +177,9 @@ public final class Shells {
         HeldRecord.Kind.RESTART, new Line(name, "", "", "", LineKind.SHARED, 0, box), restart);
   }
 
-  /** An admin vouches that none of the shells that they saw is left. */
+  /** An admin vouches that no revoked shell is left of those that they saw. */
   public void close(Line line, Scope scope, Seen seen, long nowMs) {
-    int generation = table.generationOf(line.device());
-    requireAsSeen(seen.generation() == generation || seen.generation() == Seen.ANY_GENERATION);
-    Lineage lineage = table.lineageOf(line.device());
-    if (lineage != null && lineage.succeeded() && table.has(Feature.HAND_OVER_BY_BOX)) {
-      throw new Refused(
-          Refusal.CONFLICT,
-          "Another record has taken over this device's lines. List them again, and close them there.");
-    }
-    DeviceLines device = table.own(line.device());
-    switch (scope) {
-      case LINE -> {
-        LineState state = table.stateOf(device, line);
-        requireItsBoxKnown(table.lines.get(device, line), seen);
-        requireAsSeen(!state.hasShells() || isAsSeen(state.grewAtMs(), state.isBarred(), seen));
-        table.put(device, line, state.closed(nowMs));
-      }
-      case PRINCIPAL -> {
-        CoarseRecord record = table.coarseOf(device, line.user());
-        requireAsSeen(isAsSeen(device.coarseGrewAtMs, record.isRevoked(), seen));
-        table.put(device, line.user(), CoarseRecord.NONE);
-      }
-      case DEVICE -> {
-        requireAsSeen(isAsSeen(Math.max(device.coarseGrewAtMs, numbering.lostAtMs()), false, seen));
-        inheritance().forgo(line.device());
-        numbering.vouchFor(device);
-      }
-    }
+    new Closes(table, numbering).close(line, scope, seen, inheritance(), nowMs);
   }
 
   /** Logins may have been opened that this state lacks. */
@@ -210,9 +198,13 @@ public final class Shells {
     }
   }
 
+  public LostMoves lostMoves() {
+    return new LostMoves(table, numbering, inheritance());
+  }
+
   /** The directory has begun an era, and may have lost moves that this earlier estate has. */
   public void allowForLostMoves(Estate before, Predicate<Place> isHome, long nowMs) {
-    new LostMoves(table, numbering, inheritance()).allowFor(before, isHome, nowMs);
+    lostMoves().allowFor(before, isHome, nowMs);
   }
 
   /** Takes over a line that was kept in another form, with every mark so far applied. */
@@ -273,30 +265,5 @@ public final class Shells {
     }
     Refusal marked = table.mirror.view().marks().against(named.getLast().token());
     return marked != null ? marked : Refusal.BARRED;
-  }
-
-  /** A close that names no listing has only the record's name to say which box was checked. */
-  private void requireItsBoxKnown(@Nullable TrackedLine tracked, Seen seen) {
-    if (tracked != null
-        && tracked.state().hasShells()
-        && seen.generation() == Seen.ANY_GENERATION
-        && table.has(Feature.HAND_OVER_BY_BOX)
-        && !Whereabouts.of(table, tracked).formerAddress().isEmpty()) {
-      throw new Refused(
-          Refusal.CONFLICT,
-          "This device's record has changed its address. List the line, check the box at the address that is listed, and close the line as listed.");
-    }
-  }
-
-  private static boolean isAsSeen(long grewAtMs, boolean barred, Seen seen) {
-    return grewAtMs < seen.atMs() && (seen.barred() || !barred);
-  }
-
-  private static void requireAsSeen(boolean unchanged) {
-    if (!unchanged) {
-      throw new Refused(
-          Refusal.CONFLICT,
-          "The line has gained a shell or a bar since it was listed, or its device has moved. Check the device again, then list and close it again.");
-    }
   }
 }

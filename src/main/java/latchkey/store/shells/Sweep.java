@@ -151,7 +151,8 @@ final class Sweep {
         && state.count().expectsAnExpiredShellsStart(longAgoMs, nowMs)) {
       longAgoMs = 0; // That start would take a newer shell's place, and its stop then end that one.
     }
-    boolean dormant = Math.max(state.expiresAtMs(), state.grewAtMs()) < longAgoMs;
+    long expiresAtMs = Math.max(state.expiresAtMs(), state.setAside().expiresAtMs());
+    boolean dormant = Math.max(expiresAtMs, state.grewAtMs()) < longAgoMs;
     boolean awaitsAStop = table.has(Feature.CAUTIOUS_GUESSES) && state.awaitsAStop();
     if (awaitsAStop && !state.hasShells()) {
       dormant = false; // It leaves no trace, and goes by itself within minutes.

@@ -88,7 +88,9 @@ record CommandCheck(Judge judge, Bars bars) {
         .anyMatch(move -> move.kind != Move.Kind.NEW_ADDRESS && move.boxes.contains(login.box()))) {
       return;
     }
-    boolean mayBeLost = line.mayHaveLostItsRights(shell, byMs);
+    boolean mayBeLost =
+        line.mayHaveLostItsRights(shell, byMs)
+            || new Evidence(judge.world().history()).mayBeCutOff(shell, byMs);
     if (!mayBeLost && line.hasAnothersStop(shell, byMs)) {
       judge
           .tally()

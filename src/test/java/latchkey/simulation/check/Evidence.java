@@ -3,6 +3,7 @@ package latchkey.simulation.check;
 import static latchkey.simulation.world.Shell.NEVER;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.LineKind;
 import latchkey.simulation.world.Attempt;
@@ -45,14 +46,34 @@ record Evidence(History history) {
 
   /** From when every shell that the login may have added to its line is accounted for, or NEVER. */
   long accountedMs(Login login, List<Login> line) {
-    long byRecordsMs =
-        line.stream()
-            .filter(other -> other == login || mayTakeLaterRecords(other, login))
-            .flatMap(other -> other.shells.stream())
-            .mapToLong(shell -> accountedMs(shell, line))
-            .max()
-            .orElseThrow();
-    return Math.min(byRecordsMs, closedMs(login));
+    return Math.min(byRecordsMs(login, line), closedMs(login, _ -> true));
+  }
+
+  /** The same, if no admin's word is taken for it. */
+  long byRecordsMs(Login login, List<Login> line) {
+    return line.stream()
+        .filter(other -> other == login || mayTakeLaterRecords(other, login))
+        .flatMap(other -> other.shells.stream())
+        .mapToLong(shell -> accountedMs(shell, line))
+        .max()
+        .orElseThrow();
+  }
+
+  /** Whether a close may have set the login aside, where a later mark still finds it. */
+  boolean mayBeSetAside(Login login) {
+    return !login.box().hasOwnPorts()
+        && closesOf(login).anyMatch(close -> login.firstSentMs() <= close.attempt().endedMs());
+  }
+
+  /** A close forgets only the logins that were listed as revoked. */
+  long forgottenMs(Login login) {
+    return closedMs(login, it -> it.revoked().contains(login.mint().attempt().value().id()));
+  }
+
+  /** Whether an admin may have closed the line by then, beside this shell. */
+  boolean mayBeCutOff(Shell shell, long byMs) {
+    return closesOf(shell.login())
+        .anyMatch(it -> it.spared().contains(shell.login()) && it.attempt().sentMs() <= byMs);
   }
 
   /** The start record of a shell that was closed without one may still come, and look like any. */
@@ -135,9 +156,10 @@ record Evidence(History history) {
   }
 
   /** A close ends what was on the line when the admin listed it. */
-  long closedMs(Login login) {
+  private long closedMs(Login login, Predicate<History.Close> chosen) {
     long settledMs = settledMs(login);
     return closesOf(login)
+        .filter(chosen)
         .filter(close -> close.attempt().outcome().isYes() && settledMs < close.listedMs())
         .mapToLong(close -> close.attempt().endedMs())
         .min()

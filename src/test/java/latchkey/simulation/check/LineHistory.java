@@ -54,10 +54,18 @@ final class LineHistory {
             .toList();
     var evidence = new Evidence(world.history());
     logins.forEach(login -> accountedMs.put(login, evidence.accountedMs(login, logins)));
-    logins.forEach(login -> emptiedMs.put(login, firstEmptyMs(login)));
+    var byRecordsMs = new HashMap<Login, Long>();
+    logins.forEach(login -> byRecordsMs.put(login, evidence.byRecordsMs(login, logins)));
+    for (Login login : logins) {
+      emptiedMs.put(
+          login,
+          evidence.mayBeSetAside(login)
+              ? Math.min(firstEmptyMs(login, byRecordsMs), evidence.forgottenMs(login))
+              : firstEmptyMs(login, accountedMs));
+    }
   }
 
-  /** The first time after this login at which every shell of the line was surely accounted for. */
+  /** From when the line has surely forgotten this login. */
   long emptiedMs(Login login) {
     return emptiedMs.get(login);
   }
@@ -119,11 +127,11 @@ final class LineHistory {
             .anyMatch(other -> !pointsToItsOwnLogin(other));
   }
 
-  private long firstEmptyMs(Login first) {
-    long emptyMs = accountedMs.get(first);
+  private long firstEmptyMs(Login first, Map<Login, Long> endsMs) {
+    long emptyMs = endsMs.get(first);
     for (Login login : logins) {
       if (login.firstSentMs() <= emptyMs) {
-        emptyMs = Math.max(emptyMs, accountedMs.get(login));
+        emptyMs = Math.max(emptyMs, endsMs.get(login));
       }
     }
     return emptyMs;

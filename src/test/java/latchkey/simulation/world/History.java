@@ -30,8 +30,14 @@ public final class History {
   /** A request for a token. */
   public record Mint(SignIn signIn, Device device, Attempt<MintedToken> attempt) {}
 
-  /** An admin's close of the line on which this login was, as a listing from this time had it. */
-  public record Close(Login seen, long listedMs, Attempt<?> attempt) {}
+  /**
+   * An admin's close of the line on which this login was, as a listing from this time had it.
+   *
+   * @param revoked the ids of the tokens that the listing showed as revoked
+   * @param spared the other listed logins whose shells the admin found open
+   */
+  public record Close(
+      Login seen, long listedMs, List<String> revoked, List<Login> spared, Attempt<?> attempt) {}
 
   public final List<KeySignIn> keySignIns = new ArrayList<>();
   public final List<CodeSignIn> codeSignIns = new ArrayList<>();

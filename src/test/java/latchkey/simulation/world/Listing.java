@@ -61,8 +61,22 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
         && row().filter(row -> row.where().address().equals(address)).isPresent();
   }
 
-  /** Vouches that no shell is left on the line. */
+  /** The ids of the tokens that are listed as revoked, or else of the others. */
+  public List<String> tokens(boolean revoked) {
+    return attempt.value().parts().stream()
+        .flatMap(part -> part.page().logins().stream())
+        .filter(row -> row.revoked() == revoked)
+        .map(row -> row.login().token().subject().id())
+        .toList();
+  }
+
+  /** Vouches that no revoked shell is left on the line. */
   public Attempt<?> closeAt(Server server) {
+    return closeAt(server, List.of());
+  }
+
+  /** The same, though these logins have shells there. */
+  public Attempt<?> closeAt(Server server, List<Login> spared) {
     LoginPage.Listed row = row().orElseThrow();
     var closing =
         new Roster.Closing(
@@ -71,7 +85,11 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
         server.askDated(
             (broker, arrival) -> broker.roster().close(ADMIN_CREDENTIAL, closing, arrival, "desk"),
             _ -> Outcome.DONE);
-    server.world.history().closes.add(new History.Close(login, attempt.sentMs(), close));
+    server
+        .world
+        .history()
+        .closes
+        .add(new History.Close(login, attempt.sentMs(), tokens(true), spared, close));
     return close;
   }
 

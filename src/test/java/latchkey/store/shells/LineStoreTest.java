@@ -68,7 +68,7 @@ final class LineStoreTest {
               return new Shell(any(), state, any(), any(), any(), flip(), name(""), any());
             });
     return new LineState(
-        new LineLogins(named, some(() -> signIn(user)), flip(), flip(), any()),
+        new LineLogins(named, some(() -> signIn(user)), flip(), flip(), any(), any()),
         new ShellCount(shells, List.of(), random.nextInt(3), flip()),
         any(),
         any(),

@@ -161,7 +161,7 @@ record SmallWorld(
     var opening =
         new LineState.Opening(
             token(logins.size()), mint, logins.size() + 1, after.nowMs(), LIFETIME_MS);
-    return after.on(name, line -> line.logIn(rules.kind(), opening, DOUBTS));
+    return after.on(name, line -> line.logIn(rules.kind(), opening, DOUBTS, true));
   }
 
   private SmallWorld exec(int at) {

@@ -1,0 +1,64 @@
+package latchkey.store.shells;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.model.SignIn;
+
+/**
+ * The logins that no mark had hit when an admin closed their line. The admin has looked for revoked
+ * shells, so theirs may still be open, and a later mark on one of them undoes the close.
+ *
+ * @param owed the ids of the closed shells that no record has been seen to end
+ * @param expiresAtMs that of the newest. Logins that have no name are kept only until then. Any of
+ *     the principal's marks may hit them, so they would otherwise undo each close for good
+ */
+public record ClosedLogins(LineLogins logins, List<Shell.Id> owed, long expiresAtMs) {
+  public static final ClosedLogins NONE = new ClosedLogins(LineLogins.NONE, List.of(), 0);
+
+  /** Stands for shells that no record can end. */
+  private static final Shell.Id UNTRACKED = new Shell.Id(0);
+
+  /** Of a line that is about to be closed. {@code spared} tells the sign-ins that no mark names. */
+  static ClosedLogins of(LineState line, Predicate<SignIn> spared) {
+    Stream<Shell.Id> tracked =
+        line.count().shells().stream().filter(Shell::counts).map(Shell.Id::of);
+    return new ClosedLogins(
+        line.logins().unrevoked(spared),
+        (line.count().untracked() > 0 ? Stream.of(UNTRACKED) : tracked).toList(),
+        line.expiresAtMs());
+  }
+
+  boolean isEmpty() {
+    return logins.isEmpty();
+  }
+
+  ClosedLogins joining(ClosedLogins other) {
+    List<Shell.Id> all = Stream.concat(owed.stream(), other.owed.stream()).distinct().toList();
+    return new ClosedLogins(
+        isEmpty() ? other.logins : logins.joining(other.logins),
+        all.size() > ShellCount.MAX_SHELLS ? List.of(UNTRACKED) : all,
+        Math.max(expiresAtMs, other.expiresAtMs));
+  }
+
+  ClosedLogins after(NewMarks marks) {
+    return isEmpty() ? this : new ClosedLogins(logins.after(marks), owed, expiresAtMs);
+  }
+
+  /** Records have shown the chosen ones of these shells to have ended. */
+  ClosedLogins ending(List<Shell> shells, Predicate<Shell> ended) {
+    if (isEmpty()) {
+      return this;
+    }
+    List<Shell.Id> ids = shells.stream().filter(ended).map(Shell.Id::of).toList();
+    return new ClosedLogins(logins, Lists.keeping(owed, id -> !ids.contains(id)), expiresAtMs);
+  }
+
+  ClosedLogins tidied(long nowMs) {
+    ClosedLogins kept =
+        logins.hasUnnamed() && nowMs >= expiresAtMs
+            ? new ClosedLogins(logins.onlyNamed(), owed, expiresAtMs)
+            : this;
+    return kept.isEmpty() ? NONE : kept;
+  }
+}

@@ -1,0 +1,207 @@
+package latchkey.store;
+
+import static latchkey.store.Shard.LIFETIME_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.feed.Delta;
+import latchkey.model.Device;
+import latchkey.model.DeviceTimes;
+import latchkey.model.Digest;
+import latchkey.model.Mark;
+import latchkey.model.Platform;
+import latchkey.model.Refusal;
+import latchkey.model.SignIn;
+import latchkey.store.Shard.Session;
+import latchkey.store.shells.LineLogins;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shells that a shard has little evidence of, or little room for. */
+class ShellsInDoubtTest {
+  private final Shard shard = new Shard(Level.NEWEST);
+  private final Device host = shard.put("host", "192.0.2.1", Platform.LINUX);
+  private final Device leaf = shard.put("leaf", "192.0.2.2", Platform.EOS);
+  private long permits;
+
+  @Test
+  void aSecondSessionOnLinuxDoesNotStandInForOneWhoseStartWasLost() {
+    Session stolen = logInFrom("home");
+    lookUp("home");
+    Session second = sessionFrom("home").start();
+    shard.revoke(stolen.token());
+
+    second.stop();
+
+    assertThat(logInFrom("home").given).isEqualTo(1);
+    assertThat(stolen.command()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"home", "unknown"})
+  void norIsItForgottenIfItsOwnStartWasLost(String address) {
+    Session first = logInFrom("home").start();
+    Session other = logInFrom("office").start();
+    lookUp(address);
+    first.stop();
+    other.stop();
+
+    shard.revoke(first.token());
+
+    assertThat(logInFrom("home").given).isEqualTo(1);
+    assertThat(first.command()).isPresent();
+  }
+
+  @Test
+  void aLookUpGivesNoRights() {
+    Session only = logInFrom("home").start();
+    for (int tries = 0; tries < 2000; tries++) {
+      lookUp("home");
+    }
+
+    stopWithItsElapsedTime(only);
+
+    assertThat(only.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void theLookUpsOfLoginsLeaveNothingBehindEvenIfTheyAreRefused() {
+    List<Session> all =
+        List.of(logInFrom("home").start(), logInFrom("office").start(), logInFrom("cafe").start());
+    assertThat(shard.page(new LoginQuery("", "", false), 0, 9).logins()).hasSize(3);
+    shard.revoke(all.getFirst().token());
+    lookUp("home");
+    assertThat(shard.mint("alice", host).redeem(0, "home").refusal()).contains(Refusal.BARRED);
+
+    all.forEach(Session::stop);
+
+    assertThat(shard.mint("alice", host).given).isZero();
+  }
+
+  @Test
+  void aStartUnderAThirdAddressIsBarredByAMarkOnItsLoginsAndByNoOlderOne() {
+    shard.revoke(shard.signIn("alice").subject());
+    Session home = logInFrom("home").start();
+    Session office = logInFrom("office").start();
+
+    Session third = sessionFrom("unknown").start();
+
+    assertThat(home.command()).isEmpty();
+    home.stop();
+    office.stop();
+    assertThat(third.command()).isEmpty();
+    shard.revoke(office.token());
+    assertThat(third.command()).isPresent();
+  }
+
+  @Test
+  void aCoarseShellOutlastsTheCorrectionOfAPlatformThatNeverAsks() {
+    shard.budget = 1;
+    Session stolen = shard.logIn("alice", shard.put("edge", "192.0.2.3", Platform.JUNOS));
+    shard.revoke(stolen.token());
+    shard.runFor(3 * LIFETIME_MS);
+    shard.logIn("bob", leaf);
+    shard.runFor(1000);
+    assertThat(shard.page(new LoginQuery("alice", "", false), 0, 9).logins()).isEmpty();
+
+    Device corrected = shard.put("edge", "192.0.2.3", Platform.EOS);
+    shard.handOverTo(corrected);
+
+    assertThat(shard.logIn("alice", corrected).command()).isEmpty();
+    stolen.line = stolen.movedTo(corrected).lineUnder(0, Shard.JUMP_HOST);
+    assertThat(stolen.command()).isPresent();
+  }
+
+  @Test
+  void aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt() {
+    Session left = run().start();
+    shortRuns(false);
+    assertThat(left.command()).isEmpty();
+    shard.restart();
+
+    logOut(left);
+
+    assertThat(left.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void orCameBeforeItAndLoggedOut() {
+    Session first = run().start();
+    shortRuns(true);
+    Session second = run().start();
+    shortRuns(false);
+
+    logOut(first);
+    assertThat(second.command()).isEmpty();
+    logOut(second);
+
+    assertThat(second.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void aShellKeepsTheRightsOfAnEarlierLoginThatHasLostItsName() {
+    Session first = run().start();
+    Session earlier = run().start();
+    Session later = run().start();
+    earlier.stop();
+    shortRuns(true);
+
+    logOut(first);
+    logOut(later);
+
+    assertThat(earlier.command()).isEmpty();
+  }
+
+  private void shortRuns(boolean logOut) {
+    for (int runs = 0; runs < LineLogins.MAX_NAMED + 4; runs++) {
+      Session run = run().start();
+      stopWithItsElapsedTime(run);
+      if (logOut) {
+        logOut(run);
+      }
+    }
+  }
+
+  /** Beside unknown shells, a stop from its start's own second needs that to end a shell. */
+  private void stopWithItsElapsedTime(Session session) {
+    Digest record = Digest.of("stop " + session.serial);
+    var times = new DeviceTimes(shard.nowMs / 1000, session.openedAtS);
+    shard.state.apply(
+        new StoreCommand.End(
+            new StoreCommand.Stop(session.line, session.task, record, 0),
+            true,
+            new StoreCommand.Stamp(record.high(), times, session.device.prefix())));
+  }
+
+  private Session run() {
+    shard.runFor(1);
+    var signIn = new SignIn("alice", ++permits, 1, shard.state.mirror.index(), Long.MAX_VALUE);
+    return shard.logIn(signIn, leaf, Shard.JUMP_HOST);
+  }
+
+  private void logOut(Session run) {
+    shard.take(new Delta.Marked(List.of(Mark.logOut(run.signIn))));
+  }
+
+  private Session logInFrom(String address) {
+    Session login = shard.mint("alice", host);
+    login.line = login.lineUnder(login.given, address);
+    shard.state.apply(new StoreCommand.Exec(login.line, host.prefix(), ++permits, 0));
+    assertThat(login.redeem(login.given, address).refusal()).isEmpty();
+    return login;
+  }
+
+  /** One that has no login of its own. */
+  private Session sessionFrom(String address) {
+    Session session = shard.mint("alice", host);
+    session.line = session.lineUnder(0, address);
+    return session;
+  }
+
+  private void lookUp(String address) {
+    shard.state.apply(
+        new StoreCommand.Exec(sessionFrom(address).line, host.prefix(), ++permits, 0));
+  }
+}
