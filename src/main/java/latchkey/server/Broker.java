@@ -85,14 +85,15 @@ public final class Broker {
     this.passwords = passwords;
 
     arrivals = new Arrivals(core.loop);
-    signIns = new SignIns(core, passwords);
+    var lastAdmin = new LastAdmin(core, () -> localLocking().everywhere());
+    signIns = new SignIns(core, passwords, lastAdmin);
     mints = new Mints(core);
     intake = new Intake(core);
     spreading = new Spreading(core.loop, portsOpen);
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
     localLocking = new LocalLocking(core, signIns);
-    changes = new Changes(core, localLocking);
+    changes = new Changes(core, localLocking, lastAdmin);
     backups = new Backups(core, changes);
     enrolments = new Enrolments(core, signIns, changes);
     roster = new Roster(core, signIns, cache);
@@ -267,6 +268,11 @@ public final class Broker {
   /** 0 or less if this server holds no lease. */
   public long leaseLeftMs() {
     return core.lease.leftMs();
+  }
+
+  /** The region's group time, or 0 until the witness has answered. */
+  public long timeMs() {
+    return core.lease.timeMs();
   }
 
   /** What this region's witness knows. */

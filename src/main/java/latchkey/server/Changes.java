@@ -64,11 +64,13 @@ public final class Changes {
 
   private final Core core;
   private final LocalLocking localLocking;
+  private final LastAdmin lastAdmin;
 
   /** Requests that may have been saved. A retry that cannot get through leaves them unknown. */
   private final Set<Digest> inDoubt = new LinkedHashSet<>();
 
-  Changes(Core core, LocalLocking localLocking) {
+  Changes(Core core, LocalLocking localLocking, LastAdmin lastAdmin) {
+    this.lastAdmin = lastAdmin;
     this.localLocking = localLocking;
     this.core = core;
   }
@@ -111,8 +113,8 @@ public final class Changes {
             content,
             origin -> {
               checkMarks(origin.by(), marks);
-              return arrival
-                  .waitFor(core.directory.checkReach())
+              return checkAuthor(origin.by(), marks)
+                  .thenCompose(_ -> arrival.waitFor(core.directory.checkReach()))
                   .thenCompose(majority -> checkLevel(marks, majority))
                   .thenCompose(_ -> localLocking.unlockedBy(marks, arrival))
                   .thenAccept(lifted::addAll)
@@ -359,11 +361,21 @@ public final class Changes {
       throw Refused.invalid(
           "At most " + MAX_UNLOCK_LOOKUPS + " unlocks in a request may leave out their lock.");
     }
+  }
+
+  /** The directory judges the author, but knows no local lock. */
+  private CompletableFuture<?> checkAuthor(SignIn by, List<Mark> marks) {
     Estate estate = core.view().estate();
-    if (estate.accounts().get(by.principal()) != null && !Mark.allOwnedBy(marks, by.principal())) {
-      Authority.of(estate, by.principal()).require(Need.MARK);
-      core.localLocks().checkClear(by.principal(), "");
+    if (estate.accounts().get(by.principal()) == null || Mark.allOwnedBy(marks, by.principal())) {
+      return completedFuture(Done.DONE);
     }
+    Authority.of(estate, by.principal()).require(Need.MARK);
+    Subject self = Subject.principal(by.principal());
+    if (marks.stream().allMatch(it -> it.kind() == Mark.Kind.UNLOCK && it.subject().equals(self))) {
+      return lastAdmin.checkClear(by.principal());
+    }
+    core.localLocks().checkClear(by.principal(), "");
+    return completedFuture(Done.DONE);
   }
 
   /** An unlock is bound to its lock before it is sent, so that however late it lifts no other. */
@@ -438,6 +450,7 @@ public final class Changes {
       int count,
       String source) {
     return core.audited(
+        by,
         result,
         _ -> stake,
         "change",

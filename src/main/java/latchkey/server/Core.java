@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -241,11 +242,22 @@ final class Core {
       String event,
       Function<T, List<String>> onSuccess,
       String... fields) {
+    return audited(Optional.empty(), result, stake, event, onSuccess, fields);
+  }
+
+  /** The same for a request whose sign-in may not have been judged when it fails. */
+  <T> CompletableFuture<T> audited(
+      Optional<SignIn> by,
+      CompletableFuture<T> result,
+      Function<T, Stake> stake,
+      String event,
+      Function<T, List<String>> onSuccess,
+      String... fields) {
     return result
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                auditRefusal(Refused.reasonOf(failure), event, fields);
+                auditRefusal(by, Refused.reasonOf(failure), event, fields);
               }
             })
         .thenCompose(
@@ -261,11 +273,17 @@ final class Core {
    * of work that was shed are limited in the same way, or they would add to the overload.
    */
   void auditRefusal(Refusal refusal, String event, String... fields) {
+    auditRefusal(Optional.empty(), refusal, event, fields);
+  }
+
+  /** The same, where the refusal may have come before anyone asked whether the sign-in lives. */
+  void auditRefusal(Optional<SignIn> by, Refusal refusal, String event, String... fields) {
     String[] all = withOutcome(refusal.code(), fields, List.of());
     if (refusal.httpStatus() == UNAUTHORIZED
         || refusal == Refusal.OVERLOADED
         || refusal == Refusal.THROTTLED
-        || valueOf("sign_in", fields).isEmpty()) {
+        || valueOf("sign_in", fields).isEmpty()
+        || by.map(this::againstUse).isPresent()) {
       audit.noteStranger(valueOf("source", fields), event, all);
     } else {
       audit.note(event, all);

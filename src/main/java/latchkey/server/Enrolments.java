@@ -69,6 +69,7 @@ public final class Enrolments {
                                   admin -> invite(admin, Names.principal(user), now, arrival)));
             });
     return core.audited(
+        by,
         result,
         _ -> Stake.GRANT,
         "invite",

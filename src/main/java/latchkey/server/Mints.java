@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import latchkey.feed.View;
@@ -57,7 +58,8 @@ public final class Mints {
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                core.auditRefusal(Refused.reasonOf(failure), "mint", fields);
+                core.auditRefusal(
+                    Optional.ofNullable(signIn), Refused.reasonOf(failure), "mint", fields);
               }
             })
         .thenCompose(issue -> issue.recorded().thenApply(_ -> issue.token()));

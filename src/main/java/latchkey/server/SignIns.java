@@ -55,8 +55,10 @@ public final class SignIns {
   private final Core core;
   private final Throttle hashes;
   private final Hashing passwords;
+  private final LastAdmin lastAdmin;
 
-  SignIns(Core core, Hashing passwords) {
+  SignIns(Core core, Hashing passwords, LastAdmin lastAdmin) {
+    this.lastAdmin = lastAdmin;
     this.core = core;
     hashes = core.pressure.throttle(HASHING);
     this.passwords = passwords;
@@ -69,7 +71,7 @@ public final class SignIns {
         core.loop
             .call(() -> core.lease.require(Core.HOLD_MS))
             .thenApply(_ -> trade(parsed))
-            .thenApply(this::unlessLockedHere),
+            .thenCompose(signIn -> lastAdmin.checkClear(signIn.principal()).thenApply(_ -> signIn)),
         "key",
         parsed.map(known -> known.subject().id()).orElse(""),
         "source",
@@ -210,14 +212,14 @@ public final class SignIns {
     SignIn.verify(credential, core.keyring)
         .ifPresent(
             by ->
-                core.auditRefusal(refusal, event, "sign_in", by.subject().id(), "source", source));
-  }
-
-  private SignIn unlessLockedHere(SignIn signIn) {
-    if (core.localLocks().holds(signIn.principal())) {
-      throw new Refused(Refusal.LOCKED);
-    }
-    return signIn;
+                core.auditRefusal(
+                    Optional.of(by),
+                    refusal,
+                    event,
+                    "sign_in",
+                    by.subject().id(),
+                    "source",
+                    source));
   }
 
   SignIn trade(Optional<JobKey> parsed) {
@@ -271,15 +273,23 @@ public final class SignIns {
     String hash = enrolment.map(Enrolment::passwordHash).orElse(Passwords.DECOY);
     return offLoop(
             Prefix.senderOf(source), () -> Passwords.matches(password, hash, passwords.engine()))
+        .thenCompose(right -> spendIfClear(name, enrolment.filter(_ -> right), code, requestId));
+  }
+
+  /** {@code enrolment} is empty unless the password was right. */
+  private CompletableFuture<SignIn> spendIfClear(
+      String name, Optional<Enrolment> enrolment, String code, String requestId) {
+    return core.directory
+        .checkReach()
         .thenCompose(
-            right ->
-                core.directory
-                    .checkReach()
+            majority ->
+                lastAdmin
+                    .isKeptOut(name)
                     .thenCompose(
-                        majority ->
-                            !right || enrolment.isEmpty()
+                        keptOut ->
+                            enrolment.isEmpty()
                                 ? refuseAsSlowly(Refusal.BAD_CREDENTIALS)
-                                : core.localLocks().holds(name)
+                                : keptOut
                                     ? refuseAsSlowly(Refusal.LOCKED)
                                     : spend(name, enrolment.get(), code, requestId, majority)));
   }
@@ -315,7 +325,7 @@ public final class SignIns {
     Settings settings = core.settings;
     var terms =
         new Proposal.Terms(
-            core.around.random().nextLong(),
+            SignIn.serialFor(enrolment, core.around.random().nextLong()),
             settings.signInLifetime().toMillis(),
             settings.wrongCodeLimit(),
             settings.codeLockTime().toMillis());
