@@ -29,4 +29,11 @@ sealed interface Call {
   /** What the follower then sends. Only a member of the same group is believed about the caller. */
   @Since(2)
   record Relayed(Identity caller, byte[] call) implements Call {}
+
+  /**
+   * Asks a peer to make an encoded call to a member of another group, in its own name. The reply
+   * comes back as it is, or empty if there was none.
+   */
+  @Since(4)
+  record Onward(String target, byte[] call, Lane lane, long timeoutMs) implements Call {}
 }

@@ -39,6 +39,7 @@ public final class GroupService<Q> implements Service {
   private static final long MAX_RELAY_MS = 60_000;
 
   private final Surroundings around;
+  private final List<String> members;
   private final List<String> peers;
   private final Replica<?> replica;
   private final Codec<Q> requests;
@@ -51,6 +52,7 @@ public final class GroupService<Q> implements Service {
       Codec<Q> requests,
       Handler<Q> handler) {
     this.around = around;
+    this.members = members;
     this.peers = members.stream().filter(id -> !id.equals(around.self().id())).toList();
     this.replica = replica;
     this.requests = requests;
@@ -108,6 +110,7 @@ public final class GroupService<Q> implements Service {
         requireRelayable(origin, passed);
         yield handle(origin, passed);
       }
+      case Call.Onward onward -> sendOnward(caller, onward);
     };
   }
 
@@ -149,11 +152,26 @@ public final class GroupService<Q> implements Service {
       return completedFuture(notLeader);
     }
     byte[] passed = Call.CODEC.encode(new Call.Relayed(caller, relay.call()), level);
-    Lane lane = relay.lane() == Lane.BULK ? Lane.BULK : Lane.LIVE;
+    return passOn(leader, relay.lane(), passed, relay.timeoutMs(), notLeader);
+  }
+
+  /** A peer in this region has the same rights as this member, so it gains none by that. */
+  private CompletableFuture<byte[]> sendOnward(Identity caller, Call.Onward onward) {
+    if (!peers.contains(caller.id())
+        || !caller.region().equals(around.self().region())
+        || members.contains(onward.target())) {
+      throw new SecurityException(caller.id() + " may not have that call sent onward");
+    }
+    return passOn(onward.target(), onward.lane(), onward.call(), onward.timeoutMs(), new byte[0]);
+  }
+
+  private CompletableFuture<byte[]> passOn(
+      String to, Lane wanted, byte[] call, long timeoutMs, byte[] ifUnanswered) {
+    Lane lane = wanted == Lane.BULK ? Lane.BULK : Lane.LIVE;
     return around
         .link()
-        .call(leader, lane, passed, Math.clamp(relay.timeoutMs(), 0, MAX_RELAY_MS))
-        .exceptionally(_ -> notLeader);
+        .call(to, lane, call, Math.clamp(timeoutMs, 0, MAX_RELAY_MS))
+        .exceptionally(_ -> ifUnanswered);
   }
 
   /** A call is passed on once at most, so none can go round in a circle. */

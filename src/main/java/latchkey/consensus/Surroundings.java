@@ -1,5 +1,6 @@
 package latchkey.consensus;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import latchkey.link.Identity;
 import latchkey.link.Link;
@@ -34,6 +35,11 @@ public record Surroundings(
   /** As it is now. Shards may be added at any time. */
   public Layout layout() {
     return layouts.get();
+  }
+
+  /** For a member of this group, whose calls may then take {@link Detours}. */
+  public Surroundings withDetoursThrough(List<String> group) {
+    return new Surroundings(self, layouts, settings, loop, new Detours(this, group), random, level);
   }
 
   /** For requests that go before a level's commit, to processes that are known to support it. */

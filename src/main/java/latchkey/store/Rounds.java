@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Servers send their changes through any member that they can reach. So a witness that reaches
  * only one has it ask another, and its region is cut only where it can save nothing either (P8).
  *
+ * <p>Silence shows a cut only to a process that would have heard an answer. So a round also asks
+ * the leader's own peers, and is a miss only if one of them answers promptly. A leader that is too
+ * busy for that gives no leases.
+ *
  * <p>A committed mark is a fact, whoever tells it. So while any directory member is silent, rounds
  * also take marks from the other regions' witnesses, and from directory members below their floors.
  * Those may lack saved marks, so their answers confirm nothing. But a leader that dies may have
@@ -58,6 +63,9 @@ final class Rounds {
 
   private static final int MISSES_FOR_A_LONG_LEASE = 10;
 
+  /** A process that is slower than this to hear a peer might not finish a handshake in a round. */
+  private static final long ECHO_MS = ROUND_TIMEOUT_MS / 2;
+
   /** A local member that is well has a change within moments of the others. */
   private static final long LOCAL_PATIENCE_MS = 100;
 
@@ -75,6 +83,8 @@ final class Rounds {
   private final BooleanSupplier nearsCeiling;
   private final DirectoryClient directory;
   private final String localMember;
+  private final StoreClient own;
+  private final List<String> peers;
   private final Download download;
   private final Publisher publisher;
   private final HealthLog health;
@@ -98,6 +108,7 @@ final class Rounds {
   private long owedIndex;
 
   private long owedSinceMs;
+  private int missesSinceOwedWasNamed;
 
   /**
    * @param progress must be rechecked whenever the mirror moves
@@ -119,6 +130,8 @@ final class Rounds {
     this.progress = progress;
     directory = new DirectoryClient(around);
     localMember = Layout.directoryMember(around.self().region());
+    own = new StoreClient(around, around.layout().witnessOf(around.self().region()));
+    peers = own.members().stream().filter(not(around.self().id()::equals)).toList();
     this.publisher = publisher;
     health = new HealthLog(loop, around.self().id());
     directory.members().forEach(member -> sources.put(member, directory::fetch));
@@ -211,17 +224,26 @@ final class Rounds {
     onRenewal.run();
   }
 
+  /** However late an answer is, it shows that these marks can be had. */
+  private void learnOf(long index) {
+    if (index > mirror.index()) {
+      missesSinceOwedWasNamed = 0;
+      if (owedIndex <= mirror.index()) {
+        owedIndex = index;
+        owedSinceMs = loop.monotonicMs();
+      }
+    }
+  }
+
   /**
    * A region that knows of marks which it lacks has healed, as far as P6 goes. It gets one long
-   * lease in which to fetch them, and no more.
+   * lease in which to fetch them, and no more, unless it is cut off from them again.
    */
-  private long leaseLimitMs(long knownIndex, long nowMs) {
-    if (owedIndex <= mirror.index()) {
-      owedIndex = knownIndex;
-      owedSinceMs = nowMs;
+  private long leaseLimitMs() {
+    if (missesSinceOwedWasNamed >= MISSES_FOR_A_LONG_LEASE) {
+      owedIndex = 0;
     }
-    owedIndex = Math.min(owedIndex, knownIndex);
-    return (owedIndex > mirror.index() ? owedSinceMs : nowMs) + LEASE_IN_A_CUT_MS;
+    return owedIndex > mirror.index() ? owedSinceMs + LEASE_IN_A_CUT_MS : Long.MAX_VALUE;
   }
 
   private final class Round {
@@ -244,6 +266,7 @@ final class Rounds {
     String furthest = localMember;
 
     boolean contradicted;
+    boolean listened;
 
     void send(boolean toEverySource) {
       for (String member : directory.members()) {
@@ -260,6 +283,13 @@ final class Rounds {
           directory.describe(source).thenAccept(status -> told(source, status.markIndex()));
         }
       }
+      // Only the first miss after a full answer goes without this proof.
+      listened = !toEverySource;
+      if (toEverySource) {
+        for (String peer : peers) {
+          own.describe(peer).thenRun(() -> listened |= loop.monotonicMs() - sentAtMs <= ECHO_MS);
+        }
+      }
       loop.schedule(ROUND_TIMEOUT_MS, this::timeUp);
     }
 
@@ -271,8 +301,13 @@ final class Rounds {
       if (sentInReign == replica.reign()) {
         heard.add(source);
         download.offer(source, index);
-        revealed = Math.max(revealed, index);
+        reveal(index);
       }
+    }
+
+    void reveal(long index) {
+      revealed = Math.max(revealed, index);
+      learnOf(index);
     }
 
     void answeredDirectly(String member, Applied applied) {
@@ -291,7 +326,7 @@ final class Rounds {
         contradicted = true;
         return;
       }
-      revealed = Math.max(revealed, applied.index());
+      reveal(applied.index());
       if (applied.index() > needed) {
         needed = applied.index();
         furthest = member;
@@ -342,16 +377,17 @@ final class Rounds {
       if (hasMajority() || revealed > mirror.index()) {
         sources.keySet().stream().filter(not(heard::contains)).forEach(download::abandon);
       }
-      if (hasMajority()) {
+      if (hasMajority() || !listened) {
         return;
       }
       misses++;
+      missesSinceOwedWasNamed++;
       if (contradicted) {
         health.unwell(DIVERGED);
       } else if (misses >= MISSES_FOR_A_CUT) {
         health.unwell(CUT);
         long leaseMs = misses >= MISSES_FOR_A_LONG_LEASE ? LEASE_IN_A_CUT_MS : LEASE_MS;
-        renew(Math.min(sentAtMs + leaseMs, leaseLimitMs(revealed, sentAtMs)));
+        renew(Math.min(sentAtMs + leaseMs, leaseLimitMs()));
       }
     }
   }

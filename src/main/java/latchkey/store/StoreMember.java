@@ -62,17 +62,16 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private long indexSeen;
   private long heardBacklogMs;
 
-  private StoreMember(Surroundings around, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
-    this.around = around;
+  private StoreMember(Surroundings direct, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
+    List<String> members = direct.layout().members(shard);
+    around = direct.withDetoursThrough(members);
     this.shard = shard;
     Layout.Region region = around.layout().regions().get(shard.region());
     state = new StoreState(place -> place.region().equals(region.name()), shard, region.shards());
     around.layouts().follow(() -> state.mirror.view().growths());
     around.level().follow(state::level);
     replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
-    service =
-        new GroupService<>(
-            around, around.layout().members(shard), replica, StoreRequest.CODEC, this);
+    service = new GroupService<>(direct, members, replica, StoreRequest.CODEC, this);
     progress = new Gate(around.loop());
     handOvers = new HandOvers(around, replica, state, this::clientOf);
     importer = new Importer(around, shard, replica, state, this::sibling);

@@ -113,8 +113,8 @@ public enum Feature {
   /** A copy of an audit record counts only where it is known to be kept. */
   SURE_COPIES(4),
 
-  /** A leader that cannot reach its source of marks gives way to a member that can. */
-  LEADERS_IN_REACH(4);
+  /** A store member that cannot reach another group by itself goes through a peer. */
+  DETOURS(4);
 
   private final int level;
 

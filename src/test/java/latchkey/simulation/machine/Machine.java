@@ -29,6 +29,7 @@ public final class Machine {
   private Predicate<Machine> deafTo = _ -> false;
   private Predicate<Machine> muteTo = _ -> false;
   private boolean isolated;
+  private boolean losesBulk;
   private double cpuShare = 1;
 
   Machine(Network network, Identity identity, int number, int region) {
@@ -93,6 +94,15 @@ public final class Machine {
   /** While estranged, it loses its group's Raft messages, and no others. */
   public void setEstranged(boolean estranged) {
     this.estranged = estranged;
+  }
+
+  /** What it asks on the bulk lane is never answered. */
+  public void setLosesBulk(boolean losesBulk) {
+    this.losesBulk = losesBulk;
+  }
+
+  boolean losesBulk() {
+    return losesBulk;
   }
 
   /** Each of a member's syncs takes this much longer, until the disk is mended with 0. */

@@ -17,7 +17,10 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
     return call(
         network.machine(processId).process(),
         request.length,
-        callee -> callee.service().handle(caller.machine().identity(), request),
+        callee ->
+            lane == Lane.BULK && caller.machine().losesBulk()
+                ? new CompletableFuture<>()
+                : callee.service().handle(caller.machine().identity(), request),
         timeoutMs);
   }
 
