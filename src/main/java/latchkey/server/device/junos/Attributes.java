@@ -9,7 +9,7 @@ import java.util.Set;
 /** The values of one attribute, which Junos takes as alternatives. It searches for each. */
 final class Attributes {
   /** What fits in a TACACS+ argument after "allow-configuration9=", and so in RADIUS. */
-  private static final int MAX_LENGTH = 234;
+  static final int MAX_LENGTH = 234;
 
   private final String before;
   private final String after;
@@ -19,14 +19,14 @@ final class Attributes {
 
   /** Each value is some alternatives between these two. */
   Attributes(String before, String after, int maxValues) {
-    this.before = before + "(";
-    this.after = ")" + after;
+    this.before = before;
+    this.after = after;
     this.maxValues = maxValues;
   }
 
   /** False if there is no room for it. An empty command needs none. */
   boolean add(String choice) {
-    int room = MAX_LENGTH - before.length() - after.length();
+    int room = MAX_LENGTH - valueOf("").length();
     if (choice.isEmpty() || added.contains(choice)) {
       return true;
     }
@@ -41,7 +41,18 @@ final class Attributes {
   }
 
   List<String> values() {
-    return choices.stream().map(it -> before + it + after).toList();
+    return choices.stream().map(this::valueOf).toList();
+  }
+
+  Attributes copy() {
+    var copy = new Attributes(before, after, maxValues);
+    copy.choices.addAll(choices);
+    copy.added.addAll(added);
+    return copy;
+  }
+
+  private String valueOf(String choices) {
+    return before + "(" + choices + ")" + after;
   }
 
   /** One value, if all of them fit in one. */

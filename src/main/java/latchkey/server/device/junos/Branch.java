@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 record Branch(String start, List<Term> rest) {
   static final Term ANY = new Term.Letter("", true);
   static final Term ANYTHING = new Term.Repeat(ANY, "*");
+  static final int MAX_FORKS = 64;
 
-  private static final int MAX_FORKS = 64;
   private static final Term SPACE = new Term.Letter(" ", false);
   private static final Term NOTHING = new Term.Sequence(List.of());
 
@@ -63,9 +63,7 @@ record Branch(String start, List<Term> rest) {
   /** Commands have single spaces, so a run of them is one. */
   private List<Branch> step() {
     return switch (rest.isEmpty() ? new Term.Unknown() : rest.getFirst()) {
-      case Term.Letter(String one, boolean not)
-          when !not && one.length() == 1 && !Term.SIGNS.contains(one) ->
-          List.of(new Branch(start + one, rest.subList(1, rest.size())));
+      case Term.Letter letter when !textOf(letter).isEmpty() -> List.of(pastPlainText());
       case Term.Sequence(List<Term> terms) -> List.of(with(terms));
       case Term.Choice(List<Term> terms) -> terms.stream().map(it -> with(List.of(it))).toList();
       case Term.Repeat(Term term, String count) when count.equals("+") && term.equals(SPACE) ->
@@ -75,6 +73,21 @@ record Branch(String start, List<Term> rest) {
           List.of(with(List.of(NOTHING)), with(List.of(term)));
       default -> List.of();
     };
+  }
+
+  private Branch pastPlainText() {
+    List<String> text = rest.stream().map(Branch::textOf).takeWhile(it -> !it.isEmpty()).toList();
+    return new Branch(start + String.join("", text), rest.subList(text.size(), rest.size()));
+  }
+
+  /** Empty unless the term is one plain character. */
+  private static String textOf(Term term) {
+    return term instanceof Term.Letter(String one, boolean not)
+            && !not
+            && one.length() == 1
+            && !Term.SIGNS.contains(one)
+        ? one
+        : "";
   }
 
   private Branch with(List<Term> first) {

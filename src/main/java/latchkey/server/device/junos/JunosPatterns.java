@@ -1,9 +1,6 @@
 package latchkey.server.device.junos;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import latchkey.model.Names;
 import latchkey.model.Rights;
 import latchkey.model.Role;
@@ -24,17 +21,8 @@ public record JunosPatterns(
   /** Juniper's enterprise number. */
   public static final int VENDOR = 2636;
 
-  private static final Map<Rights, JunosPatterns> KNOWN =
-      Collections.synchronizedMap(new WeakHashMap<>());
-
-  /** Worked out once for each version of the policy. */
   public static JunosPatterns of(Rights rights) {
-    JunosPatterns known = KNOWN.get(rights);
-    if (known == null) {
-      known = of(rights.roles());
-      KNOWN.put(rights, known);
-    }
-    return known;
+    return of(rights.roles());
   }
 
   /** The role of highest privilege comes first. */

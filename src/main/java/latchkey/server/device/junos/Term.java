@@ -4,11 +4,14 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
 /** Part of a rule's pattern, which can be written as a POSIX extended expression. */
 sealed interface Term {
   /** Whatever ends a command, so that a permit's wildcards must not match it. */
   String SIGNS = "|;>";
+
+  Pattern SPECIAL = Pattern.compile("[.\\[\\\\()*+?{|^$]");
 
   /** One character: any of these, which are printable ASCII, or with {@code not} any other. */
   record Letter(String among, boolean not) implements Term {}
@@ -48,7 +51,7 @@ sealed interface Term {
   }
 
   static String quoted(String text) {
-    return text.replaceAll("[.\\[\\\\()*+?{|^$]", "\\\\$0");
+    return SPECIAL.matcher(text).replaceAll("\\\\$0");
   }
 
   /** POSIX has no empty alternative. */
@@ -58,9 +61,10 @@ sealed interface Term {
   }
 
   private static String letter(String among, boolean not, String except) {
-    IntPredicate listed =
-        c ->
-            not ? (among + except).indexOf(c) >= 0 : among.indexOf(c) >= 0 && except.indexOf(c) < 0;
+    if (!not && among.length() == 1 && !except.contains(among)) {
+      return quoted(among);
+    }
+    IntPredicate listed = c -> except.indexOf(c) >= 0 ? not : among.indexOf(c) >= 0;
     var plain = new StringBuilder();
     for (char c = ' '; c <= '~'; c++) {
       plain.append(listed.test(c) ? String.valueOf(c) : "");

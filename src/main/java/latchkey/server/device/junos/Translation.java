@@ -1,12 +1,17 @@
 package latchkey.server.device.junos;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import latchkey.model.Rights;
 import latchkey.model.Role;
@@ -15,6 +20,9 @@ import latchkey.model.Role;
  * Works out the patterns for some roles. On Junos an allow beats a deny, so only a permit that no
  * earlier deny can touch is sent as an allow. Any other becomes a hole in a deny of everything
  * else, and the earlier denies are sent beside it.
+ *
+ * <p>A login waits for this on a thread that serves devices, so the work is bounded. The rules past
+ * the bound are left out, and a role without its last rules can only permit less.
  */
 final class Translation {
   private record Numbered(int rule, Term whole, Branch branch) {}
@@ -32,6 +40,19 @@ final class Translation {
 
   private static final List<String> EVERYTHING = List.of(".*");
 
+  /** In comparisons of two branches. The weights below are in the same unit. */
+  private static final long MAX_WORK = 5_000_000;
+
+  private static final long WORK_PER_STEP = 20;
+  private static final long WORK_PER_CLASS = 2000;
+  private static final long WORK_PER_CHARACTER = 10;
+
+  /** Each start takes a character at least, and two values hold fewer. */
+  private static final int MAX_STARTS = 2 * Attributes.MAX_LENGTH;
+
+  private static final Map<Role, Translation> KNOWN =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   // With at most 15 values in all, an Access-Accept stays under 4,096 bytes.
   private final Attributes allow = new Attributes("^", FILTERS, 6);
   private final Attributes deny = new Attributes("(^|\\| *)", " *(\\||$)", 4);
@@ -44,37 +65,80 @@ final class Translation {
   private final List<Numbered> holes = new ArrayList<>();
   private final SortedSet<Integer> unsent = new TreeSet<>();
 
-  private Translation() {}
+  private final JunosPatterns patterns;
+  private boolean permitsTheRest;
+  private long work;
+
+  private Translation(Role role) {
+    int number = 1;
+    while (number <= role.rules().size() && !permitsTheRest && read(role, number)) {
+      number++;
+    }
+    for (; number <= role.rules().size() && !permitsTheRest; number++) {
+      if (role.rules().get(number - 1).permit()) {
+        unsent.add(number);
+      }
+    }
+    patterns = patterns();
+  }
 
   /** The first role is sent as well as can be. Of the others, only their allows can be added. */
   static JunosPatterns of(List<Role> roles) {
-    var translation = new Translation();
-    translation.read(roles.getFirst());
-    JunosPatterns first = translation.patterns();
-    for (Role role : roles.subList(1, roles.size())) {
-      var other = new Translation();
-      other.read(role);
+    Translation first = of(roles.getFirst());
+    Attributes allow = first.allow.copy();
+    long work = 0;
+    for (int i = 1; i < roles.size() && work < MAX_WORK; i++) {
+      Translation other = of(roles.get(i));
+      work += other.work;
       other.allowed.stream()
           .filter(it -> !Statements.mayStartConfiguring(it.branch()))
-          .forEach(it -> translation.allow.add(it.branch().posix(Term.SIGNS)));
+          .forEach(it -> allow.add(it.branch().posix(Term.SIGNS)));
     }
-    return first.allowing(translation.allow.values());
+    return first.patterns.allowing(allow.values());
   }
 
-  private void read(Role role) {
-    for (int number = 1; number <= role.rules().size() && !permitsTheRest(); number++) {
-      Role.Rule rule = role.rules().get(number - 1);
-      boolean sound = Rights.flaws(new Role(role.name(), 0, List.of(rule))).isEmpty();
-      Term term = sound ? TermReader.read(rule.pattern()) : new Term.Unknown();
-      int ruleNumber = number;
-      List<Numbered> branches =
-          Branch.allOf(term).stream().map(it -> new Numbered(ruleNumber, term, it)).toList();
-      if (rule.permit()) {
-        permit(term, branches);
-      } else {
-        denies.addAll(branches);
-      }
+  /** Kept for as long as the role is, whatever else in the policy changes. */
+  private static Translation of(Role role) {
+    Translation known = KNOWN.get(role);
+    if (known == null) {
+      known = new Translation(role);
+      KNOWN.put(role, known);
     }
+    return known;
+  }
+
+  /** False if the rule is past the bound. */
+  private boolean read(Role role, int number) {
+    Role.Rule rule = role.rules().get(number - 1);
+    var alone = new Role(role.name(), 0, List.of(rule));
+    long classes = rule.pattern().chars().filter(c -> c == '[' || c == '\\').count();
+    if (!affords(WORK_PER_STEP * Rights.steps(alone) + WORK_PER_CLASS * classes)) {
+      return false;
+    }
+    Term term =
+        Rights.flaws(alone).isEmpty() ? TermReader.read(rule.pattern()) : new Term.Unknown();
+    List<Numbered> branches =
+        Branch.allOf(term).stream().map(it -> new Numbered(number, term, it)).toList();
+    // A deny that starts with a wildcard forks again when its paths are worked out.
+    long forks =
+        branches.stream()
+            .mapToLong(it -> !rule.permit() && it.branch().start().isEmpty() ? Branch.MAX_FORKS : 1)
+            .sum();
+    long others = (long) allowed.size() + holes.size() + denies.size();
+    if (!affords(forks * WORK_PER_CHARACTER * rule.pattern().length() + branches.size() * others)) {
+      return false;
+    }
+    if (rule.permit()) {
+      permit(term, branches);
+    } else {
+      denies.addAll(branches);
+    }
+    return true;
+  }
+
+  private boolean affords(long more) {
+    work += more;
+    return work <= MAX_WORK;
   }
 
   private void permit(Term term, List<Numbered> branches) {
@@ -90,6 +154,7 @@ final class Translation {
         allowed.add(each);
       } else if (branch.isPlain() || branch.isOpen()) {
         holes.add(each);
+        permitsTheRest |= isEverything(each);
       } else {
         unsent.add(each.rule());
       }
@@ -100,10 +165,6 @@ final class Translation {
   private boolean canBeAllowed(Numbered permit) {
     return !isEverything(permit)
         && denies.stream().noneMatch(it -> it.branch().mayOverlap(permit.branch()));
-  }
-
-  private boolean permitsTheRest() {
-    return holes.stream().anyMatch(Translation::isEverything);
   }
 
   private static boolean isEverything(Numbered permit) {
@@ -127,7 +188,7 @@ final class Translation {
     if (holes.isEmpty()) {
       return EVERYTHING;
     }
-    boolean fits = permitsTheRest() || outsideHoles().stream().allMatch(denyOutsideHoles::add);
+    boolean fits = permitsTheRest || denyOutsideHoles();
     for (Numbered each : denies) {
       if (holes.stream().anyMatch(hole -> each.rule() < hole.rule() && overlap(each, hole))) {
         fits &=
@@ -145,7 +206,7 @@ final class Translation {
     var values = new ArrayList<>(deny.values());
     values.addAll(denyOutsideHoles.values());
     if (!values.isEmpty()) {
-      values.add(permitsTheRest() ? OTHER_PROTOCOLS : OTHER_PROTOCOLS + "|" + WRITERS);
+      values.add(permitsTheRest ? OTHER_PROTOCOLS : OTHER_PROTOCOLS + "|" + WRITERS);
     }
     return Attributes.packed(values);
   }
@@ -159,27 +220,36 @@ final class Translation {
     return sent || values.add(Term.quoted(branch.start()) + ".*");
   }
 
-  /** For each start of a hole: a command that leaves all holes there, or ends short of one. */
-  private List<String> outsideHoles() {
+  /**
+   * For each start of a hole, denies a command that leaves all holes there, or ends short of one.
+   * False if those do not fit.
+   */
+  private boolean denyOutsideHoles() {
+    Set<String> open =
+        holes.stream()
+            .map(Numbered::branch)
+            .filter(Branch::isOpen)
+            .map(Branch::start)
+            .collect(toSet());
     var followers = new TreeMap<String, Set<String>>();
     for (Numbered hole : holes) {
       String start = hole.branch().start();
-      for (int end = 0; end <= start.length(); end++) {
+      for (int end = 0; end <= start.length() && !open.contains(start.substring(0, end)); end++) {
         followers
             .computeIfAbsent(start.substring(0, end), _ -> new LinkedHashSet<>())
             .add(start.substring(end, Math.min(end + 1, start.length())));
       }
+      if (followers.size() > MAX_STARTS) {
+        return false;
+      }
     }
-    var choices = new ArrayList<String>();
-    followers.forEach(
-        (start, next) -> {
-          if (holes.stream()
-              .noneMatch(it -> it.branch().isOpen() && start.startsWith(it.branch().start()))) {
-            String other = new Term.Letter(String.join("", next), true).posix("");
-            choices.add(Term.quoted(start) + (next.contains("") ? other : "(" + other + "|$)"));
-          }
-        });
-    return choices;
+    return followers.entrySet().stream()
+        .allMatch(it -> denyOutsideHoles.add(leaving(it.getKey(), it.getValue())));
+  }
+
+  private static String leaving(String start, Set<String> next) {
+    String other = new Term.Letter(String.join("", next), true).posix("");
+    return Term.quoted(start) + (next.contains("") ? other : "(" + other + "|$)");
   }
 
   /** Junos judges a statement by its path alone, whether it is set or deleted. */

@@ -80,6 +80,30 @@ class JunosPatternsTest {
   }
 
   @Test
+  void theRulesPastTheBoundOnWorkAreNamedAndPermitNothing() {
+    String port =
+        "-(set|delete|activate|rename) interfaces (ge|xe|et)-0/0/%d (mtu|unit|speed)( .*)?";
+    Stream<String> denies = IntStream.range(0, 499).mapToObj(port::formatted);
+
+    JunosPatterns junos =
+        patterns(Stream.concat(denies, Stream.of("+exit")).toArray(String[]::new));
+
+    assertThat(junos.unsentRules()).containsExactly(500);
+    assertThat(junos.lets("exit")).isFalse();
+  }
+
+  @Test
+  void fiveHundredOrdinaryRulesAreWithinTheBound() {
+    Stream<String> denies =
+        IntStream.range(0, 499)
+            .mapToObj("-clear interfaces statistics ge-0/\\d+/%d( .*)?"::formatted);
+
+    assertThat(
+            patterns(Stream.concat(denies, Stream.of("+exit")).toArray(String[]::new)).lets("exit"))
+        .isTrue();
+  }
+
+  @Test
   void aLowerRoleAddsItsPermits() {
     JunosPatterns junos = JunosPatterns.of(List.of(role("+clear .*"), role("+show .*")));
 
