@@ -11,6 +11,11 @@ public interface Client {
   /** Its secret, or both during a rotation. Never empty. */
   List<byte[]> keys();
 
+  /** The device as it is to a request that this one of its keys opened. */
+  default Client under(byte[] key) {
+    return this;
+  }
+
   boolean requiresMessageAuthenticator();
 
   /** Must give a resend the first answer again (RFC 5080 §2.2.2): no reply is cached for it. */

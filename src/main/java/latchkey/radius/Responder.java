@@ -50,7 +50,8 @@ public final class Responder {
       if (client == null) {
         throw new MalformedPacketException("no device has this address");
       }
-      answer(sender, request, client, secretOf(request, client), send);
+      Secret secret = secretOf(request, client);
+      answer(sender, request, client.under(secret.key()), secret, send);
     } catch (MalformedPacketException e) {
       clients.complain(address, String.valueOf(e.getMessage()));
     }

@@ -31,6 +31,10 @@ public final class Secret {
     this.key = key;
   }
 
+  byte[] key() {
+    return key;
+  }
+
   /** A PAP login. {@code random} is 16 unpredictable bytes; a resend repeats the whole packet. */
   public Packet accessRequest(
       int identifier, byte[] random, String password, List<Attribute> attributes) {

@@ -1,5 +1,6 @@
 package latchkey.server;
 
+import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
@@ -10,10 +11,24 @@ import latchkey.model.Prefix;
  *
  * @param address where the request came from
  * @param line what the request names
+ * @param provenFor whether a record takes the key that the request came under. The box's record may
+ *     be another by the time that the request is decided
  */
 public record Asker(
-    Device device, Prefix address, String user, String port, String remoteAddress, Line line) {
+    Device device,
+    Prefix address,
+    String user,
+    String port,
+    String remoteAddress,
+    Line line,
+    Predicate<Device> provenFor) {
   private static final int LEADING_FIELDS = 12;
+
+  /** For a request that came under no key. */
+  public Asker(
+      Device device, Prefix address, String user, String port, String remoteAddress, Line line) {
+    this(device, address, user, port, remoteAddress, line, _ -> true);
+  }
 
   /** {@code name} is how {@code user} was read. */
   public static Asker of(
@@ -36,7 +51,12 @@ public record Asker(
   Asker under(Device record) {
     return record.equals(device)
         ? this
-        : of(line.loginName(), record, address, user, port, remoteAddress, line.isOverRadius());
+        : of(line.loginName(), record, address, user, port, remoteAddress, line.isOverRadius())
+            .onlyFor(provenFor);
+  }
+
+  public Asker onlyFor(Predicate<Device> records) {
+    return new Asker(device, address, user, port, remoteAddress, line, records);
   }
 
   public String protocol() {

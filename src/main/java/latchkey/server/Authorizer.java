@@ -79,7 +79,13 @@ public final class Authorizer {
         .ask(
             asker,
             Core.HOLD_MS,
-            named -> ask(named, command).thenApply(answer -> new Decided(named, answer)))
+            named ->
+                ask(named, command)
+                    .thenApply(
+                        answer -> {
+                          naming.requireProven(named);
+                          return new Decided(named, answer);
+                        }))
         .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
         .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
   }
@@ -130,6 +136,7 @@ public final class Authorizer {
         .require(endMs - core.loop.monotonicMs())
         .thenCompose(
             _ -> {
+              naming.requireProven(asker);
               core.localLocks().checkClear(line.user(), line.device());
               Rights rights = rightsOn(line);
               long untilMs = core.lease.timeMs() + endMs - core.loop.monotonicMs();

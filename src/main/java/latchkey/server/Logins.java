@@ -6,8 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
+import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -15,6 +17,7 @@ import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Standing;
 import latchkey.model.Token;
 import latchkey.store.RecordNotes;
 import latchkey.store.Redemption;
@@ -27,6 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and closes logins for devices. The home shard decides; any thread may call this. */
 public final class Logins {
+  /** Words an acceptance from the estate under which its login is decided. */
+  public interface Offer {
+    Offer NOTHING = (_, _) -> new byte[0];
+
+    byte[] to(Asker asker, Estate estate);
+  }
+
   /**
    * A record that is lost leaves a shell counted for good, so it outlasts the device's patience.
    */
@@ -60,7 +70,7 @@ public final class Logins {
    * @param attributes what the acceptance of a RADIUS request is to carry, so that each copy's does
    */
   public CompletableFuture<Redemption> redeem(
-      Asker asker, String password, byte[] protocolId, byte[] attributes) {
+      Asker asker, String password, byte[] protocolId, Offer attributes) {
     long startMs = core.loop.monotonicMs();
     Token token = Token.parse(password).orElse(null);
     CompletableFuture<Redemption> result =
@@ -83,19 +93,13 @@ public final class Logins {
   }
 
   private CompletableFuture<Redemption> redeem(
-      Asker asker, Token token, byte[] protocolId, byte[] attributes, long startMs) {
+      Asker asker, Token token, byte[] protocolId, Offer attributes, long startMs) {
     StoreClient shard = core.shard(token.shard());
     Digest hash = token.hash();
     // A receipt from the first feature level knows its request only by the name of that time.
     String name =
         core.view().estate().lineages().firstNameAt(asker.device().name(), asker.address());
     Digest request = sameness(name, asker, protocolId);
-    var sender =
-        new StoreCommand.Sender(
-            asker.address(),
-            sameness(textOf(asker.address()), asker, protocolId),
-            new Bytes(attributes),
-            core.settings.rememberedShells());
     Bytes record = core.depositorOf(token.shard()).recordOf("redeem", fields(asker, "ok", null));
     return naming.ask(
         asker,
@@ -103,7 +107,25 @@ public final class Logins {
         named ->
             core.turns.call(
                 Turns.Rank.REDEMPTION,
-                () -> redeem(shard, hash, request, named.line(), sender, record, startMs)));
+                () ->
+                    redeem(
+                        shard,
+                        hash,
+                        request,
+                        named.line(),
+                        () -> senderOf(named, protocolId, attributes),
+                        record,
+                        startMs)));
+  }
+
+  /** Read the lease first: the view at a request's arrival may be of any age. */
+  private StoreCommand.Sender senderOf(Asker asker, byte[] protocolId, Offer attributes) {
+    naming.requireProven(asker);
+    return new StoreCommand.Sender(
+        asker.address(),
+        sameness(textOf(asker.address()), asker, protocolId),
+        new Bytes(attributes.to(asker, core.view().estate())),
+        core.settings.rememberedShells());
   }
 
   /**
@@ -154,17 +176,39 @@ public final class Logins {
   public CompletableFuture<Done> shellStopped(Asker asker, ShellRecord record) {
     return tell(
             asker,
-            named -> {
-              StoreCommand.End end = endOf(named, record);
-              return countsShells()
-                  ? send(named, end)
-                  : sendWithNotes(
-                      named,
-                      end,
-                      end.stamp().id(),
-                      RecordNotes.idOfStopped(named.line(), end.stop().task()));
-            })
+            onceProven(
+                named -> {
+                  StoreCommand.End end = endOf(named, record);
+                  return countsShells()
+                      ? send(named, end)
+                      : sendWithNotes(
+                          named,
+                          end,
+                          end.stamp().id(),
+                          RecordNotes.idOfStopped(named.line(), end.stop().task()));
+                }))
         .whenComplete((_, _) -> cache.forget(asker.line()));
+  }
+
+  /**
+   * For a record that ends shells, and so can lift a bar. Only a server with a lease knows that the
+   * record's key is still the device's.
+   */
+  private Function<Asker, CompletableFuture<Done>> onceProven(
+      Function<Asker, CompletableFuture<Done>> sending) {
+    Function<Asker, CompletableFuture<Done>> checking =
+        named -> {
+          if (core.lease.standing() == Standing.UNSURE) {
+            throw new Refused(Refusal.NO_LEASE);
+          }
+          naming.requireProven(named);
+          return sending.apply(named);
+        };
+    return named ->
+        (core.lease.standing() == Standing.UNSURE
+                ? core.loop.call(() -> core.lease.await(RECORD_TIMEOUT_MS))
+                : completedFuture(Done.DONE))
+            .thenCompose(_ -> checking.apply(named));
   }
 
   /**
@@ -214,14 +258,15 @@ public final class Logins {
         ? completedFuture(Done.DONE)
         : tell(
             asker,
-            unlessAtTheFirstLevel(
-                named ->
-                    send(
-                        named,
-                        new StoreCommand.Restart(
-                            named.line().device(),
-                            named.line().box(),
-                            stamp("restart", named, record)))));
+            onceProven(
+                unlessAtTheFirstLevel(
+                    named ->
+                        send(
+                            named,
+                            new StoreCommand.Restart(
+                                named.line().device(),
+                                named.line().box(),
+                                stamp("restart", named, record))))));
   }
 
   private CompletableFuture<Redemption> redeem(
@@ -229,7 +274,7 @@ public final class Logins {
       Digest hash,
       Digest request,
       Line line,
-      StoreCommand.Sender sender,
+      Supplier<StoreCommand.Sender> sender,
       Bytes record,
       long startMs) {
     long lifetimeMs = core.settings.loginLifetime().toMillis();
@@ -245,7 +290,7 @@ public final class Logins {
                       line,
                       standing,
                       lifetimeMs,
-                      Optional.of(sender),
+                      Optional.of(sender.get()),
                       record,
                       Optional.ofNullable(core.localLocks().against(line)));
               long leftMs = startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();

@@ -14,6 +14,11 @@ public interface Client {
   /** Its key, or both during a rotation. Never empty. */
   List<byte[]> keys();
 
+  /** The device as it is to a request that this one of its keys opened. */
+  default Client under(byte[] key) {
+    return this;
+  }
+
   /** Whether data in an ASCII START is the password. RFC 8907 §5.4.2.1 says to ignore it. */
   boolean sendsPasswordInStart();
 

@@ -2,6 +2,7 @@ package latchkey.tacacs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.security.MessageDigest;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -76,12 +77,13 @@ final class Exchanges {
    * @param alone whether the connection ends with this exchange
    * @throws MalformedPacketException if no key opens it; the device has then been told
    */
-  void open(Packet packet, Client client, boolean alone) throws MalformedPacketException {
+  void open(Packet packet, Client device, boolean alone) throws MalformedPacketException {
     Header header = packet.header();
     if (header.type() != Header.ACCOUNTING && hasGivenUp()) {
       return;
     }
-    Opened request = openWithAny(packet, client.keys());
+    Opened request = openWithAny(packet, device.keys());
+    Client client = device.under(request.key());
     if (alone
         && request.body() instanceof AccountingRequest record
         && client.shouldMoveOn(record)) {
@@ -109,8 +111,13 @@ final class Exchanges {
       reply(header, request.key(), undecided(header, "No prompt is open."));
       return;
     }
+    byte[] key = request.key();
+    if (client.keys().stream().noneMatch(it -> MessageDigest.isEqual(it, key))) {
+      reply(header, key, undecided(header, "Wrong key."));
+      return;
+    }
     Dialogue next = prompt.asking().answer(answer.typed());
-    decide(header, request.key(), () -> proceed(header, request.key(), next, client));
+    decide(header, key, () -> proceed(header, key, next, client.under(key)));
   }
 
   /** If no key opens the packet, this tells the device and throws (RFC 8907 §4.5). */

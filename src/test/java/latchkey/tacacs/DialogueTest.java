@@ -117,6 +117,17 @@ class DialogueTest {
     assertThat(device.complaints).singleElement().asString().startsWith("wrong key");
   }
 
+  @Test
+  void aPromptThatWasOpenWhenItsKeyWasReplacedOpensNoLogin() throws Exception {
+    wire.feed(opening(AuthenticationStart.ascii(FakeDevice.ALICE, ""), 9, false));
+    assertThat(status()).isEqualTo(GET_PASSWORD);
+    device.keys = List.of(OTHER_KEY);
+    wire.type("right");
+
+    assertThat(status()).isEqualTo(ERROR);
+    assertThat(device.logins).isEmpty();
+  }
+
   private AuthenticationReply.Status status() throws MalformedPacketException {
     return ((AuthenticationReply) wire.reply()).status();
   }

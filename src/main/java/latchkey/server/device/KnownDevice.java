@@ -2,6 +2,7 @@ package latchkey.server.device;
 
 import static java.util.concurrent.CompletableFuture.allOf;
 
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,19 +43,39 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     shellRecords = broker.intake().shellRecordsOf(device.name());
   }
 
+  /** The same device, with only the key that a request came under. */
+  KnownDevice(KnownDevice same, byte[] key) {
+    address = same.address;
+    broker = same.broker;
+    metrics = same.metrics;
+    replies = same.replies;
+    device = same.device;
+    profile = same.profile;
+    keys = List.of(key);
+    redemptions = same.redemptions;
+    shellRecords = same.shellRecords;
+  }
+
   public List<byte[]> keys() {
     return keys;
   }
 
   Asker asker(String user, String port, String remoteAddress, boolean overRadius) {
     return Asker.of(
-        broker.loginName(broker.view().level(), user),
-        device,
-        address,
-        user,
-        port,
-        remoteAddress,
-        overRadius);
+            broker.loginName(broker.view().level(), user),
+            device,
+            address,
+            user,
+            port,
+            remoteAddress,
+            overRadius)
+        .onlyFor(this::sharesAKeyWith);
+  }
+
+  boolean sharesAKeyWith(Device record) {
+    return record.sealedSecrets().equals(device.sealedSecrets())
+        || broker.secretsOf(record).stream()
+            .anyMatch(secret -> keys.stream().anyMatch(key -> MessageDigest.isEqual(key, secret)));
   }
 
   /** Makes a request once this server knows how to read the user's name. */
@@ -66,7 +87,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
             user,
             _ ->
                 request.apply(
-                    asker(user, asker.port(), asker.remoteAddress(), asker.line().isOverRadius())));
+                    asker(user, asker.port(), asker.remoteAddress(), asker.line().isOverRadius())
+                        .onlyFor(asker.provenFor())));
   }
 
   /** What the user is told, which for a bar includes the way past it. */
@@ -86,7 +108,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   }
 
   CompletableFuture<Redemption> redeem(
-      Asker asker, String password, byte[] protocolId, byte[] offered) {
+      Asker asker, String password, byte[] protocolId, Logins.Offer offered) {
     return metrics.login.time(
         () -> redemptions.ask(() -> broker.logins().redeem(asker, password, protocolId, offered)));
   }

@@ -1,11 +1,14 @@
 package latchkey.server.device;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Device;
+import latchkey.model.Estate;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.model.Rights;
@@ -34,6 +37,15 @@ final class RadiusDevice extends KnownDevice implements Client {
     super(port, device, profile, address, keys);
   }
 
+  private RadiusDevice(RadiusDevice same, byte[] key) {
+    super(same, key);
+  }
+
+  @Override
+  public Client under(byte[] key) {
+    return keys().size() == 1 ? this : new RadiusDevice(this, key);
+  }
+
   @Override
   public boolean requiresMessageAuthenticator() {
     return device.requiresMessageAuthenticator();
@@ -41,7 +53,11 @@ final class RadiusDevice extends KnownDevice implements Client {
 
   @Override
   public CompletableFuture<Reply> logIn(Packet request, String password) {
-    return as(asker(request), asker -> logIn(asker, request, password));
+    boolean signed = request.first(Attribute.MESSAGE_AUTHENTICATOR) != null;
+    Asker proven =
+        asker(request)
+            .onlyFor(it -> sharesAKeyWith(it) && (signed || !it.requiresMessageAuthenticator()));
+    return as(proven, asker -> logIn(asker, request, password));
   }
 
   private CompletableFuture<Reply> logIn(Asker asker, Packet request, String password) {
@@ -50,12 +66,7 @@ final class RadiusDevice extends KnownDevice implements Client {
             .put((byte) request.identifier())
             .put(request.authenticator())
             .array();
-    Rights rights = rightsOf(asker);
-    byte[] offered =
-        rights == null
-            ? new byte[0]
-            : ACCEPTANCES.encode(acceptance(replies.radius(rights)), Level.FIRST);
-    return redeem(asker, password, protocolId, offered)
+    return redeem(asker, password, protocolId, this::offer)
         .thenApply(
             it ->
                 it.refusal()
@@ -73,13 +84,24 @@ final class RadiusDevice extends KnownDevice implements Client {
     return keep(asker(request), Activity.of(request));
   }
 
+  private byte[] offer(Asker asker, Estate estate) {
+    Device record = requireNonNullElse(estate.deviceAt(asker.address()), device);
+    Rights rights = estate.rights(asker.line().user(), record.name());
+    return rights == null
+        ? new byte[0]
+        : ACCEPTANCES.encode(
+            new Acceptance(replies.radius(rights), record.takesDisconnects()), Level.FIRST);
+  }
+
   /** A receipt of the first feature level holds only the privilege. */
   private Reply accept(Asker asker, Redemption login) {
     byte[] kept = login.attributes().array();
     Acceptance acceptance =
         kept.length > 0
             ? ACCEPTANCES.decode(kept, Level.FIRST)
-            : acceptance(replies.radius(login.privilege(), rightsOf(asker), profile));
+            : new Acceptance(
+                replies.radius(login.privilege(), rightsOf(asker), profile),
+                device.takesDisconnects());
     var attributes = new ArrayList<>(acceptance.attributes());
     if (acceptance.withClass()) {
       attributes.add(Attribute.text(Attribute.CLASS, login.tokenId()));
@@ -89,10 +111,6 @@ final class RadiusDevice extends KnownDevice implements Client {
 
   private @Nullable Rights rightsOf(Asker asker) {
     return broker.view().estate().rights(asker.line().user(), device.name());
-  }
-
-  private Acceptance acceptance(List<Attribute> attributes) {
-    return new Acceptance(attributes, device.takesDisconnects());
   }
 
   private Asker asker(Packet request) {

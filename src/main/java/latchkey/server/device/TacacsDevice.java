@@ -17,6 +17,7 @@ import latchkey.model.Rights;
 import latchkey.model.Wording;
 import latchkey.server.Asker;
 import latchkey.server.Authorization;
+import latchkey.server.Logins;
 import latchkey.tacacs.AccountingReply;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
@@ -52,6 +53,17 @@ final class TacacsDevice extends KnownDevice implements Client {
     this.foundIn = foundIn;
   }
 
+  private TacacsDevice(TacacsDevice same, byte[] key) {
+    super(same, key);
+    wording = same.wording;
+    foundIn = same.foundIn;
+  }
+
+  @Override
+  public Client under(byte[] key) {
+    return keys().size() == 1 ? this : new TacacsDevice(this, key);
+  }
+
   @Override
   public boolean isCurrent() {
     return foundIn.refersTo(broker.view().estate());
@@ -72,7 +84,7 @@ final class TacacsDevice extends KnownDevice implements Client {
       Asker asker, String password, int sessionId) {
     byte[] protocolId = ByteBuffer.allocate(Integer.BYTES).putInt(sessionId).array();
 
-    return redeem(asker, password, protocolId, new byte[0])
+    return redeem(asker, password, protocolId, Logins.Offer.NOTHING)
         .thenApply(
             it ->
                 it.refusal()

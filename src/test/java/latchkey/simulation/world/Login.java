@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import latchkey.server.Logins;
 import latchkey.store.Redemption;
 import latchkey.tacacs.Caller;
 
@@ -68,7 +69,8 @@ public final class Login {
             box,
             source,
             caller,
-            (broker, asker) -> broker.logins().redeem(asker, token, sessionId, new byte[0]),
+            (broker, asker) ->
+                broker.logins().redeem(asker, token, sessionId, Logins.Offer.NOTHING),
             redemption -> redemption.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED)));
     return copies.getLast();
   }

@@ -125,6 +125,10 @@ public final class Server extends Node {
     return snapshots;
   }
 
+  public Broker broker() {
+    return broker;
+  }
+
   public Broker.Status status() {
     return broker.status();
   }
