@@ -43,6 +43,11 @@ class MovesTest {
   @InWorlds
   void anExecThatIsCountedJustBeforeARenameIsNotDeniedForTheNewName(long seed) {
     var world = World.threeRegions(seed);
+    // The rename must not take the slow path, or it could not overtake the exec's answer.
+    while (world.leaderOf(world.directory()).region() == WEST) {
+      world.leaderOf(world.directory()).restart();
+    }
+    world.awaitServing();
     Client west = world.server(WEST, 0);
     var first = west.logIn(BACKUP, SWITCH);
     world.runFor(ofSeconds(2));
