@@ -92,16 +92,20 @@ public final class Authorizer {
 
   private CompletableFuture<Authorization> ask(Asker asker, @Nullable String command) {
     Line line = asker.line();
+    long startMs = core.loop.monotonicMs();
     if (command == null && asker.device().platform().looksUpBeforeLogin()) {
       return naming
           .whileUnchanged(asker, () -> core.loop.call(() -> core.lease.require(Core.HOLD_MS)))
-          .thenApply(_ -> lookUp(line));
+          .thenCompose(
+              _ -> {
+                Authorization answer = lookUp(line);
+                return answer instanceof Authorization.Permit && countsALookUp(line)
+                    ? countInTurn(asker, startMs).thenApply(_ -> answer)
+                    : completedFuture(answer);
+              });
     }
     if (command == null && isCounted(line)) {
-      long startMs = core.loop.monotonicMs();
-      StoreClient home = core.homeOf(asker.device());
-      return core.turns.call(
-          Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, home, startMs)));
+      return countInTurn(asker, startMs);
     }
     return naming
         .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
@@ -110,6 +114,19 @@ public final class Authorizer {
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
                     ? new Authorization.Deny(Refusal.UNKNOWN_SUBJECT)
                     : byLine(summary, rightsOn(line), command));
+  }
+
+  /**
+   * A look-up also comes before a further session of an open login, so its shard must hear of it.
+   */
+  private boolean countsALookUp(Line line) {
+    return line.kind() == LineKind.SHARED && Feature.SHELLS_IN_DOUBT.isOnAt(core.mirror.level());
+  }
+
+  private CompletableFuture<Authorization> countInTurn(Asker asker, long startMs) {
+    StoreClient home = core.homeOf(asker.device());
+    return core.turns.call(
+        Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, home, startMs)));
   }
 
   private Authorization denial(Asker asker, Refusal reason) {
