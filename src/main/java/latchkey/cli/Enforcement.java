@@ -97,7 +97,9 @@ record Enforcement(
   String describe() {
     var lines = new ArrayList<String>();
     regions.forEach(reach -> lines.add(reach.region() + ": " + reach.describe() + "."));
-    if (unstoppable != null) {
+    if (unstoppable == null) {
+      lines.add("The shells that this cannot stop are unknown: listing them needs the right read.");
+    } else {
       if (!unstoppable.logins().isEmpty() || !unstoppable.unnamed().isEmpty()) {
         lines.add(
             "These devices never ask about a command, or on Linux need not. End the shells there:");
@@ -130,15 +132,17 @@ record Enforcement(
         .toList();
   }
 
+  static LoginsQuery queryFor(List<MarkSpec> marks, long index) {
+    Subject only = marks.size() == 1 ? subjectOf(marks.getFirst()) : null;
+    return only == null
+        ? new LoginsQuery(null, null, true, index)
+        : new LoginsQuery(orAny(only.principal()), orAny(deviceOf(only)), true, index);
+  }
+
   private static Optional<LoginsReply> unstoppable(
       Client client, String credential, List<MarkSpec> marks, long index) {
-    Subject only = marks.size() == 1 ? subjectOf(marks.getFirst()) : null;
-    var query =
-        only == null
-            ? new LoginsQuery(null, null, true, index)
-            : new LoginsQuery(orAny(only.principal()), orAny(only.device()), true, index);
     try {
-      LoginsReply all = new LoginPages(client, credential, query).readAll();
+      LoginsReply all = new LoginPages(client, credential, queryFor(marks, index)).readAll();
       return Optional.of(
           new LoginsReply(
               all.logins().stream()
@@ -174,7 +178,12 @@ record Enforcement(
   private static boolean mayHit(Subject subject, LineSpec line) {
     boolean anybody = subject.principal().isEmpty() || line.user().equals(LineSpec.ANY_USER);
     return (anybody || subject.principal().equals(line.user()))
-        && (subject.device().isEmpty() || subject.device().equals(line.device()));
+        && (deviceOf(subject).isEmpty() || deviceOf(subject).equals(line.device()));
+  }
+
+  /** The device that a token's id names may have had other names since. */
+  private static String deviceOf(Subject subject) {
+    return subject.kind() == Subject.Kind.DEVICE ? subject.device() : "";
   }
 
   private static Subject subjectOf(MarkSpec mark) {

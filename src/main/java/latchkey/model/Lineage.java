@@ -1,6 +1,8 @@
 package latchkey.model;
 
 import java.util.List;
+import java.util.Optional;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param succeeded it was removed, and another record has inherited from it
  * @param origins what this generation inherits. Inside an origin they may be left out, and {@link
  *     Lineages#whole} finds them
+ * @param removed the whole record, if it was removed while it took Disconnect-Requests, and until
+ *     another inherits from it
  */
 public record Lineage(
-    Place place, int generation, int incarnation, boolean succeeded, List<Origin> origins) {
+    Place place,
+    int generation,
+    int incarnation,
+    boolean succeeded,
+    List<Origin> origins,
+    @Since(4) Optional<Device> removed) {
+
+  public Lineage(
+      Place place, int generation, int incarnation, boolean succeeded, List<Origin> origins) {
+    this(place, generation, incarnation, succeeded, origins, Optional.empty());
+  }
 
   /**
    * A record to inherit from. Its own origins matter only if it never received their shells.
@@ -61,6 +75,10 @@ public record Lineage(
   /** Whether a reader at this index of the directory may have taken it for other boxes. */
   public boolean hasMovedSince(long index) {
     return origins.stream().anyMatch(origin -> origin.leftAt() > index);
+  }
+
+  Lineage keeping(Optional<Device> record) {
+    return new Lineage(place, generation, incarnation, succeeded, origins, record);
   }
 
   /** The same, for what a box did under one of its record's several addresses. */

@@ -44,6 +44,22 @@ public record Lineages(
     return known != null && named.origins().isEmpty() ? known : named;
   }
 
+  /** Whether the record has begun its lines afresh since this index, or was removed since. */
+  public boolean hasLeftSince(Lineage record, long index) {
+    Lineage.Origin left = vacated.get(record.place().prefix());
+    return record.hasMovedSince(index)
+        || (record.succeeded() && left != null && left.leftAt() > index);
+  }
+
+  /** The record by which Disconnect-Requests are sent for a device's lines, if any are. */
+  public static @Nullable Device recipientOf(String name, Estate estate) {
+    Device device = estate.devices().get(name);
+    Lineage lineage = estate.lineages().of(name);
+    return device != null
+        ? device.takesDisconnects() ? device : null
+        : lineage == null ? null : lineage.removed().orElse(null);
+  }
+
   /** Where the record was before it came to its address, or null if it has had no other. */
   public Lineage.@Nullable Origin lastRenumbering(String device) {
     Lineage heir = of(device);

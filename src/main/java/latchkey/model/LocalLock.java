@@ -1,5 +1,8 @@
 package latchkey.model;
 
+import java.util.Optional;
+import latchkey.wire.Since;
+
 /**
  * A lock that one region's witness has committed, and the directory has yet to settle.
  *
@@ -9,8 +12,16 @@ package latchkey.model;
  * @param number the same for each copy of its request, and above every index and time
  * @param by its author, whom the directory judges again
  * @param atMs in the witness's time
+ * @param index the witness's mark index when it was taken
+ * @param boxes present if its device is a network, and it is on only these of its boxes
  */
-public record LocalLock(long number, Subject subject, SignIn by, long atMs) {
+public record LocalLock(
+    long number,
+    Subject subject,
+    SignIn by,
+    long atMs,
+    @Since(4) long index,
+    @Since(4) Optional<Prefix> boxes) {
   /** As long as a lease in a cut. No lease rests on an older list of local locks. */
   public static final long LIST_HOLDS_MS = 6000;
 
@@ -24,8 +35,33 @@ public record LocalLock(long number, Subject subject, SignIn by, long atMs) {
   }
 
   public static LocalLock of(String requestId, Subject subject, SignIn by, long atMs) {
-    long hash = Digest.of(String.join(" ", by.principal(), subject.id(), requestId)).high();
-    return new LocalLock(LOWEST_NUMBER | (hash & (LOWEST_NUMBER - 1)), subject, by, atMs);
+    long number = numberOf(by.principal(), subject.id(), requestId);
+    return new LocalLock(number, subject, by, atMs, 0, Optional.empty());
+  }
+
+  private static long numberOf(String... words) {
+    return LOWEST_NUMBER | (Digest.of(String.join(" ", words)).high() & (LOWEST_NUMBER - 1));
+  }
+
+  public LocalLock takenAt(long markIndex) {
+    return new LocalLock(number, subject, by, atMs, markIndex, boxes);
+  }
+
+  /**
+   * The lock on a record that has inherited these boxes from this lock's device. Each earlier name
+   * of a box leads to the same number.
+   */
+  LocalLock passedTo(Lineage heir, Prefix inherited, long markIndex) {
+    Subject device = Subject.device(heir.place().name());
+    Optional<Prefix> some =
+        Optional.of(inherited).filter(it -> !it.contains(heir.place().prefix()));
+    long own =
+        numberOf(
+            by.subject().id(),
+            Long.toString(atMs),
+            heir.id(),
+            some.map(Prefix::toString).orElse(""));
+    return new LocalLock(own, device, by, atMs, markIndex, some);
   }
 
   public static boolean canBeOn(Subject subject) {

@@ -1,18 +1,21 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The local locks that one process knows to stand in its region. Immutable.
  *
  * <p>Lists are only ever added to it, so an old or a deposed leader's list takes nothing away. A
- * lock leaves only when the process's own marks have settled it.
+ * lock leaves only when the process's own marks have settled it, or are too new to show that.
  */
 public final class LocalLocks {
   public static final LocalLocks NONE = new LocalLocks(List.of());
@@ -21,6 +24,10 @@ public final class LocalLocks {
   private final Set<Long> numbers;
   private final Set<String> principals;
   private final Set<String> devices;
+
+  /** By the name of their network, those that are on only some of its boxes. */
+  private final Map<String, List<LocalLock>> onBoxes;
+
   private final long fingerprint;
 
   private LocalLocks(List<LocalLock> all) {
@@ -28,6 +35,10 @@ public final class LocalLocks {
     numbers = all.stream().map(LocalLock::number).collect(toSet());
     principals = namesOf(all, Subject.Kind.PRINCIPAL);
     devices = namesOf(all, Subject.Kind.DEVICE);
+    onBoxes =
+        all.stream()
+            .filter(lock -> lock.boxes().isPresent())
+            .collect(groupingBy(lock -> lock.subject().device()));
     fingerprint = fingerprintOf(all);
   }
 
@@ -60,7 +71,12 @@ public final class LocalLocks {
   }
 
   public @Nullable Refusal against(Line line) {
-    return against(line.user(), line.device());
+    Refusal refusal = against(line.user(), line.device());
+    boolean onItsBox =
+        !line.box().isEmpty()
+            && onBoxes.getOrDefault(line.device(), List.of()).stream()
+                .anyMatch(lock -> lock.boxes().orElseThrow().contains(Prefix.parse(line.box())));
+    return refusal == null && onItsBox ? Refusal.DEVICE_LOCKED : refusal;
   }
 
   /** Throws {@link Refused} if a lock is against the principal or the device. */
@@ -91,13 +107,28 @@ public final class LocalLocks {
   }
 
   public LocalLocks unsettledBy(Marks marks) {
-    return all.isEmpty() || all.stream().noneMatch(marks::settles)
+    return without(marks::settles);
+  }
+
+  /**
+   * With those on a list of the witness's from no later than these marks, and without those that
+   * were settled unseen. The horizon drops the note of a lock only with its author's sign-in.
+   */
+  public LocalLocks following(List<LocalLock> listed, Marks marks) {
+    Set<Long> standing = listed.stream().map(LocalLock::number).collect(toSet());
+    return with(listed, marks)
+        .without(lock -> lock.by().epoch() < marks.horizon() && !standing.contains(lock.number()));
+  }
+
+  private LocalLocks without(Predicate<LocalLock> ended) {
+    return all.isEmpty() || all.stream().noneMatch(ended)
         ? this
-        : new LocalLocks(all.stream().filter(lock -> !marks.settles(lock)).toList());
+        : new LocalLocks(all.stream().filter(ended.negate()).toList());
   }
 
   private static Set<String> namesOf(List<LocalLock> locks, Subject.Kind kind) {
     return locks.stream()
+        .filter(lock -> lock.boxes().isEmpty())
         .map(LocalLock::subject)
         .filter(subject -> subject.kind() == kind)
         .map(subject -> kind == Subject.Kind.DEVICE ? subject.device() : subject.principal())

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ final class Succession {
   private final Estate after;
   private final long index;
   private final boolean byBox;
+  private final boolean keepsRemoved;
   private final Table<String, Lineage>.Editor byName;
   private final Table<String, Lineage>.Editor replaced;
   private final Table<Prefix, Origin>.Editor vacated;
@@ -49,6 +51,7 @@ final class Succession {
 
   Succession(Estate before, Estate after, long index, int level) {
     byBox = Feature.HAND_OVER_BY_BOX.isOnAt(level);
+    keepsRemoved = Feature.WHOLE_LISTINGS.isOnAt(level);
     replaced = before.lineages().former().edit();
     this.before = before;
     this.after = after;
@@ -194,7 +197,10 @@ final class Succession {
     Place now = placeIn(after, name);
     Lineage former = old == null ? before.lineages().of(name) : lineageBefore(old);
     if (now == null) {
-      byName.put(name, requireNonNull(former));
+      Optional<Device> record =
+          Optional.ofNullable(before.devices().get(name))
+              .filter(it -> keepsRemoved && it.takesDisconnects());
+      byName.put(name, requireNonNull(former).keeping(record));
       return;
     }
     boolean keepsLines = old != null && keepsLines(old, now);
@@ -214,7 +220,7 @@ final class Succession {
     if (former != null) {
       origins.add(leaving(former, Prefix.EVERYWHERE));
       if (byBox && former.generation() > 0) {
-        replaced.put(former.id(), former);
+        replaced.put(former.id(), former.keeping(Optional.empty()));
       }
     }
     Place now = requireNonNull(placeIn(after, name));
@@ -227,7 +233,10 @@ final class Succession {
     String name = origin.from().place().name();
     Lineage removed = after.devices().get(name) == null ? byName.get(name) : null;
     Place place = origin.from().place();
-    if (removed != null && !removed.succeeded() && origin.boxes().contains(place.prefix())) {
+    if (removed != null
+        && !removed.succeeded()
+        && origin.boxes().contains(place.prefix())
+        && (!keepsRemoved || removed.hasTheLinesOf(origin.from()))) {
       byName.put(
           name,
           new Lineage(

@@ -1,7 +1,7 @@
 package latchkey.server;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
@@ -77,7 +77,7 @@ public final class Roster {
         Need.READ,
         Stake.RESCUE,
         "list_logins",
-        () -> ask(query, markIndex, cursor(query, after), limit),
+        () -> atLatest(() -> ask(query, markIndex, cursor(query, after), limit), LIST_ATTEMPTS),
         "sign_in",
         signInId(credential),
         "user",
@@ -135,31 +135,30 @@ public final class Roster {
       Layout.Shard shard, LoginQuery query, long markIndex, long after, int limit) {
     return core.loop.call(
         () ->
-            atLatest(
-                shard,
-                index -> core.shard(shard).logins(Math.max(markIndex, index), query, after, limit),
-                LIST_ATTEMPTS));
+            core.shard(shard)
+                .logins(Math.max(markIndex, core.mirror.index()), query, after, limit));
   }
 
-  /** A shard gives no listing to a server that has yet to hear that devices have left it. */
-  private CompletableFuture<LoginPage> atLatest(
-      Layout.Shard shard, LongFunction<CompletableFuture<LoginPage>> ask, int attempts) {
+  /**
+   * A shard gives no listing to a server that has yet to hear that devices have left it. Every
+   * shard is then asked again, since the one that they went to may have answered too early.
+   */
+  private CompletableFuture<Page> atLatest(Supplier<CompletableFuture<Page>> ask, int attempts) {
     View view = core.view();
     long askedAtMs = core.loop.monotonicMs();
-    return ask.apply(view.index())
-        .exceptionallyCompose(
-            failure -> {
-              boolean mayHaveGrown =
-                  attempts > 1 && view.growths().latestIn(shard.region()) != null;
-              long leftMs = askedAtMs + NEWS_PATIENCE_MS - core.loop.monotonicMs();
-              return !mayHaveGrown || leftMs <= 0
-                  ? failedFuture(failure)
-                  : core.progress
-                      .await(() -> !core.view().growths().equals(view.growths()), leftMs)
-                      .thenCompose(
-                          heard ->
-                              heard ? atLatest(shard, ask, attempts - 1) : failedFuture(failure));
-            });
+    BooleanSupplier moved =
+        () ->
+            !core.view().growths().equals(view.growths())
+                || !core.view().estate().lineages().equals(view.estate().lineages());
+    return ask.get()
+        .thenCompose(
+            page ->
+                page.unanswered().isEmpty() || attempts == 1
+                    ? completedFuture(page)
+                    : core.progress
+                        .await(moved, askedAtMs + NEWS_PATIENCE_MS - core.loop.monotonicMs())
+                        .thenCompose(
+                            heard -> heard ? atLatest(ask, attempts - 1) : completedFuture(page)));
   }
 
   /** Closes a line whose shells this server knows to be gone. */

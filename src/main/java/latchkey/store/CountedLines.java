@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.feed.Mirror;
 import latchkey.model.Device;
@@ -12,6 +13,7 @@ import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
+import latchkey.model.LocalLocks;
 import latchkey.model.LoginName;
 import latchkey.model.Minted;
 import latchkey.model.Place;
@@ -19,14 +21,13 @@ import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.shells.Inheritance;
-import latchkey.store.shells.LineLogins;
 import latchkey.store.shells.LineState;
 import latchkey.store.shells.Report;
-import latchkey.store.shells.ShellListing;
 import latchkey.store.shells.Shells;
 import latchkey.store.shells.TrackedLine;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a shard's commands to its {@link Shells}, unless the device has left this shard. */
 final class CountedLines implements Lines {
@@ -35,12 +36,20 @@ final class CountedLines implements Lines {
   private final Mirror mirror;
   private final Predicate<Place> isHome;
   private final Predicate<String> hasLeft;
+  private final Supplier<LocalLocks> localLocks;
+  private final CountedListing listing;
 
-  CountedLines(Mirror mirror, Predicate<Place> isHome, Predicate<String> hasLeft) {
+  CountedLines(
+      Mirror mirror,
+      Predicate<Place> isHome,
+      Predicate<String> hasLeft,
+      Supplier<LocalLocks> localLocks) {
+    this.localLocks = localLocks;
     this.hasLeft = hasLeft;
     this.mirror = mirror;
     this.isHome = isHome;
     shells = new Shells(mirror);
+    listing = new CountedListing(shells, isHome, hasLeft);
   }
 
   @Override
@@ -50,12 +59,13 @@ final class CountedLines implements Lines {
 
   @Override
   public LineSummary summary(Line line, long nowMs) {
-    return summaryOf(shells.verdict(line, nowMs), nowMs);
+    return summaryOf(unlessLocked(line, () -> shells.verdict(line, nowMs)), nowMs);
   }
 
   @Override
   public long freeNumber(String principal, String device) {
     requireHome(device);
+    enforced().checkClear(principal, device);
     long number = shells.freeNumber(principal, device);
     if (Shells.isUsedUp(number)) {
       throw new Refused(
@@ -92,7 +102,7 @@ final class CountedLines implements Lines {
         }
         requireNumberRead(line, mirror.level());
         requireAt(line, address);
-        return summaryOf(shells.exec(line, permit, nowMs), nowMs);
+        return summaryOf(unlessLocked(line, () -> shells.exec(line, permit, nowMs)), nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
         requireNumberRead(line, mirror.level());
@@ -177,16 +187,7 @@ final class CountedLines implements Lines {
 
   @Override
   public LoginPage page(StoreRequest.ListLogins request, long nowMs) {
-    LoginQuery query = request.query();
-    var filter =
-        new ShellListing.Filter(query.principal(), query.device(), query.onlyUnstoppable());
-    ShellListing.Page page =
-        shells.listing(hasLeft).page(filter, request.after(), request.limit(), nowMs);
-    return new LoginPage(
-        page.named().stream().map(CountedLines::listed).toList(),
-        List.of(),
-        page.next(),
-        page.unnamed());
+    return listing.page(request, mirror.view(), localLocks.get(), nowMs);
   }
 
   @Override
@@ -267,27 +268,20 @@ final class CountedLines implements Lines {
         Math.max(0, verdict.untilMs() - nowMs));
   }
 
-  private static LoginPage.Listed listed(ShellListing.NamedRow row) {
-    LineLogins.Named named = row.login();
-    LineState state = row.state();
-    var login =
-        new Login(
-            named.token().serial(),
-            row.line(),
-            named.token(),
-            0,
-            named.openedAtMs(),
-            named.rightsUntilMs(),
-            false,
-            row.line().isOverRadius() ? LineState.taskOf(named, state.count()) : "",
-            "");
-    return new LoginPage.Listed(
-        login,
-        named.revoked(),
-        state.isDenied(row.line().kind()) ? Optional.of(Refusal.BARRED) : Optional.empty(),
-        state.count().open(),
-        row.seen(),
-        row.where());
+  /** A server of another region knows nothing of this one's local locks. */
+  private LocalLocks enforced() {
+    return Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(mirror.level())
+        ? localLocks.get()
+        : LocalLocks.NONE;
+  }
+
+  @Nullable Refusal lockOn(Line line) {
+    return enforced().against(line);
+  }
+
+  private Shells.Verdict unlessLocked(Line line, Supplier<Shells.Verdict> otherwise) {
+    Refusal locked = lockOn(line);
+    return locked == null ? otherwise.get() : new Shells.Verdict(locked, 0);
   }
 
   static Refused movedSinceListed() {

@@ -31,7 +31,8 @@ record FirstLevelListing(FirstLevelLines lines, Mirror mirror) {
                 lines.summary(login.line(), nowMs).refusal(),
                 0,
                 Seen.everythingBefore(0),
-                Whereabouts.UNKNOWN));
+                Whereabouts.UNKNOWN,
+                List.of()));
         if (listed.size() >= request.limit()) {
           return new LoginPage(listed, bars, login.number(), List.of());
         }

@@ -22,6 +22,7 @@ import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
 import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Inheritance;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,9 +186,14 @@ final class HandOvers implements Settlements.Paths {
     Lineage lineage = estate().lineages().of(device);
     Inheritance inheritance = lineage == null ? null : state.inheritance();
     return inheritance != null
-        && estate().devices().get(device) != null
+        && (estate().devices().get(device) != null || isListedHere(requireNonNull(lineage)))
         && state.isHome(requireNonNull(lineage).place())
         && !inheritance.isSettled(requireNonNull(lineage));
+  }
+
+  /** The shells of a removed record are listed under it until another inherits them. */
+  private boolean isListedHere(Lineage removed) {
+    return !removed.succeeded() && Feature.HAND_OVER_BY_BOX.isOnAt(state.level());
   }
 
   private Heir heirOf(String device) {

@@ -5,23 +5,28 @@ import java.io.IOException;
 import java.util.List;
 import latchkey.directory.LocalLockRules;
 import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.model.Lineages;
 import latchkey.model.LocalLock;
 import latchkey.model.LocalLocks;
+import latchkey.model.LockHeirs;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
-/** The region's local locks, in its witness's state. */
+/** The region's local locks, in its witness's state, and as each of its other shards has heard. */
 final class KeptLocks {
   private static final int MAX_LOCKS = 10_000;
   private static final Codec<LocalLock> CODEC = Codec.of(LocalLock.class);
 
   private final Mirror mirror;
+  private final boolean ofWitness;
   private LocalLocks locks = LocalLocks.NONE;
 
-  KeptLocks(Mirror mirror) {
+  KeptLocks(Mirror mirror, boolean ofWitness) {
+    this.ofWitness = ofWitness;
     this.mirror = mirror;
   }
 
@@ -42,11 +47,29 @@ final class KeptLocks {
       throw new Refused(Refusal.CONFLICT, "No admin could act in this region after this.");
     }
     locks = after;
+    passOn(added, Lineages.NONE);
+  }
+
+  /** Follows a list of the witness's. */
+  void hold(List<LocalLock> listed) {
+    locks = locks.following(listed, mirror.view().marks());
   }
 
   /** Call it whenever the mirror has moved. */
-  void dropSettled() {
+  void follow(View before) {
+    passOn(locks.all(), before.estate().lineages());
     locks = locks.unsettledBy(mirror.view().marks());
+  }
+
+  private void passOn(List<LocalLock> some, Lineages earlier) {
+    View view = mirror.view();
+    if (ofWitness
+        && !some.isEmpty()
+        && !earlier.equals(view.estate().lineages())
+        && Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(view.level())) {
+      var heirs = new LockHeirs(some, view.estate(), view.marks(), view.index());
+      locks = locks.with(heirs.after(earlier), view.marks());
+    }
   }
 
   FrozenPart freeze() {

@@ -57,7 +57,9 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
     for (int place = 0; place < subjects.size(); place++) {
       for (Subject subject : subjects.get(place)) {
         if (seen.add(subject)) {
-          locks.add(LocalLock.of(request.requestId(), subject, request.by(), replica.nowMs()));
+          locks.add(
+              LocalLock.of(request.requestId(), subject, request.by(), replica.nowMs())
+                  .takenAt(view.index()));
           places.add(place);
         }
       }

@@ -24,6 +24,7 @@ public record LoginPage(
    * A login, and why commands are denied on its line if they are.
    *
    * @param shells how many may be open on the line
+   * @param otherTasks of its further shells over RADIUS, besides the login's own task
    */
   public record Listed(
       Login login,
@@ -31,5 +32,6 @@ public record LoginPage(
       Optional<Refusal> lineRefusal,
       @Since(2) int shells,
       @Since(2) Seen seen,
-      @Since(3) Whereabouts where) {}
+      @Since(3) Whereabouts where,
+      @Since(4) List<String> otherTasks) {}
 }

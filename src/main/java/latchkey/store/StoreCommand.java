@@ -112,6 +112,11 @@ public sealed interface StoreCommand {
           hash, request, line, standing, loginLifetimeMs, sender, Deposit.NO_RECORD, locked);
     }
 
+    Redeem forbidden(Refusal byALock) {
+      return new Redeem(
+          hash, request, line, standing, loginLifetimeMs, sender, record, Optional.of(byALock));
+    }
+
     Redeem unsure() {
       return new Redeem(
           hash, request, line, Standing.UNSURE, loginLifetimeMs, sender, record, locked);
@@ -233,4 +238,8 @@ public sealed interface StoreCommand {
   /** The sender of the last step has since found out about this loss. Gives {@link Done}. */
   @Since(3)
   record SenderLost(Loss loss) implements StoreCommand {}
+
+  /** The witness listed these at an index that this shard has reached. Gives {@link Done}. */
+  @Since(4)
+  record HoldLocks(List<LocalLock> listed) implements StoreCommand {}
 }

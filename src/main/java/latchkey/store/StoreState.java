@@ -16,6 +16,7 @@ import latchkey.model.Lineage;
 import latchkey.model.LocalLock;
 import latchkey.model.LocalLocks;
 import latchkey.model.Place;
+import latchkey.model.Refusal;
 import latchkey.store.shells.Holdings;
 import latchkey.store.shells.Inheritance;
 import latchkey.store.shells.Loss;
@@ -33,7 +34,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   final Tokens tokens = new Tokens(mirror, this::lines);
   final Deposits deposits = new Deposits();
   final Outages outages = new Outages();
-  private final KeptLocks localLocks = new KeptLocks(mirror);
+  private final KeptLocks localLocks;
   private final PromiseKeeper promises = new PromiseKeeper();
   final Transfers transfers;
   private final Predicate<Place> isHome;
@@ -49,6 +50,7 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   /** {@code founded} is the number of shards that the region began with. */
   StoreState(Predicate<Place> inRegion, Layout.Shard shard, int founded) {
+    localLocks = new KeptLocks(mirror, shard.isWitness());
     transfers = new Transfers(mirror, tokens, this::shells, shard, founded);
     isHome = inRegion.and(place -> transfers.holds(place.name()));
   }
@@ -139,6 +141,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Inherit inherit ->
           ((CountedLines) lines).inherit(inherit, tokens.newestMint(), nowMs);
       case StoreCommand.TakeLocks(List<LocalLock> locks) -> done(() -> localLocks.take(locks));
+      case StoreCommand.HoldLocks(List<LocalLock> listed) -> done(() -> localLocks.hold(listed));
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
       case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep, level()));
       case StoreCommand.Accept(Page page) -> done(() -> accept(page));
@@ -176,7 +179,8 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   private Redemption redeem(StoreCommand.Redeem redeem) {
-    Redemption it = tokens.redeem(redeem, nowMs);
+    Refusal locked = lines instanceof CountedLines counted ? counted.lockOn(redeem.line()) : null;
+    Redemption it = tokens.redeem(locked == null ? redeem : redeem.forbidden(locked), nowMs);
     boolean opened = it.refusal().isEmpty() && !it.resend();
     long id = StoreCommand.Redeem.depositId(redeem.hash());
     return opened && deposits.take(id, redeem.record(), it.tokenId(), nowMs)
@@ -249,7 +253,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       first.restore(in, version);
       lines = first;
     } else {
-      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere);
+      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere, this::localLocks);
       counted.restore(in);
       lines = counted;
     }
@@ -270,14 +274,14 @@ final class StoreState implements StateMachine<StoreCommand> {
         && Eras.of(mirror.index()) > Eras.of(before.index())) {
       shells().allowForLostMoves(before.estate(), isHome, nowMs);
     }
-    localLocks.dropSettled();
+    localLocks.follow(before);
     migrateIfDue();
     transfers.follow(nowMs);
   }
 
   private void migrateIfDue() {
     if (Feature.COUNTED_SHELLS.isOnAt(mirror.level()) && lines instanceof FirstLevelLines first) {
-      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere);
+      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere, this::localLocks);
       LinesMigration.copy(first, counted.shells, mirror, tokens.newestMint(), nowMs);
       // The first level keeps no note of a loss, and a shard on empty disks starts at that level.
       if (overridden) {

@@ -3,6 +3,7 @@ package latchkey.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.api.LoginsQuery;
 import latchkey.api.MarkSpec;
 import latchkey.api.SubjectKind;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,20 @@ class EnforcementTest {
                 MarkSpec.of("lock", SubjectKind.PRINCIPAL, "backup", null),
                 MarkSpec.of("revoke", SubjectKind.DEVICE, "core-1", null)))
         .doesNotContain("signs in");
+  }
+
+  @Test
+  void aTokensShellIsLookedForUnderAnyNameOfItsDevice() {
+    var mark = MarkSpec.of("revoke", SubjectKind.TOKEN, "token:0b6f31d8c2a94e77:alice:old", null);
+
+    assertThat(Enforcement.queryFor(List.of(mark), 7))
+        .isEqualTo(new LoginsQuery("alice", null, true, 7));
+  }
+
+  @Test
+  void aCallerWhoMayNotListIsToldThatShellsAreUnknown() {
+    assertThat(report(MarkSpec.of("lock", SubjectKind.PRINCIPAL, "backup", null)))
+        .contains("are unknown");
   }
 
   private static String report(MarkSpec... marks) {

@@ -228,7 +228,7 @@ final class Shard {
   }
 
   LoginPage page(LoginQuery query, long after, int limit) {
-    return state.page(new StoreRequest.ListLogins(0, query, after, limit));
+    return state.page(new StoreRequest.ListLogins(state.mirror.index(), query, after, limit));
   }
 
   byte[] snapshot() {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import latchkey.api.LoginsReply;
 import latchkey.feed.View;
-import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Lineages;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
@@ -56,7 +56,6 @@ record LoginPicture(View view) {
   private LoginsReply.Login of(LoginPage.Listed listed, String region) {
     Login login = listed.login();
     SignIn signIn = login.token().signIn();
-    Device device = view.estate().devices().get(login.line().device());
     return new LoginsReply.Login(
         LineSpecs.of(login.line(), Scope.LINE, listed.seen(), view),
         region,
@@ -66,7 +65,8 @@ record LoginPicture(View view) {
         login.token().subject().id(),
         signIn.subject().id(),
         signIn.keySerial() == 0 ? null : Subject.key(signIn.principal(), signIn.keySerial()).id(),
-        login.line().isOverRadius() && device != null && device.takesDisconnects(),
+        login.line().isOverRadius()
+            && Lineages.recipientOf(login.line().device(), view.estate()) != null,
         listed.shells() == 0 ? null : listed.shells(),
         LineSpecs.orAbsent(listed.where().address()),
         LineSpecs.orAbsent(listed.where().formerAddress()));

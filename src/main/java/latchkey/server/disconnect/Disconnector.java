@@ -4,19 +4,19 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
-import latchkey.model.RadiusSession;
+import latchkey.model.LocalLocks;
 import latchkey.model.Table;
 import latchkey.server.Broker;
-import latchkey.store.Login;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.store.RegionReport;
@@ -27,19 +27,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a Disconnect-Request for each revoked RADIUS login of this server's region.
+ * Sends a Disconnect-Request for each revoked RADIUS shell of this server's region.
  *
- * <p>The work is read from the store whenever the mark index has moved, so it makes no difference
- * whether a mark came at once, after a heal, or while this server was down. The only lasting record
- * that the work is done is that the line closes: on the acknowledgement of a request for all of its
- * shells, and otherwise on their stop records.
+ * <p>The work is read from the store, so it makes no difference whether a mark came at once, after
+ * a heal, or while this server was down. The only lasting record that the work is done is that the
+ * line closes: on the acknowledgement of a request for all of its shells, and otherwise on their
+ * stop records.
  */
 public final class Disconnector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Disconnector.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration STANDBY_PERIOD = Duration.ofSeconds(5);
 
-  /** With the waits, this also bounds the open sockets, at 770. */
+  private static final int MAX_SOCKETS = 770;
   private static final Duration GAP = Duration.ofMillis(20);
 
   private static final List<Duration> WAITS =
@@ -54,12 +54,13 @@ public final class Disconnector implements AutoCloseable {
   private final InetAddress from;
   private final Thread thread;
 
-  /** By shard, the numbers of the logins that were tried and are still listed. */
-  private final Map<Layout.Shard, Set<Long>> tried = new HashMap<>();
+  private final Map<Layout.Shard, Ledger> ledgers = new HashMap<>();
+  private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
 
   private @Nullable Table<String, Device> inventory;
   private boolean anyDeviceTakesThem;
-  private long finishedIndex;
+  private long passedIndex;
+  private LocalLocks passedLocks = LocalLocks.NONE;
 
   private Disconnector(Broker broker, String processId, String region, InetAddress from) {
     this.broker = broker;
@@ -95,7 +96,14 @@ public final class Disconnector implements AutoCloseable {
   /** Returns how long to wait before the next look. */
   private Duration catchUp() throws InterruptedException {
     View view = broker.view();
-    if (view.index() == finishedIndex || !anyDeviceTakesThem(view)) {
+    LocalLocks locks = broker.localLocking().here();
+    boolean marked = view.index() != passedIndex || locks != passedLocks;
+    List<Layout.Shard> due =
+        broker.layout().shards().stream()
+            .filter(shard -> shard.region() == broker.layout().indexOf(region))
+            .filter(shard -> marked || ledgerOf(shard).wantsAPass(nowMs()))
+            .toList();
+    if (due.isEmpty() || !anyDeviceTakesThem(view.estate())) {
       return PERIOD;
     }
     try {
@@ -105,20 +113,24 @@ public final class Disconnector implements AutoCloseable {
     } catch (ExecutionException witnessIsSilent) {
       return PERIOD;
     }
-    boolean finished = true;
-    for (Layout.Shard shard : broker.layout().shards()) {
-      if (shard.region() == broker.layout().indexOf(region)) {
-        finished &= pass(shard);
-      }
+    for (Layout.Shard shard : due) {
+      pass(shard, marked);
     }
-    finishedIndex = finished ? view.index() : finishedIndex;
+    passedIndex = view.index();
+    passedLocks = locks;
     return PERIOD;
   }
 
-  private boolean anyDeviceTakesThem(View view) {
-    if (inventory != view.estate().devices()) {
-      inventory = view.estate().devices();
-      anyDeviceTakesThem = inventory.values().anyMatch(Device::takesDisconnects);
+  private Ledger ledgerOf(Layout.Shard shard) {
+    return ledgers.computeIfAbsent(shard, _ -> new Ledger());
+  }
+
+  private boolean anyDeviceTakesThem(Estate estate) {
+    if (inventory != estate.devices()) {
+      inventory = estate.devices();
+      anyDeviceTakesThem =
+          inventory.values().anyMatch(Device::takesDisconnects)
+              || estate.lineages().byName().values().anyMatch(it -> it.removed().isPresent());
     }
     return anyDeviceTakesThem;
   }
@@ -132,47 +144,53 @@ public final class Disconnector implements AutoCloseable {
         .isPresent();
   }
 
-  /** Goes through a shard's logins, and returns whether it got to the end. */
-  private boolean pass(Layout.Shard shard) throws InterruptedException {
-    Set<Long> known = tried.computeIfAbsent(shard, _ -> new HashSet<>());
-    var listed = new HashSet<Long>();
-    var lines = new HashSet<Line>();
+  /** One that does not get to the end is due again at once. */
+  private void pass(Layout.Shard shard, boolean marked) throws InterruptedException {
+    Ledger ledger = ledgerOf(shard);
+    ledger.begin(marked, nowMs());
     long after = 0;
     do {
       LoginPage page;
       try {
         page = broker.roster().list(shard, LoginQuery.UNSTOPPABLE, 0, after, PAGE).get();
       } catch (ExecutionException shardIsSilent) {
-        return false;
+        return;
       }
-      for (LoginPage.Listed each : page.logins()) {
-        Login login = each.login();
-        Device device = broker.view().estate().devices().get(login.line().device());
-        if (login.line().isOverRadius() && device != null && device.takesDisconnects()) {
-          listed.add(login.number());
-          String session = RadiusSession.idIn(login.task(), login.token());
-          // A stop is surely this login's only if it named the session.
-          if (known.add(login.number())
-              && (session.isEmpty() ? lines.add(login.line()) : !login.stopped())) {
-            Thread.startVirtualThread(() -> disconnect(shard, device, each, session));
-            Thread.sleep(GAP);
-          }
-        }
+      for (Ledger.Request request : ledger.take(page, broker.view(), nowMs())) {
+        sockets.acquire();
+        Thread.startVirtualThread(
+            () -> {
+              Exchange.Result result = Exchange.Result.SILENCE;
+              try {
+                result = disconnect(shard, request);
+              } finally {
+                ledger.ended(request, result, nowMs());
+                sockets.release();
+              }
+            });
+        Thread.sleep(GAP);
       }
       after = page.next();
     } while (after != 0);
-    known.retainAll(listed);
-    return true;
+    ledger.finish(nowMs());
   }
 
-  private void disconnect(
-      Layout.Shard shard, Device device, LoginPage.Listed listed, String session) {
-    Login login = listed.login();
-    Line line = login.line();
-    var to = new InetSocketAddress(device.prefix().firstAddress(), device.disconnectPort());
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private Exchange.Result disconnect(Layout.Shard shard, Ledger.Request request) {
+    Device device = request.device();
+    Due due = request.covers().getFirst();
+    Line line = due.key().line();
+    List<String> users = line.loginName().spellingsOn(device.platform());
     Exchange.Result result =
-        new Exchange(from, to, broker.secretsOf(device), WAITS)
-            .disconnect(line, line.loginName().spellingsOn(device.platform()), session);
+        Exchange.firstAnswer(
+            device.addresses().stream()
+                .map(it -> new InetSocketAddress(it.firstAddress(), device.disconnectPort()))
+                .map(to -> new Exchange(from, to, broker.secretsOf(device), WAITS))
+                .toList(),
+            it -> it.disconnect(line, users, due.key().session(), request.mayWiden()));
     broker
         .audit()
         .record(
@@ -186,13 +204,13 @@ public final class Disconnector implements AutoCloseable {
             "port",
             line.devicePort(),
             "token",
-            login.token().subject().id(),
+            due.key().token(),
             "details",
             result.details());
     if (result.endedLine()) {
       broker
           .roster()
-          .close(shard, new StoreCommand.Close(line, Scope.LINE, listed.seen()))
+          .close(shard, new StoreCommand.Close(line, Scope.LINE, due.seen().confirmedByTheDevice()))
           .whenComplete(
               (_, failure) -> {
                 if (failure != null) {
@@ -203,5 +221,6 @@ public final class Disconnector implements AutoCloseable {
                 }
               });
     }
+    return result;
   }
 }

@@ -1,5 +1,6 @@
 package latchkey.server.disconnect;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -10,11 +11,13 @@ import java.net.InetSocketAddress;
 import java.net.PortUnreachableException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import latchkey.model.Line;
 import latchkey.radius.Attribute;
 import latchkey.radius.MalformedPacketException;
@@ -42,6 +45,10 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     Result(String outcome, String details) {
       this(outcome, details, false);
     }
+
+    boolean isAcknowledged() {
+      return outcome.equals(ENDED_LINE.outcome);
+    }
   }
 
   /** How far from our clock a reply may be dated (§6.3). */
@@ -49,18 +56,35 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
 
   private record Signed(Secret secret, Packet request) {}
 
+  /** One box has all of these addresses, so the first answer holds for the others. */
+  static Result firstAnswer(List<Exchange> exchanges, Function<Exchange, Result> asking) {
+    Result result = null;
+    for (Exchange exchange : exchanges) {
+      Result next = asking.apply(exchange);
+      if (next.isAcknowledged() || next.outcome().equals(Result.NAK)) {
+        return next;
+      }
+      result = result == null || next.equals(Result.SILENCE) ? next : result;
+    }
+    return requireNonNull(result);
+  }
+
   /**
    * A device need not say why it refuses, so each refusal is followed by a request that says less.
    *
    * @param users the spellings of the name that the shell may be open under
    * @param sessionId the shell's Acct-Session-Id, or empty
+   * @param mayWiden whether the last request may leave that id out
    */
-  Result disconnect(Line line, List<String> users, String sessionId) {
+  Result disconnect(Line line, List<String> users, String sessionId, boolean mayWiden) {
+    if (keys.isEmpty()) {
+      return new Result("unsupported", "the keyring no longer opens the device's secret");
+    }
     if (line.devicePort().indexOf('\uFFFD') >= 0) {
       return new Result("unsupported", "the port's name was not UTF-8, and cannot be repeated");
     }
     Result result = ask(line, users, sessionId);
-    return result.outcome().equals(Result.NAK) && !sessionId.isEmpty()
+    return result.outcome().equals(Result.NAK) && !sessionId.isEmpty() && mayWiden
         ? ask(line, users, "")
         : result;
   }
@@ -99,7 +123,7 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
       return Result.SILENCE;
     } catch (PortUnreachableException e) {
       return new Result("unreachable", "nothing listens on port " + to.getPort());
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedAddressTypeException e) {
       return new Result("unreachable", e.toString());
     }
   }

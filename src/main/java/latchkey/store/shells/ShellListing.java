@@ -1,12 +1,18 @@
 package latchkey.store.shells;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import latchkey.model.Device;
+import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
+import latchkey.model.LocalLocks;
+import latchkey.model.Place;
+import latchkey.model.RadiusSession;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +29,26 @@ public final class ShellListing {
     }
   }
 
+  /**
+   * What a listing needs to know besides the shard's lines.
+   *
+   * @param askedAt the asker's mark index, which the other shards that it asks have too
+   * @param awaited the records that belong here, and whose hand-overs are due
+   */
+  public record Ground(
+      long askedAt, LocalLocks locks, Predicate<Place> isHome, List<Lineage> awaited) {}
+
   /** A login that may have a shell, with all that is known of its line. */
   public record NamedRow(
-      Line line, LineLogins.Named login, LineState state, Seen seen, Whereabouts where) {}
+      Line line, LineLogins.Named login, LineState state, Seen seen, Whereabouts where) {
+    /** Those of the shells that are proven to be this login's. */
+    public List<String> tasks() {
+      return state.count().shells().stream()
+          .filter(shell -> shell.counts() && RadiusSession.isOf(shell.task(), login.token()))
+          .map(Shell::task)
+          .toList();
+    }
+  }
 
   /**
    * Shells whose logins are no longer known.
@@ -51,6 +74,9 @@ public final class ShellListing {
   /** A cursor is a line's number and then a place among its rows, or this and a device's. */
   private static final long COARSE = 1L << 58;
 
+  /** Or this and the hash of a name, which keeps its place while other hand-overs end. */
+  private static final long AWAITED = 1L << 57;
+
   private static final int LINE_PLACE_BITS = 9;
   private static final int DEVICE_PLACE_BITS = 24;
 
@@ -69,16 +95,46 @@ public final class ShellListing {
   }
 
   /** Call it once. {@code nowMs} is the time of the shard's last entry. */
-  public Page page(Filter filter, long after, int limit, long nowMs) {
+  public Page page(Filter filter, Ground ground, long after, int limit, long nowMs) {
+    long next = after == 0 ? AWAITED : after;
+    if (AWAITED <= next && next < COARSE) {
+      next = listAwaited(filter, ground, next, limit, nowMs);
+    }
     if (after == 0 && !filter.device().isEmpty() && table.device(filter.device()).number == 0) {
-      add(deviceRow(table.device(filter.device()), filter, nowMs), limit);
+      add(deviceRow(table.device(filter.device()), filter, ground, nowMs), limit);
       return new Page(named, unnamed, 0);
     }
-    long next = after < COARSE ? listLines(filter, after, limit, nowMs) : after;
-    return new Page(named, unnamed, next < COARSE ? next : listCoarse(filter, next, limit, nowMs));
+    next = next < AWAITED ? listLines(filter, ground, next, limit, nowMs) : next;
+    return new Page(
+        named, unnamed, next < COARSE ? next : listCoarse(filter, ground, next, limit, nowMs));
   }
 
-  private long listLines(Filter filter, long cursor, int limit, long nowMs) {
+  /**
+   * Their former homes no longer list their shells, which may be anybody's, and over RADIUS on any
+   * platform. They come first, so that a hand-over between two pages brings lines that are still to
+   * be listed.
+   */
+  private long listAwaited(Filter filter, Ground ground, long cursor, int limit, long nowMs) {
+    record Due(long cursor, Place place) {}
+    List<Due> due =
+        ground.awaited().stream()
+            .map(Lineage::place)
+            .filter(place -> filter.wants(place.name()))
+            .map(place -> new Due(AWAITED | Digest.of(place.name()).high() & (AWAITED - 1), place))
+            .filter(it -> it.cursor() >= cursor)
+            .sorted(Comparator.comparing(Due::cursor))
+            .toList();
+    for (Due it : due) {
+      boolean unasked = filter.onlyUnstoppable() || neverAsks(it.place());
+      if (!add(
+          row(table.device(it.place().name()), "", Scope.DEVICE, true, unasked, nowMs), limit)) {
+        return it.cursor();
+      }
+    }
+    return 1L << LINE_PLACE_BITS;
+  }
+
+  private long listLines(Filter filter, Ground ground, long cursor, int limit, long nowMs) {
     long first = cursor >> LINE_PLACE_BITS;
     List<TrackedLine> some = table.linesAfter(Math.max(0, first - 1), RECORDS_PER_SCAN);
     for (TrackedLine tracked : some) {
@@ -87,13 +143,16 @@ public final class ShellListing {
           || (filter.onlyUnstoppable()
               && line.kind() != LineKind.UNASKED
               && !isAdvised(line.device()))
-          || !isCurrent(table.deviceOf(tracked))
+          || !isCurrent(table.deviceOf(tracked), ground)
           || sweep.hasTimedOut(line, tracked.state(), nowMs)) {
         continue;
       }
       LineState state = table.stateOf(tracked);
+      Seen seen = new Closes(table, numbering).seen(line, state, nowMs);
+      if (ground.locks().against(line) != null) {
+        state = state.after(EveryMark.INSTANCE);
+      }
       List<LineLogins.Named> logins = state.logins().named();
-      Seen seen = new Seen(nowMs, table.generationOf(line.device()), state.isBarred());
       var where = Whereabouts.of(table, tracked);
       int at = tracked.number() == first ? (int) (cursor % (1 << LINE_PLACE_BITS)) : 0;
       for (; at <= logins.size() && state.hasShells(); at++) {
@@ -127,19 +186,19 @@ public final class ShellListing {
   }
 
   /** Place 0 of a device is its own record, and its principals' follow. */
-  private long listCoarse(Filter filter, long cursor, int limit, long nowMs) {
+  private long listCoarse(Filter filter, Ground ground, long cursor, int limit, long nowMs) {
     long first = (cursor - COARSE) >> DEVICE_PLACE_BITS;
     int scanned = 0;
     for (DeviceLines device : table.devicesFrom(first)) {
-      if (!filter.wants(device.key.name()) || !isCurrent(device)) {
+      if (!filter.wants(device.key.name()) || !isCurrent(device, ground)) {
         continue;
       }
       int from = device.number == first ? (int) (cursor % (1 << DEVICE_PLACE_BITS)) : 0;
       for (int at = from; at <= device.coarse.size(); at = nextPlace(device, at, filter)) {
         UnnamedRow row =
             at == 0
-                ? deviceRow(device, filter, nowMs)
-                : principalRow(device, device.coarse.at(at - 1).principal(), filter, nowMs);
+                ? deviceRow(device, filter, ground, nowMs)
+                : principalRow(device, device.coarse.at(at - 1).principal(), filter, ground, nowMs);
         if (scanned++ >= RECORDS_PER_SCAN || !add(row, limit)) {
           return COARSE + (device.number << DEVICE_PLACE_BITS | at);
         }
@@ -158,8 +217,11 @@ public final class ShellListing {
   }
 
   private @Nullable UnnamedRow principalRow(
-      DeviceLines device, String principal, Filter filter, long nowMs) {
+      DeviceLines device, String principal, Filter filter, Ground ground, long nowMs) {
     CoarseRecord record = table.coarseOf(device, principal);
+    if (ground.locks().against(principal, device.key.name()) != null) {
+      record = record.after(EveryMark.INSTANCE);
+    }
     return record.matters()
             && filter.wants(principal, device.key.name())
             && (!filter.onlyUnstoppable()
@@ -169,16 +231,20 @@ public final class ShellListing {
         : null;
   }
 
-  private @Nullable UnnamedRow deviceRow(DeviceLines device, Filter filter, long nowMs) {
-    boolean revoked = device.lowestForAll > 0 || numbering.aboveAwaitedShells(device) > 0;
-    Device record = table.mirror.view().estate().devices().get(device.key.name());
-    boolean unasked = record != null && record.platform().lineKind() == LineKind.UNASKED;
-    return record != null
-            && !hasLeft.test(device.key.name())
-            && device.key.equals(table.device(device.key.name()).key)
+  /** A device whose hand-over is due has had its row. */
+  private @Nullable UnnamedRow deviceRow(
+      DeviceLines device, Filter filter, Ground ground, long nowMs) {
+    String name = device.key.name();
+    Place place = table.mirror.view().estate().lastPlaceOf(name);
+    Lineage lineage = table.lineageOf(name);
+    boolean revoked = device.lowestForAll > 0;
+    return place != null
             && (revoked || numbering.aboveLostShells(device) > 0)
-            && (!filter.onlyUnstoppable() || unasked)
-        ? row(device, "", Scope.DEVICE, revoked, unasked, nowMs)
+            && ground.isHome().test(place)
+            && !hasLeft.test(name)
+            && (lineage == null || (!lineage.succeeded() && table.isSettled(lineage)))
+            && (!filter.onlyUnstoppable() || neverAsks(place) || (revoked && isAdvised(name)))
+        ? row(device, "", Scope.DEVICE, revoked, neverAsks(place), nowMs)
         : null;
   }
 
@@ -196,15 +262,26 @@ public final class ShellListing {
         0,
         revoked,
         unasked,
-        new Seen(nowMs, table.generationOf(name), revoked),
+        scope == Scope.PRINCIPAL
+            ? new Closes(table, numbering).seen(device, user, nowMs)
+            : new Seen(nowMs, table.generationOf(name), revoked),
         Whereabouts.of(table, name, "", 0));
   }
 
-  /** What another record has inherited is listed there. */
-  private boolean isCurrent(DeviceLines device) {
+  /**
+   * What another record inherits is listed there. If that record is newer than the asker's
+   * inventory, its shard may have answered without knowing of it.
+   */
+  private boolean isCurrent(DeviceLines device, Ground ground) {
     Lineage lineage = table.lineageOf(device.key.name());
-    return lineage == null
-        || (!lineage.succeeded() && lineage.incarnation() == device.key.incarnation());
+    if (lineage == null
+        || (!lineage.succeeded() && lineage.incarnation() == device.key.incarnation())) {
+      return true;
+    }
+    if (table.lineages().hasLeftSince(lineage, ground.askedAt())) {
+      throw new Refused(Refusal.NO_STORE, "A device's record has just changed. Try again.");
+    }
+    return false;
   }
 
   /** A line is as good as barred if one of its namesakes is. */
@@ -216,8 +293,12 @@ public final class ShellListing {
 
   /** A revoked shell there is denied, but can go on without asking. */
   private boolean isAdvised(String name) {
-    Device record = table.mirror.view().estate().devices().get(name);
-    return record != null && record.platform().checksAreAdvice();
+    Place place = table.mirror.view().estate().lastPlaceOf(name);
+    return place != null && place.platform().checksAreAdvice();
+  }
+
+  private static boolean neverAsks(Place place) {
+    return place.platform().lineKind() == LineKind.UNASKED;
   }
 
   private int rows() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,28 @@ class ExchangeTest {
     assertThat(device.take().packet().toBytes()).isEqualTo(first);
     assertThat(device.take().packet().toBytes()).isEqualTo(first);
     assertThat(device.isQuiet()).isTrue();
+  }
+
+  @Test
+  void anAddressThatCannotBeReachedIsFollowedByTheNext() throws Exception {
+    var ofAnotherFamily =
+        new InetSocketAddress(InetAddress.ofLiteral("::1"), device.address().getPort());
+    List<byte[]> keys = List.of("held".getBytes(UTF_8));
+    List<Exchange> exchanges =
+        Stream.of(ofAnotherFamily, device.address())
+            .map(to -> new Exchange(InetAddress.getLoopbackAddress(), to, keys, PATIENT))
+            .toList();
+    var line = new Line("router", "alice", "", "radius/7", LineKind.UNASKED, 0, "");
+    var result =
+        CompletableFuture.supplyAsync(
+            () ->
+                Exchange.firstAnswer(
+                    exchanges, it -> it.disconnect(line, List.of("alice"), "", true)),
+            Thread::startVirtualThread);
+
+    device.answer(device.take(), Code.DISCONNECT_ACK);
+
+    assertThat(result.join()).isEqualTo(Exchange.Result.ENDED_LINE);
   }
 
   @Test
@@ -157,7 +180,8 @@ class ExchangeTest {
     var exchange = new Exchange(InetAddress.getLoopbackAddress(), device.address(), keys, waits);
     var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED, number, "");
     return CompletableFuture.supplyAsync(
-        () -> exchange.disconnect(line, line.loginName().spellingsOn(Platform.LINUX), session),
+        () ->
+            exchange.disconnect(line, line.loginName().spellingsOn(Platform.LINUX), session, true),
         Thread::startVirtualThread);
   }
 }

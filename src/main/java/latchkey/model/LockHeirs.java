@@ -1,0 +1,118 @@
+package latchkey.model;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes local locks on to the records that inherit their boxes. The directory knows nothing of
+ * these locks, so it may have given a box another name, even before the box was locked.
+ */
+public final class LockHeirs {
+  /**
+   * A step back from an heir.
+   *
+   * @param boxes of that generation's, those that the heir has
+   * @param heirs the same boxes, by the addresses that the heir has for them
+   */
+  private record Step(Lineage from, Prefix boxes, Prefix heirs) {}
+
+  private final Map<String, List<LocalLock>> byDevice;
+  private final Estate estate;
+  private final Marks marks;
+  private final long index;
+  private final long oldest;
+
+  /** For the estate and the marks at this index. */
+  public LockHeirs(List<LocalLock> locks, Estate estate, Marks marks, long index) {
+    this.estate = estate;
+    this.marks = marks;
+    this.index = index;
+    byDevice =
+        locks.stream()
+            .filter(lock -> lock.subject().kind() == Subject.Kind.DEVICE)
+            .collect(groupingBy(lock -> lock.subject().device()));
+    oldest = locks.stream().mapToLong(LockHeirs::since).min().orElse(index);
+  }
+
+  /** New locks for the records that have changed since these lineages, in a fixed order. */
+  public List<LocalLock> after(Lineages earlier) {
+    if (byDevice.isEmpty()) {
+      return List.of();
+    }
+    return estate
+        .lineages()
+        .byName()
+        .values()
+        .filter(heir -> estate.devices().get(heir.place().name()) != null)
+        .filter(heir -> !heir.equals(earlier.of(heir.place().name())))
+        .flatMap(heir -> locksOf(heir).stream())
+        .sorted(Comparator.comparing(LocalLock::number))
+        .toList();
+  }
+
+  private List<LocalLock> locksOf(Lineage heir) {
+    var locks = new ArrayList<LocalLock>();
+    var seen = new HashSet<Step>();
+    var steps = new ArrayDeque<>(List.of(new Step(heir, Prefix.EVERYWHERE, Prefix.EVERYWHERE)));
+    boolean single = heir.place().prefix().isHost();
+    while (!steps.isEmpty()) {
+      Step step = steps.remove();
+      for (Lineage.Origin origin : estate.lineages().whole(step.from()).origins()) {
+        Step back = origin.leftAt() > oldest ? back(step, origin, single) : null;
+        if (back == null) {
+          continue;
+        }
+        for (LocalLock lock : byDevice.getOrDefault(origin.from().place().name(), List.of())) {
+          Prefix locked = common(back.boxes(), lock.boxes().orElse(Prefix.EVERYWHERE));
+          if (locked != null && stoodAt(lock, origin.leftAt()) && !covers(lock, heir)) {
+            Prefix narrowest = back.heirs().contains(locked) && !single ? locked : back.heirs();
+            locks.add(lock.passedTo(heir, narrowest, index));
+          }
+        }
+        if (seen.add(back)) {
+          steps.add(back);
+        }
+      }
+    }
+    return locks;
+  }
+
+  /** Null if the origin has none of the boxes. A single box is the same one at any address. */
+  private static @Nullable Step back(Step step, Lineage.Origin origin, boolean single) {
+    Prefix had = origin.from().place().prefix();
+    Prefix wanted = step.from().place().prefix().isHost() ? Prefix.EVERYWHERE : step.boxes();
+    Prefix boxes = common(wanted, origin.boxes());
+    if (boxes == null) {
+      return null;
+    }
+    Prefix there = common(boxes, had);
+    boolean narrows = there != null && !single && step.heirs().contains(there);
+    return new Step(origin.from(), boxes, narrows ? there : step.heirs());
+  }
+
+  /** A lock on some boxes of a record holds the whole of it once it is a single device. */
+  private static boolean covers(LocalLock lock, Lineage heir) {
+    return lock.subject().device().equals(heir.place().name())
+        && (lock.boxes().isEmpty() || !heir.place().prefix().isHost());
+  }
+
+  private boolean stoodAt(LocalLock lock, long at) {
+    return since(lock) < at && (!marks.settles(lock) || at < marks.settledAt(lock));
+  }
+
+  /** A lock from an earlier feature level has no index, but is newer than its author's sign-in. */
+  private static long since(LocalLock lock) {
+    return lock.index() != 0 ? lock.index() : lock.by().epoch();
+  }
+
+  private static @Nullable Prefix common(Prefix one, Prefix other) {
+    return one.contains(other) ? other : other.contains(one) ? one : null;
+  }
+}

@@ -1,0 +1,44 @@
+package latchkey.server.disconnect;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import latchkey.model.Line;
+import latchkey.model.RadiusSession;
+import latchkey.store.Login;
+import latchkey.store.LoginPage;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
+
+/**
+ * Revoked RADIUS shells that one Disconnect-Request can end.
+ *
+ * @param besideGoodLogins a request for the whole line may end a good shell too
+ */
+record Due(Key key, Seen seen, boolean besideGoodLogins) {
+  /**
+   * An heir's copy of a login is on another line, since it may be on another box.
+   *
+   * @param token the id of the login's token, or empty for logins that have lost their names
+   * @param session its Acct-Session-Id, or empty for every shell on the line
+   */
+  record Key(Line line, String token, String session) {}
+
+  /** The page lists only what is revoked. */
+  static List<Due> allIn(LoginPage page) {
+    var all = new ArrayList<Due>();
+    for (LoginPage.Listed listed : page.logins()) {
+      Login login = listed.login();
+      Stream.concat(Stream.of(login.task()), listed.otherTasks().stream())
+          .map(task -> RadiusSession.idIn(task, login.token()))
+          // A stop is surely this login's only if it named the session.
+          .filter(session -> session.isEmpty() || !login.stopped())
+          .map(session -> new Key(login.line(), login.token().subject().id(), session))
+          .forEach(key -> all.add(new Due(key, listed.seen(), listed.lineRefusal().isEmpty())));
+    }
+    page.unnamed().stream()
+        .filter(row -> row.scope() == Scope.LINE)
+        .forEach(row -> all.add(new Due(new Key(row.line(), "", ""), row.seen(), true)));
+    return all.stream().filter(due -> due.key().line().isOverRadius()).toList();
+  }
+}

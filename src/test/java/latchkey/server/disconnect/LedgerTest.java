@@ -1,0 +1,206 @@
+package latchkey.server.disconnect;
+
+import static latchkey.server.disconnect.Exchange.Result.ENDED_SESSION;
+import static latchkey.server.disconnect.Exchange.Result.SILENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Line;
+import latchkey.model.LoginName;
+import latchkey.model.Mark;
+import latchkey.model.Minted;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.RadiusSession;
+import latchkey.model.Refusal;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.store.Login;
+import latchkey.store.LoginPage;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
+import latchkey.store.shells.ShellListing.UnnamedRow;
+import latchkey.store.shells.Whereabouts;
+import latchkey.wire.Bytes;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final Exchange.Result NAK = new Exchange.Result(Exchange.Result.NAK, "");
+  private static final Seen SEEN = Seen.everythingBefore(1);
+
+  private final Mirror mirror = new Mirror();
+  private final Ledger ledger = new Ledger();
+  private final List<LoginPage.Listed> logins = new ArrayList<>();
+  private final List<UnnamedRow> unnamed = new ArrayList<>();
+  private long nowMs;
+
+  @BeforeEach
+  void addDevices() {
+    mirror.step(new Delta.Raised(Level.NEWEST));
+    edit(device("box", "192.0.2.1"), device("heir", "192.0.2.2"));
+  }
+
+  @Test
+  void eachSessionOfALoginGetsOneRequest() {
+    logins.add(login("box", 1, false, "A", "B"));
+
+    assertThat(pass(ENDED_SESSION)).containsExactly("box A", "box B");
+    assertThat(runFor(600, ENDED_SESSION)).isEmpty();
+  }
+
+  @Test
+  void anHeirsCopyOfALoginSpendsNothingOfItsOwnBoxs() {
+    logins.add(login("heir", 1, false, "A"));
+    assertThat(pass(ENDED_SESSION)).containsExactly("heir A");
+
+    logins.add(login("box", 1, false, "A"));
+    assertThat(pass(ENDED_SESSION)).containsExactly("box A");
+  }
+
+  @Test
+  void loginsWithNoNameOrNoSessionShareOneRequestForTheirLine() {
+    unnamed.add(row("box", Scope.LINE));
+    assertThat(pass(SILENCE)).containsExactly("box ");
+
+    logins.addAll(List.of(login("box", 1, false), login("box", 2, false)));
+    assertThat(pass(SILENCE)).containsExactly("box ");
+  }
+
+  @Test
+  void shellsThatAHandOverBringsAreFoundWithNoNewMark() {
+    unnamed.add(row("heir", Scope.DEVICE));
+    assertThat(runFor(100, ENDED_SESSION)).isEmpty();
+
+    unnamed.clear();
+    logins.add(login("heir", 1, false, "A"));
+    assertThat(runFor(6, ENDED_SESSION)).containsExactly("heir A");
+  }
+
+  @Test
+  void aFailureIsTriedAgainEverMoreSlowlyAndAtOnceAfterANewMark() {
+    logins.add(login("box", 1, false, "A"));
+    assertThat(runFor(60, SILENCE)).hasSize(4);
+    assertThat(runFor(3600, SILENCE)).hasSizeBetween(12, 15);
+
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    assertThat(pass(ENDED_SESSION)).hasSize(1);
+    assertThat(runFor(3600, SILENCE)).isEmpty();
+  }
+
+  @Test
+  void aShellThatItsDeviceCannotFindCostsNoLaterGoodShell() {
+    logins.addAll(List.of(login("box", 1, false), login("heir", 2, false, "A")));
+    assertThat(pass(NAK)).hasSize(2);
+
+    logins.clear();
+    logins.addAll(List.of(login("box", 1, true), login("heir", 2, true, "A")));
+    assertThat(runFor(10, NAK)).containsExactly("heir A only");
+
+    logins.set(0, login("box", 1, false));
+    assertThat(runFor(31, NAK)).contains("box ");
+  }
+
+  @Test
+  void aRemovedDeviceIsSentItsRequestsUntilAnotherRecordHasItsAddress() {
+    logins.add(login("box", 1, false, "A"));
+    edit(new Edit.RemoveDevice("box"));
+    assertThat(pass(SILENCE)).containsExactly("box A");
+
+    edit(device("newcomer", "192.0.2.1"));
+    assertThat(runFor(60, SILENCE)).isEmpty();
+  }
+
+  @Test
+  void retriesLeaveRoomForAFreshRevocationAndAllGetTheirTurn() {
+    int many = 2 * Ledger.RETRIES_PER_PASS;
+    IntStream.range(0, many).forEach(i -> logins.add(login("box", i, false, "S" + i)));
+    assertThat(pass(SILENCE)).hasSize(many);
+    nowMs += 5000;
+
+    logins.add(login("heir", many, false, "A"));
+    assertThat(pass(ENDED_SESSION)).hasSize(Ledger.RETRIES_PER_PASS + 1).contains("heir A");
+    assertThat(runFor(6, ENDED_SESSION)).hasSize(Ledger.RETRIES_PER_PASS);
+  }
+
+  /** With no mark, so only the ledger asks for passes. */
+  private List<String> runFor(int seconds, Exchange.Result answer) {
+    var sent = new ArrayList<String>();
+    for (int i = 0; i < seconds; i++) {
+      nowMs += 1000;
+      if (ledger.wantsAPass(nowMs)) {
+        sent.addAll(pass(answer));
+      }
+    }
+    return sent;
+  }
+
+  private List<String> pass(Exchange.Result answer) {
+    ledger.begin(false, nowMs);
+    List<Ledger.Request> requests =
+        ledger.take(new LoginPage(logins, List.of(), 0, unnamed), mirror.view(), nowMs);
+    ledger.finish(nowMs);
+    requests.forEach(request -> ledger.ended(request, answer, nowMs));
+    return requests.stream()
+        .map(
+            it ->
+                "%s %s%s"
+                    .formatted(
+                        it.device().name(),
+                        it.covers().getFirst().key().session(),
+                        it.mayWiden() ? "" : " only"))
+        .toList();
+  }
+
+  private void edit(Edit... edits) {
+    mirror.step(new Delta.Edited(List.of(edits)));
+  }
+
+  private static Edit device(String name, String address) {
+    List<Bytes> secrets = List.of(new Bytes(new byte[1]));
+    return new Edit.PutDevice(
+        new Device(
+            name,
+            Prefix.parse(address),
+            Platform.IOS,
+            "west",
+            List.of(),
+            secrets,
+            true,
+            3799,
+            false));
+  }
+
+  private static LoginPage.Listed login(
+      String device, long serial, boolean besideGoodLogins, String... sessions) {
+    var token = new Minted(new SignIn("alice", 1, 0, 0, 0), "box", serial, 0);
+    List<String> tasks =
+        Arrays.stream(sessions).map(it -> RadiusSession.task(token.subject().id(), it)).toList();
+    String first = tasks.isEmpty() ? "" : tasks.getFirst();
+    return new LoginPage.Listed(
+        new Login(serial, lineOn(device), token, 0, 0, 0, false, first, ""),
+        true,
+        besideGoodLogins ? Optional.empty() : Optional.of(Refusal.BARRED),
+        1,
+        SEEN,
+        Whereabouts.UNKNOWN,
+        tasks.stream().skip(1).toList());
+  }
+
+  private static UnnamedRow row(String device, Scope scope) {
+    return new UnnamedRow(lineOn(device), scope, 1, true, true, SEEN, Whereabouts.UNKNOWN);
+  }
+
+  private static Line lineOn(String device) {
+    return Line.overRadius(device, "", new LoginName("alice", 0), "3");
+  }
+}

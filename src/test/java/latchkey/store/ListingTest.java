@@ -1,0 +1,96 @@
+package latchkey.store;
+
+import static latchkey.model.Platform.EOS;
+import static latchkey.model.Platform.JUNOS;
+import static latchkey.model.Platform.LINUX;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** No edit of the inventory hides a shell from a listing. */
+class ListingTest {
+  private static final LoginQuery ALICES = new LoginQuery("alice", "", false);
+
+  private final Shard shard = new Shard(Level.NEWEST);
+
+  @Test
+  void aDeviceWhoseHandOverIsDueHasARowUnderEveryFilter() {
+    shard.logIn("alice", shard.put("old", "192.0.2.1", EOS)).start();
+    Device renamed = shard.put("new", "192.0.2.1", EOS, new Edit.RemoveDevice("old"));
+
+    for (var query : List.of(ALICES, LoginQuery.UNSTOPPABLE, new LoginQuery("", "new", true))) {
+      assertThat(rows(query, 10)).containsExactly(" on new");
+    }
+    shard.handOverTo(renamed);
+    assertThat(rows(ALICES, 10)).containsExactly("alice on new");
+    assertThat(rows(LoginQuery.UNSTOPPABLE, 10)).isEmpty();
+  }
+
+  @Test
+  void aHandOverBetweenTwoPagesHidesNothing() {
+    var renamed = new ArrayList<Device>();
+    for (int i = 1; i <= 5; i++) {
+      shard.logIn("alice", shard.put("old-" + i, "192.0.2." + i, JUNOS));
+      renamed.add(shard.put("new-" + i, "192.0.2." + i, JUNOS, new Edit.RemoveDevice("old-" + i)));
+    }
+    assertThat(rows(ALICES, 1)).hasSize(5).doesNotHaveDuplicates();
+
+    LoginPage first = shard.page(ALICES, 0, 2);
+    renamed.forEach(shard::handOverTo);
+
+    assertThat(shard.page(ALICES, first.next(), 10).logins()).hasSize(5);
+  }
+
+  @Test
+  void anAskerThatLacksTheMoveGetsNoListing() {
+    shard.logIn("alice", shard.put("old", "192.0.2.1", JUNOS));
+    var early = new StoreRequest.ListLogins(shard.state.mirror.index(), ALICES, 0, 10);
+    shard.put("new", "192.0.2.1", JUNOS, new Edit.RemoveDevice("old"));
+
+    assertThatThrownBy(() -> shard.state.page(early)).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void aRemovedRecordStaysListedWhenAnotherTakesItsFirstAddress() {
+    shard.put("box", "192.0.2.1", JUNOS);
+    Device renumbered = shard.put("box", "192.0.2.2", JUNOS);
+    shard.logIn("alice", renumbered);
+    shard.edit(new Edit.RemoveDevice("box"));
+
+    shard.handOverTo(shard.put("other", "192.0.2.1", EOS));
+    assertThat(rows(LoginQuery.UNSTOPPABLE, 10)).containsExactly("alice on box");
+
+    shard.handOverTo(shard.put("heir", "192.0.2.2", JUNOS));
+    assertThat(rows(LoginQuery.UNSTOPPABLE, 10)).containsExactly("alice on heir");
+  }
+
+  @Test
+  void aRevokedShellOnARemovedLinuxSwitchCannotBeStopped() {
+    shard.logIn("alice", shard.put("switch", "192.0.2.1", LINUX)).start();
+    shard.edit(new Edit.RemoveDevice("switch"));
+    shard.revoke(Subject.principal("alice"));
+
+    assertThat(rows(LoginQuery.UNSTOPPABLE, 10)).containsExactly("alice on switch");
+  }
+
+  private List<String> rows(LoginQuery query, int limit) {
+    var rows = new ArrayList<String>();
+    long after = 0;
+    do {
+      LoginPage page = shard.page(query, after, limit);
+      page.logins()
+          .forEach(it -> rows.add(it.login().line().user() + " on " + it.login().line().device()));
+      page.unnamed().forEach(it -> rows.add(it.line().user() + " on " + it.line().device()));
+      after = page.next();
+    } while (after != 0);
+    return rows;
+  }
+}

@@ -1,0 +1,146 @@
+package latchkey.store;
+
+import static latchkey.model.Platform.EOS;
+import static latchkey.model.Platform.JUNOS;
+import static latchkey.model.Refusal.DEVICE_LOCKED;
+import static latchkey.model.Refusal.LOCKED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import latchkey.feed.Delta;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Line;
+import latchkey.model.LocalLock;
+import latchkey.model.LoginName;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** What a witness's own state makes of its local locks. */
+class LockedBoxesTest {
+  private final Shard shard = new Shard(Level.NEWEST);
+
+  @Test
+  void theShardRefusesWhicheverServerAsksAndListsTheLoginsAsRevoked() {
+    Device device = shard.put("box", "192.0.2.1", EOS);
+    var shell = shard.logIn("alice", device).start();
+    var typed = shard.mint("alice", device);
+    var good = shard.logIn("bob", device).start();
+    shard.logIn("alice", shard.put("edge", "192.0.2.2", JUNOS));
+
+    take(lockOn(Subject.principal("alice")));
+
+    assertThat(shell.command()).contains(LOCKED);
+    assertThat(typed.redeem(0, Shard.JUMP_HOST).refusal()).contains(LOCKED);
+    assertThatThrownBy(() -> shard.mint("alice", device)).isInstanceOf(Refused.class);
+    assertThat(good.command()).isEmpty();
+    assertThat(shard.page(new LoginQuery("alice", "", false), 0, 10).logins())
+        .hasSize(2)
+        .allMatch(LoginPage.Listed::revoked);
+    assertThat(shard.page(LoginQuery.UNSTOPPABLE, 0, 10).logins()).hasSize(1);
+  }
+
+  @Test
+  void aLockFollowsItsBoxThroughEditsThatComeBeforeItsCommit() {
+    shard.put("first", "192.0.2.1", EOS);
+    shard.put("other", "192.0.2.9", EOS);
+    LocalLock lock = lockOn(Subject.device("first"));
+    shard.put("second", "192.0.2.1", EOS, new Edit.RemoveDevice("first"));
+    shard.put("second", "192.0.2.2", EOS);
+    shard.edit(new Edit.RemoveDevice("second"));
+    shard.put("third", "192.0.2.2", EOS);
+    shard.put("another", "192.0.2.9", EOS, new Edit.RemoveDevice("other"));
+
+    take(lock);
+
+    assertThat(lockedDevices()).containsExactly("first", "third");
+  }
+
+  @Test
+  void aLockFollowsEachLaterRenameAndOutlastsASnapshot() {
+    shard.put("first", "192.0.2.1", EOS);
+    take(lockOn(Subject.device("first")));
+    shard.put("second", "192.0.2.1", EOS, new Edit.RemoveDevice("first"));
+    shard.restart();
+    Device third = shard.put("third", "192.0.2.1", EOS, new Edit.RemoveDevice("second"));
+
+    assertThat(lockedDevices()).containsExactly("first", "second", "third");
+    assertThatThrownBy(() -> shard.mint("alice", third)).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void anAddressThatWasGivenUpBeforeTheLockIsFree() {
+    shard.put("box", "192.0.2.1", EOS);
+    shard.put("box", "192.0.2.2", EOS);
+    take(lockOn(Subject.device("box")));
+
+    shard.put("newcomer", "192.0.2.1", EOS);
+
+    assertThat(lockedDevices()).containsExactly("box");
+  }
+
+  @Test
+  void aLockThatWasLiftedIsNotPassedOn() {
+    shard.put("first", "192.0.2.1", EOS);
+    LocalLock lock = lockOn(Subject.device("first"));
+    take(lock);
+    shard.take(new Delta.Marked(List.of(lock.asLifted())));
+
+    shard.put("second", "192.0.2.1", EOS, new Edit.RemoveDevice("first"));
+
+    assertThat(lockedDevices()).isEmpty();
+  }
+
+  @Test
+  void aBoxThatFallsIntoANetworkStaysLockedAlone() {
+    shard.put("net", "198.51.100.0/24", EOS);
+    shard.put("box", "198.51.100.1", EOS);
+    take(lockOn(Subject.device("box")));
+
+    shard.edit(new Edit.RemoveDevice("box"));
+    shard.put("renamed", "198.51.100.0/24", EOS, new Edit.RemoveDevice("net"));
+    shard.put("neighbour", "198.51.100.3", EOS);
+
+    var locks = shard.state.localLocks();
+    assertThat(locks.against(lineOn("renamed", "198.51.100.1"))).isEqualTo(DEVICE_LOCKED);
+    assertThat(locks.against(lineOn("renamed", "198.51.100.2"))).isNull();
+    assertThat(locks.against("alice", "neighbour")).isNull();
+    shard.put("again", "198.51.100.1", EOS);
+    assertThat(shard.state.localLocks().against("alice", "again")).isEqualTo(DEVICE_LOCKED);
+  }
+
+  @Test
+  void aLockWhoseNoteTheHorizonHasDroppedEndsOnceTheWitnessDoesNotListIt() {
+    LocalLock settled = lockOn(Subject.principal("alice"));
+    LocalLock held = lockOn(Subject.principal("bob"));
+    shard.state.apply(new StoreCommand.HoldLocks(List.of(settled, held)));
+
+    shard.state.apply(new StoreCommand.HoldLocks(List.of(held)));
+    assertThat(shard.state.localLocks().all()).as("an old list").containsExactly(settled, held);
+
+    shard.put("box", "192.0.2.1", EOS);
+    shard.pruneEveryMark();
+    shard.state.apply(new StoreCommand.HoldLocks(List.of(held)));
+    assertThat(shard.state.localLocks().all()).containsExactly(held);
+  }
+
+  private LocalLock lockOn(Subject subject) {
+    return LocalLock.of("request", subject, shard.signIn("bob"), shard.nowMs)
+        .takenAt(shard.state.mirror.index());
+  }
+
+  private void take(LocalLock lock) {
+    shard.state.apply(new StoreCommand.TakeLocks(List.of(lock)));
+  }
+
+  private List<String> lockedDevices() {
+    return shard.state.localLocks().all().stream().map(it -> it.subject().device()).toList();
+  }
+
+  private static Line lineOn(String network, String box) {
+    return Line.overRadius(network, box, new LoginName("alice", 0), "1");
+  }
+}
