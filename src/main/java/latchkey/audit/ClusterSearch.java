@@ -59,6 +59,19 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
             });
   }
 
+  /** Whether this is a store member that should report on its copies, and does not. Never fails. */
+  public CompletableFuture<Boolean> isSilent(String member) {
+    return channel
+        .loop()
+        .call(
+            () ->
+                members().stream()
+                    .filter(it -> it.id().equals(member) && channel.has(Feature.AUDIT_COPIES))
+                    .map(it -> describe(it).handle((_, failure) -> failure != null))
+                    .findAny()
+                    .orElse(CompletableFuture.completedFuture(false)));
+  }
+
   private CompletableFuture<Holding> describe(RemoteHolder member) {
     return channel.has(Feature.AUDIT_REPORTS)
         ? member.describe()

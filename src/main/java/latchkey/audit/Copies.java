@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import latchkey.audit.Members.Member;
 import latchkey.link.Identity;
 import latchkey.model.Layout;
@@ -34,12 +33,16 @@ public final class Copies {
   /** By then every server has seen what a member came back with, and sent on what it lacks. */
   private static final long YOUTH_MS = 5000;
 
+  /** Well over how far a right clock can seem to be from the group's time. */
+  private static final long WRONG_CLOCK_MS = 5000;
+
   private final Identity self;
   private final String machine;
   private final long startedMs;
   private final Settings settings;
   private final Loop loop;
-  private final Holder own;
+  private final LongSupplier groupTimeMs;
+  private final OwnDisk own;
   private final Channel watching;
   private final boolean searched;
   private final Claims claims;
@@ -48,12 +51,9 @@ public final class Copies {
   private final Members members;
   private final Keeper keeper;
   private final Repair repair;
-  private final List<Supplier<Ranges>> exporters = new CopyOnWriteArrayList<>();
+  private final Backlog backlog;
+  private final Disclosure disclosure;
 
-  private final Supplier<List<String>> regionsMembers;
-
-  private volatile Ranges exportable = Ranges.NONE;
-  private volatile Ranges remembered = Ranges.NONE;
   private volatile Health health = Health.UNKNOWN;
   private volatile Ranges heldByTwo = Ranges.NONE;
 
@@ -62,6 +62,7 @@ public final class Copies {
 
   /**
    * @param machine the same for all the processes that one kernel runs
+   * @param groupTimeMs for any thread. While the time is unknown it gives an earlier one, or 0
    * @param keeping for new records alone, so that they never wait for the work of {@code watching}
    * @param searched whether these are a store member's copies of others' records
    */
@@ -70,27 +71,32 @@ public final class Copies {
       String machine,
       Supplier<Layout> layout,
       Settings settings,
+      LongSupplier groupTimeMs,
       Channel keeping,
       Channel watching,
-      Holder own,
+      Holder disk,
       boolean searched) {
     this.self = self;
     this.settings = settings;
     this.watching = watching;
-    this.own = own;
+    this.groupTimeMs = groupTimeMs;
     this.searched = searched;
     this.machine = machine;
     loop = watching.loop();
     startedMs = loop.monotonicMs();
-    regionsMembers = () -> layout.get().membersIn(self.region());
+    own = new OwnDisk(loop, disk);
+    Supplier<List<String>> regionsMembers = () -> layout.get().membersIn(self.region());
     claims = new Claims(regionsMembers);
-    members =
-        new Members(
-            self, machine, layout, loop, watching.link(), searched ? claims::recall : _ -> {});
-    keeper = new Keeper(keeping, own, members);
+    members = new Members(self, machine, layout, loop, watching.link());
+    keeper = new Keeper(keeping, disk, members);
     repair = new Repair(watching, own, members, this::oldestKeptMs, this::unexported, searched);
     coverage = new Coverage(members);
     stragglers = new Stragglers(loop, members);
+    backlog = new Backlog(self.id(), loop, own, members, regionsMembers);
+    disclosure = new Disclosure(self.id(), own, members);
+    if (searched) {
+      members.tell(new Hearing());
+    }
   }
 
   /** Starts watching the members, and repairing. */
@@ -106,7 +112,23 @@ public final class Copies {
    * below the level.
    */
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    return keeper.keep(batch, vital);
+    return keeper.keep(batch, vital).thenRun(() -> disclosure.kept(batch.ranges()));
+  }
+
+  /** See {@link Disclosure#leave}. It may never complete. */
+  public CompletableFuture<Void> leave() {
+    return watching.has(Feature.AUDIT_REPORTS) ? disclosure.leave() : completedFuture(null);
+  }
+
+  public Backlog backlog() {
+    return backlog;
+  }
+
+  /** For a new record: this machine's time, unless the retention would misjudge its age by it. */
+  public long nowMs() {
+    long wallMs = loop.wallMs();
+    long agreedMs = groupTimeMs.getAsLong();
+    return agreedMs != 0 && Math.abs(wallMs - agreedMs) > WRONG_CLOCK_MS ? agreedMs : wallMs;
   }
 
   public Health health() {
@@ -133,7 +155,7 @@ public final class Copies {
   }
 
   Holding holding(Stock stock) {
-    return new Holding(stock.room(), owed, coverage.isRefilling());
+    return new Holding(stock.room(), owed, coverage.isRefilling() || stragglers.awaitsAServer());
   }
 
   List<String> spareMembers() {
@@ -144,8 +166,8 @@ public final class Copies {
     return machine;
   }
 
-  boolean isYoung() {
-    return loop.monotonicMs() - startedMs < YOUTH_MS;
+  boolean mayLackTheNewest() {
+    return loop.monotonicMs() - startedMs < YOUTH_MS || stragglers.awaitsAServer();
   }
 
   void hear(String server, Unshared unshared) {
@@ -165,56 +187,8 @@ public final class Copies {
     return owed;
   }
 
-  /** See {@link Trail#holdBack}. */
-  public void holdBack(Supplier<Ranges> delivered) {
-    exporters.add(delivered);
-  }
-
-  /** What every exporter of this server has delivered, if it has any. */
-  public Optional<Ranges> delivered() {
-    return exporters.stream().map(Supplier::get).reduce(Ranges::within);
-  }
-
-  /** See {@link Trail#held}. */
-  public Ranges exportable() {
-    return exportable;
-  }
-
-  /** See {@link Trail#remembered}. */
-  public Ranges remembered() {
-    return remembered;
-  }
-
-  /** See {@link Trail#next}. */
-  public CompletableFuture<Batch> undelivered(Ranges delivered) {
-    return own.stock()
-        .thenComposeAsync(
-            stock -> {
-              Ranges here = stock.held().minus(delivered);
-              return fromMembers(delivered.plus(stock.held()))
-                  .thenCompose(batch -> batch.isEmpty() ? own.read(here) : completedFuture(batch));
-            },
-            loop);
-  }
-
-  private CompletableFuture<Batch> fromMembers(Ranges unwanted) {
-    for (Member member : members.all) {
-      Ranges wanted = exportedOf(member.held()).minus(unwanted);
-      if (!wanted.isEmpty() && member.hasReminded && !member.isUnreadable()) {
-        return member.read(wanted);
-      }
-    }
-    return completedFuture(Batch.EMPTY);
-  }
-
-  /** A server exports its members' records too. They have no exporter, and very few records. */
-  private Ranges exportedOf(Ranges records) {
-    var exported = Stream.concat(Stream.of(self.id()), regionsMembers.get().stream());
-    return Ranges.union(exported.map(records::ofServer).toList());
-  }
-
   private Ranges unexported(Ranges records) {
-    return delivered().map(records::minus).orElseGet(() -> claims.undelivered(records));
+    return backlog.delivered().map(records::minus).orElseGet(() -> claims.undelivered(records));
   }
 
   private boolean withMembers() {
@@ -222,13 +196,16 @@ public final class Copies {
   }
 
   private long oldestKeptMs() {
-    return settings.auditRetention().map(age -> loop.wallMs() - age.toMillis()).orElse(0L);
+    return settings
+        .auditRetention()
+        .map(age -> groupTimeMs.getAsLong() - age.toMillis())
+        .orElse(0L);
   }
 
   private void round() {
     own.stock()
-        .handleAsync((stock, _) -> poll(stock).thenCompose(_ -> look(stock)), loop)
-        .thenCompose(repairing -> repairing)
+        .thenComposeAsync(
+            stock -> poll(stock.orElse(null)).thenCompose(_ -> look(stock.orElse(null))), loop)
         .whenComplete((_, _) -> loop.schedule(ROUND_GAP_MS, this::round));
   }
 
@@ -237,20 +214,16 @@ public final class Copies {
     boolean idle =
         self.kind() != Identity.Kind.SERVER
             && (stock == null || (!searched && stock.held().isEmpty()));
-    return idle || !withMembers()
-        ? completedFuture(null)
-        : members.poll(watching.has(Feature.AUDIT_REPORTS), unshared(stock));
-  }
-
-  private Optional<Unshared> unshared(@Nullable Stock stock) {
-    if (stock == null || self.kind() != Identity.Kind.SERVER) {
-      return Optional.empty();
+    if (idle || !withMembers()) {
+      return completedFuture(null);
     }
-    Ranges recent = stock.held().minus(heldByTwo).minus(expired);
-    return Optional.of(new Unshared(recent.minus(members.heldByTwo(recent)), members.neighbours()));
+    boolean reports = watching.has(Feature.AUDIT_REPORTS);
+    return reports && self.kind() == Identity.Kind.SERVER
+        ? disclosure.poll(heldByTwo.plus(expired))
+        : members.poll(reports, Optional.empty());
   }
 
-  /** The stock is null while this machine is still reading its files. */
+  /** The stock is null while this machine is still reading its files, or its disk fails. */
   private CompletableFuture<?> look(@Nullable Stock stock) {
     var stocks = new LinkedHashMap<String, Stock>();
     if (stock != null) {
@@ -285,11 +258,9 @@ public final class Copies {
             room,
             roomBytes,
             owed + owedByMembers,
-            keeper.ownIsBad() || (stock != null && stock.isFull()));
-    if (stock != null && !exporters.isEmpty()) {
-      exportable =
-          members.all.stream().map(it -> exportedOf(it.held())).reduce(stock.held(), Ranges::plus);
-    }
+            keeper.ownIsBad() || own.isBad() || (stock != null && stock.isFull()));
+    backlog.look(disclosure.known(), copying);
+
     if (stock == null || !copying) {
       return completedFuture(null);
     }
@@ -305,17 +276,22 @@ public final class Copies {
 
   private void tellDelivered() {
     if (withMembers()) {
-      Optional<Ranges> delivered = delivered();
-      for (Member member : members.all) {
-        member.holder.holdBack(delivered).thenAccept(before -> remind(member, before));
-      }
+      backlog.tell();
     }
   }
 
-  private void remind(Member member, Ranges delivered) {
-    if (!member.hasReminded) {
-      remembered = remembered.plus(delivered);
-      member.hasReminded = true;
+  /** What a store member learns from the others. */
+  private final class Hearing implements Members.Listener {
+    @Override
+    public void recall(Claims.Claim claim) {
+      claims.recall(claim);
+    }
+
+    @Override
+    public void answered(Member member, Stock stock) {
+      if (watching.has(Feature.SURE_COPIES)) {
+        stragglers.answered(member, stock);
+      }
     }
   }
 }

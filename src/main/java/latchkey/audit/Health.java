@@ -9,7 +9,8 @@ import java.util.Map;
  * @param roomBytes by process, the free space above its reserve
  * @param owed the region's records that are overdue on a member: this server's that none holds, and
  *     those that only one holds
- * @param ownDiskIsBad whether the last write to the server's own disk failed or was slow
+ * @param ownDiskIsBad whether the last write to the server's own disk failed or was slow, or its
+ *     files cannot all be read
  */
 public record Health(Room room, Map<String, Long> roomBytes, long owed, boolean ownDiskIsBad) {
   public static final Health UNKNOWN = new Health(Room.OK, Map.of(), 0, false);

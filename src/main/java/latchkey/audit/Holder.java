@@ -15,6 +15,9 @@ public interface Holder {
 
   CompletableFuture<Stock> stock();
 
+  /** Whether the stock leaves out some file because it cannot be read. */
+  boolean hasUnreadableFiles();
+
   /** About 1 MiB at most of the wanted records, or none if it holds none of them. */
   CompletableFuture<Batch> read(Ranges wanted);
 

@@ -3,6 +3,7 @@ package latchkey.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,11 +68,13 @@ public final class HolderService implements Service {
               .dispels(doubt)
               .thenApply(AuditRequest.Dispelled::new)
               .thenApply(AuditRequest.DISPELLED::encode);
+      case AuditRequest.Describe() when own.hasUnreadableFiles() ->
+          failedFuture(new IOException("some audit files cannot be read"));
       case AuditRequest.Describe() ->
           stock().thenApply(stock -> AuditRequest.HOLDING.encode(copies.holding(stock)));
       case AuditRequest.Look(Search search) -> {
         List<String> spare = copies.spareMembers();
-        boolean young = copies.isYoung();
+        boolean young = copies.mayLackTheNewest();
         yield own.search(search)
             .thenApply(found -> AuditRequest.SIGHTING.encode(new Sighting(found, spare, young)));
       }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets each of a server's batches synced on two machines (P13): its own and one member's, or two
- * members' while its own disk is bad. No one machine is waited for long (P12). For the loop alone.
+ * members' while its own disk is bad, or no member is known to be on another machine. No one
+ * machine is waited for long (P12). For the loop alone.
  */
 final class Keeper {
   /** A machine that has not answered by now is no longer counted on, and another is asked too. */
@@ -48,13 +49,14 @@ final class Keeper {
    * copies. After a failure, some may have.
    */
   CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    return new Attempt(batch, vital, channel.has(Feature.AUDIT_COPIES) ? 2 : 1).start();
+    return new Attempt(batch, vital).start();
   }
 
   private final class Attempt {
     final Batch batch;
     final boolean vital;
-    final int needed;
+    final boolean copies = channel.has(Feature.AUDIT_COPIES);
+    final boolean placed = channel.has(Feature.AUDIT_REPORTS);
     final long startMs = loop.monotonicMs();
     final CompletableFuture<Void> kept = new CompletableFuture<>();
     final List<Member> tried = new ArrayList<>();
@@ -64,13 +66,25 @@ final class Keeper {
 
     boolean expectsOwn = !ownIsBad;
     Loop.Timer timer = loop.schedule(PATIENCE_MS, this::losePatience);
-    int unanswered = 1;
-    int synced;
+    final List<Member> unanswered = new ArrayList<>();
+    final List<Member> synced = new ArrayList<>();
+    boolean ownIsUnanswered = true;
+    boolean ownHasSynced;
 
-    Attempt(Batch batch, boolean vital, int needed) {
+    Attempt(Batch batch, boolean vital) {
       this.batch = batch;
       this.vital = vital;
-      this.needed = needed;
+    }
+
+    /** Whether those that have synced would be enough, with these too. */
+    boolean suffice(boolean withOwn, List<Member> more) {
+      boolean here = ownHasSynced || withOwn;
+      var holders = new ArrayList<>(synced);
+      holders.addAll(more);
+      if (!copies) {
+        return here;
+      }
+      return placed ? members.areOnTwoMachines(here, holders) : holders.size() + (here ? 1 : 0) > 1;
     }
 
     /** The own disk starts first, and syncs while the batch is compressed. */
@@ -88,6 +102,8 @@ final class Keeper {
                 reportedUntilMs =
                     failure == null ? loop.monotonicMs() + SLOW_NEWS_MS : Long.MAX_VALUE;
                 expectsOwn = false;
+                ownIsUnanswered = false;
+                ownHasSynced = failure == null;
                 answered(failure);
               },
               loop);
@@ -99,7 +115,7 @@ final class Keeper {
     /** Those that it gives must be asked. */
     List<Member> chooseEnough() {
       var chosen = new ArrayList<Member>(2);
-      while (needed > 1 && synced + expected.size() + (expectsOwn ? 1 : 0) < needed) {
+      while (copies && !suffice(expectsOwn, expected)) {
         Member next = members.choose(tried).orElse(null);
         if (next == null) {
           break;
@@ -107,7 +123,7 @@ final class Keeper {
         tried.add(next);
         expected.add(next);
         chosen.add(next);
-        unanswered++;
+        unanswered.add(next);
       }
       return chosen;
     }
@@ -124,21 +140,24 @@ final class Keeper {
                 if (expected.remove(member) && failure != null) {
                   member.shun();
                 }
+                unanswered.remove(member);
+                if (failure == null) {
+                  synced.add(member);
+                }
                 answered(failure);
               });
     }
 
     void answered(@Nullable Throwable failure) {
-      unanswered--;
-      synced += failure == null ? 1 : 0;
+
       if (kept.isDone()) {
         return;
       }
       askEnough();
-      if (synced >= needed) {
+      if (suffice(false, List.of())) {
         timer.cancel();
         kept.complete(null);
-      } else if (synced + unanswered < needed) {
+      } else if (!suffice(ownIsUnanswered, unanswered)) {
         timer.cancel();
         kept.completeExceptionally(new IOException("too few machines took them: " + failure));
       }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,9 +33,21 @@ final class Members {
   private static final long COPY_PATIENCE_MS = 500;
   private static final int MACHINES_OF_A_SHARD = 3;
 
+  /** A member that has been silent for this long may have been started on another machine. */
+  private static final long MAY_MOVE_MS = 5000;
+
+  /** Is told what members say. */
+  interface Listener {
+    default void recall(Claims.Claim claim) {}
+
+    /** Called before the member's new stock replaces its last. */
+    default void answered(Member member, Stock stock) {}
+  }
+
   /** One member, and what it said last. */
   final class Member {
     final RemoteHolder holder;
+    private final Layout.Shard shard;
     volatile @Nullable Stock stock;
 
     /** As in its {@link Report}. */
@@ -53,7 +64,7 @@ final class Members {
     /** Whether it has said what it remembers of this server's exporters. */
     boolean hasReminded;
 
-    private long heardAtMs = loop.monotonicMs();
+    private volatile long heardAtMs = loop.monotonicMs();
     private volatile long shunnedUntilMs = Long.MIN_VALUE;
     private long unreadableUntilMs = Long.MIN_VALUE;
     private volatile boolean silent;
@@ -61,11 +72,14 @@ final class Members {
     private Ranges base = Ranges.NONE;
     private boolean asking;
 
-    /** Until it says, it is taken to have a machine of its own. */
+    /** Its id until it says. No copy counts on that; see {@link #isPlaced}. */
     private volatile String machine;
 
-    private Member(RemoteHolder holder) {
+    private volatile boolean hasNamedMachine;
+
+    private Member(RemoteHolder holder, Layout.Shard shard) {
       this.holder = holder;
+      this.shard = shard;
       machine = holder.id();
     }
 
@@ -131,6 +145,22 @@ final class Members {
       return equals(other) || (spread && machine.equals(other.machine));
     }
 
+    private boolean isPlaced() {
+      return hasNamedMachine && !(silent && loop.monotonicMs() - heardAtMs > MAY_MOVE_MS);
+    }
+
+    /** The members of one shard have a machine each, so that much is known before they speak. */
+    private boolean isApartFrom(Member other) {
+      return !sharesAMachineWith(other)
+          && (shard.equals(other.shard) || (isPlaced() && other.isPlaced()));
+    }
+
+    private boolean isKnownToBeElsewhere() {
+      return isPlaced()
+          ? !isNeighbour()
+          : all.stream().anyMatch(it -> it.isPlaced() && it.isNeighbour() && isApartFrom(it));
+    }
+
     Ranges held() {
       return isLost() ? Ranges.NONE : lastHeld();
     }
@@ -150,11 +180,12 @@ final class Members {
           .whenComplete(
               (answer, failure) -> {
                 asking = false;
-                silent = failure != null;
                 if (failure == null) {
+                  listener.answered(this, answer);
                   stock = answer;
                   heardAtMs = loop.monotonicMs();
                 }
+                silent = failure != null;
               });
     }
 
@@ -162,10 +193,11 @@ final class Members {
       if (report.base().isPresent()) {
         base = report.base().get().held();
         baseId = report.baseId();
-        report.base().get().claims().forEach(claims);
+        report.base().get().claims().forEach(listener::recall);
       }
       machine = report.machine();
       spread = machines() >= MACHINES_OF_A_SHARD;
+      hasNamedMachine = true;
       expired = report.expired();
       owed = report.owed();
       tails.clear();
@@ -175,7 +207,7 @@ final class Members {
   }
 
   private final Shortfall shortfall = new Shortfall();
-  private final Consumer<Claims.Claim> claims;
+  private Listener listener = new Listener() {};
   private final Loop loop;
   private final String ownMachine;
   private final boolean isStore;
@@ -190,16 +222,9 @@ final class Members {
   /**
    * False if members share machines, as in a trial on one. Each process then counts as a machine.
    */
-  private volatile boolean spread;
+  private volatile boolean spread = true;
 
-  Members(
-      Identity self,
-      String machine,
-      Supplier<Layout> layouts,
-      Loop loop,
-      Link link,
-      Consumer<Claims.Claim> claims) {
-    this.claims = claims;
+  Members(Identity self, String machine, Supplier<Layout> layouts, Loop loop, Link link) {
     ownMachine = machine;
     isStore = self.kind() == Identity.Kind.STORE;
     this.loop = loop;
@@ -207,6 +232,11 @@ final class Members {
     this.layouts = layouts;
     this.link = link;
     followLayout();
+  }
+
+  /** Call it before the first poll. */
+  void tell(Listener listener) {
+    this.listener = listener;
   }
 
   /**
@@ -226,9 +256,14 @@ final class Members {
     Collections.rotate(shards, self.id().hashCode());
     all =
         shards.stream()
-            .flatMap(shard -> layout.members(shard).stream())
-            .filter(id -> !id.equals(self.id()))
-            .map(id -> known.computeIfAbsent(id, _ -> new Member(new RemoteHolder(link, id))))
+            .flatMap(
+                shard ->
+                    layout.members(shard).stream()
+                        .filter(id -> !id.equals(self.id()))
+                        .map(
+                            id ->
+                                known.computeIfAbsent(
+                                    id, _ -> new Member(new RemoteHolder(link, id), shard))))
             .toList();
   }
 
@@ -245,6 +280,26 @@ final class Members {
     }
     return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null);
+  }
+
+  List<String> ids() {
+    return all.stream().map(it -> it.holder.id()).toList();
+  }
+
+  /** Whether copies on these members, and perhaps on this disk, are known to be on two machines. */
+  boolean areOnTwoMachines(boolean here, List<Member> holders) {
+    for (int i = 0; i < holders.size(); i++) {
+      Member member = holders.get(i);
+      if (here && (!spread || member.isKnownToBeElsewhere())) {
+        return true;
+      }
+      for (int earlier = 0; earlier < i; earlier++) {
+        if (!spread || member.isApartFrom(holders.get(earlier))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   List<String> neighbours() {

@@ -21,6 +21,10 @@ public record Ranges(List<Range> list) {
 
   /** The records from {@code first} up to, but without, {@code end}, of one run of one server. */
   public record Range(String server, String run, long first, long end) {
+    boolean endsAs(Range other) {
+      return end == other.end && compareRuns(other) == 0;
+    }
+
     private int compareRuns(Range other) {
       int order = server.compareTo(other.server);
       return order != 0 ? order : run.compareTo(other.run);

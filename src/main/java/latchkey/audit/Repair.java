@@ -2,7 +2,9 @@ package latchkey.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -25,10 +27,19 @@ final class Repair {
   /** So many batches share one sync of the member that gets them. */
   private static final int BATCHES_AT_ONCE = 8;
 
+  private static final long REMEMBERED_MS = 60_000;
+
+  /** What a member has lately been sent, and what more than once. */
+  private record Sent(Ranges once, Ranges twice) {
+    Sent and(Sent more) {
+      return new Sent(once.plus(more.once), twice.plus(once.within(more.once)));
+    }
+  }
+
   private final Channel channel;
   private final Shipping shipping;
   private final Loop loop;
-  private final Holder own;
+  private final OwnDisk own;
   private final Members members;
   private final LongSupplier oldestKeptMs;
   private final UnaryOperator<Ranges> undelivered;
@@ -45,10 +56,16 @@ final class Repair {
 
   private Ranges owed = Ranges.NONE;
 
+  private final Map<Member, Sent> sent = new LinkedHashMap<>();
+  private long forgetAtMs;
+
+  /** What was owed at the start of the round, though a member had been sent it twice. */
+  private Ranges dropped = Ranges.NONE;
+
   /** {@code searched} says whether this machine is a store member, and so answers searches. */
   Repair(
       Channel channel,
-      Holder own,
+      OwnDisk own,
       Members members,
       LongSupplier oldestKeptMs,
       UnaryOperator<Ranges> undelivered,
@@ -65,7 +82,7 @@ final class Repair {
 
   /** The records that the last round left with no other copy. */
   long owed() {
-    return owed.count();
+    return owed.plus(dropped).count();
   }
 
   /** Old, and wanted by no exporter. A copy would only bring back what a member has deleted. */
@@ -84,6 +101,7 @@ final class Repair {
     if (members.unheard() > (searched ? 0 : 1)) {
       owed = owed.minus(atStart);
     }
+    passOverDroppers();
     if (searched) {
       members.all.forEach(shipping::catchUp);
     }
@@ -91,6 +109,27 @@ final class Repair {
     seenBefore = seen;
     seen = held;
     return copyUntil(loop.monotonicMs() + ROUND_MS, older).exceptionally(_ -> Done.DONE);
+  }
+
+  /** A send repairs nothing if its member does not keep it, whatever the reason. */
+  private void passOverDroppers() {
+    dropped = Ranges.NONE;
+    sent.forEach(
+        (member, records) -> {
+          if (owed.overlaps(records.twice())) {
+            dropped = dropped.plus(owed.within(records.twice()));
+            member.shun();
+          }
+        });
+    if (dropped.isEmpty() && loop.monotonicMs() >= forgetAtMs) {
+      sent.clear();
+      forgetAtMs = loop.monotonicMs() + REMEMBERED_MS;
+    }
+  }
+
+  private void noteSent(Ranges records, Member to) {
+    sent.merge(to, new Sent(records.within(owed), Ranges.NONE), Sent::and);
+    owed = owed.minus(records);
   }
 
   /**
@@ -138,8 +177,8 @@ final class Repair {
     return shipping
         .send(parcel.segment(), to)
         .thenApply(
-            sent -> {
-              owed = owed.minus(sent.map(Piece::ranges).orElse(records));
+            piece -> {
+              noteSent(piece.map(Piece::ranges).orElse(records), to);
               return true;
             });
   }
@@ -156,7 +195,7 @@ final class Repair {
                 batch.isEmpty()
                     ? completedFuture(false)
                     : send(unexpired(batch), to)
-                        .thenRun(() -> owed = owed.minus(batch.ranges()))
+                        .thenRun(() -> noteSent(batch.ranges(), to))
                         .thenCombine(
                             sendSome(unsent.minus(batch.ranges()), older, to, most - 1),
                             (_, _) -> true),

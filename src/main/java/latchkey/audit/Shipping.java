@@ -9,7 +9,7 @@ import latchkey.audit.Members.Member;
 import latchkey.runtime.Loop;
 
 /** Copies compressed bytes to members, as they are. For the loop alone. */
-record Shipping(Loop loop, Holder own) {
+record Shipping(Loop loop, OwnDisk own) {
   /** Lengthens each segment of the member's that is longer here. Nobody waits for that. */
   void catchUp(Member member) {
     if (member.isCatchingUp || !member.answers() || member.isFull()) {

@@ -1,17 +1,26 @@
 package latchkey.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import latchkey.audit.Members.Member;
 import latchkey.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A store member's knowledge of the records that servers have sent to only one member so far. If
  * that member falls silent, only their server knows of them. For the loop alone.
  */
 final class Stragglers {
+  private static final Logger LOG = LoggerFactory.getLogger(Stragglers.class);
+
   /** A server that has not polled for so long has stopped writing. */
   private static final long GONE_MS = 2500;
 
@@ -19,9 +28,15 @@ final class Stragglers {
 
   private record Heard(long atMs, Unshared unshared) {}
 
+  /** A member has lost its newest records, and only this server can say whether some were its. */
+  private record Loss(String server, String member) {}
+
   private final Loop loop;
   private final Members members;
   private final Map<String, Deque<Heard>> servers = new HashMap<>();
+  private final Map<Loss, Long> lostAtMs = new HashMap<>();
+  private final Set<Loss> logged = new HashSet<>();
+  private volatile boolean awaitsAServer;
   private Ranges held = Ranges.NONE;
 
   Stragglers(Loop loop, Members members) {
@@ -39,35 +54,92 @@ final class Stragglers {
 
   void holds(Ranges held) {
     this.held = held;
+    settleLosses();
+  }
+
+  /** For any thread. Whether a server may have acknowledged records that no member has now. */
+  boolean awaitsAServer() {
+    return awaitsAServer;
+  }
+
+  /** See {@link Members.Listener#answered}. */
+  void answered(Member member, Stock stock) {
+    if (member.stock != null && hasLostItsNewest(member, stock.held())) {
+      servers.forEach(
+          (server, heard) -> {
+            if (!sawAllOf(member, heard.getLast())) {
+              lostAtMs.put(new Loss(server, member.holder.id()), loop.monotonicMs());
+            }
+          });
+      awaitsAServer = !lostAtMs.isEmpty();
+    }
+  }
+
+  /** The retention takes a server's oldest records first, so it does not look like this. */
+  private static boolean hasLostItsNewest(Member member, Ranges now) {
+    Ranges before = member.lastHeld();
+    return (member.isSilent() && now.isEmpty())
+        || before.minus(now).list().stream()
+            .anyMatch(lost -> lost.endsAs(before.ofServer(lost.server()).list().getLast()));
+  }
+
+  private void settleLosses() {
+    lostAtMs.entrySet().removeIf(it -> isMadeGood(it.getKey(), it.getValue()));
+    awaitsAServer = !lostAtMs.isEmpty();
+    logged.retainAll(lostAtMs.keySet());
+    lostAtMs.forEach(
+        (loss, atMs) -> {
+          if (loop.monotonicMs() - atMs > GONE_MS && logged.add(loss)) {
+            LOG.warn(
+                "{} has lost audit records, and may have had the last of {}. Searches name this region until that server, or a replacement with its id, has reported",
+                loss.member(),
+                loss.server());
+          }
+        });
+  }
+
+  private boolean isMadeGood(Loss loss, long atMs) {
+    Deque<Heard> heard = requireNonNull(servers.get(loss.server()));
+    Unshared last = heard.getLast().unshared();
+    return (last.records().isEmpty() && last.neighbours().contains(loss.member()))
+        || hasShared(heard, atMs, List.of());
   }
 
   /** Whether members that answered now hold all that was acknowledged when the search began. */
   boolean dispels(Doubt doubt) {
-    return servers.values().stream()
-        .allMatch(heard -> wroteNothingUnseen(heard.getLast(), doubt) || hasShared(heard, doubt));
+    settleLosses();
+    long beganMs = loop.monotonicMs() - doubt.ageMs();
+    return !awaitsAServer
+        && servers.values().stream()
+            .allMatch(
+                heard ->
+                    wroteNothingUnseen(heard.getLast(), doubt)
+                        || hasShared(heard, beganMs, doubt.silent()));
   }
 
   /** What a member has reported is {@link Coverage}'s to judge. */
   private boolean wroteNothingUnseen(Heard last, Doubt doubt) {
     return members.all.stream()
         .filter(it -> doubt.isAbout(it.holder.id()))
-        .allMatch(
-            it ->
-                last.unshared().neighbours().contains(it.holder.id())
-                    || it.wasHeardAfter(last.atMs() + GONE_MS));
+        .allMatch(it -> sawAllOf(it, last));
   }
 
-  /** The first word after the search began may have been on its way by then. */
-  private boolean hasShared(Deque<Heard> heard, Doubt doubt) {
-    long beganMs = loop.monotonicMs() - doubt.ageMs();
+  /** Whether the member's last stock had all that it was ever sent by a server that spoke so. */
+  private static boolean sawAllOf(Member member, Heard last) {
+    return last.unshared().neighbours().contains(member.holder.id())
+        || member.wasHeardAfter(last.atMs() + GONE_MS);
+  }
+
+  /** The first word after that time may have been on its way by then. */
+  private boolean hasShared(Deque<Heard> heard, long beganMs, List<String> silent) {
     return heard.stream()
         .filter(it -> it.atMs() > beganMs)
         .skip(1)
         .map(it -> it.unshared().records().minus(held))
-        .anyMatch(rest -> members.heldByOne(rest, it -> answered(it, doubt)).containsAll(rest));
+        .anyMatch(rest -> members.heldByOne(rest, it -> isAsked(it, silent)).containsAll(rest));
   }
 
-  private static boolean answered(Member member, Doubt doubt) {
-    return member.answers() && !doubt.silent().contains(member.holder.id());
+  private static boolean isAsked(Member member, List<String> silent) {
+    return member.answers() && !silent.contains(member.holder.id());
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
  * What a server tells each member as it polls them.
  *
  * @param records those of its own that it has not seen on two members
- * @param neighbours the members on its own machine, to which it sends none
+ * @param neighbours the members to which it sends none: those on its own machine, or all of them
+ *     once it is stopping and they hold all that it wrote
  */
 record Unshared(Ranges records, List<String> neighbours) {}

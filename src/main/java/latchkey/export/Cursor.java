@@ -5,7 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import latchkey.audit.Ranges;
+import latchkey.audit.disk.Checksummed;
 import latchkey.linux.DurableFile;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,13 +21,15 @@ final class Cursor {
 
   private final Path file;
   private volatile Ranges delivered;
-  private Ranges saved;
+
+  /** Null at first, so that a file which is damaged, or has no checksum, is written again. */
+  private @Nullable Ranges saved;
+
   private boolean failing;
 
   Cursor(Path file) {
     this.file = file;
-    saved = read(file);
-    delivered = saved;
+    delivered = read(file);
   }
 
   /** For any thread. */
@@ -44,7 +48,7 @@ final class Cursor {
       return;
     }
     try {
-      DurableFile.replace(file, HEADER + now.text());
+      DurableFile.replace(file, HEADER + Checksummed.text(now));
       saved = now;
       failing = false;
     } catch (IOException e) {
@@ -62,7 +66,7 @@ final class Cursor {
       if (!text.startsWith(HEADER) || !text.endsWith("\n")) {
         throw new IOException("it is not a whole cursor of this release");
       }
-      return Ranges.parse(text.substring(HEADER.length()));
+      return Checksummed.parse(text.substring(HEADER.length()));
     } catch (NoSuchFileException e) {
       return Ranges.NONE;
     } catch (IOException | IllegalArgumentException e) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Extent;
@@ -42,6 +43,9 @@ final class Exporter implements Runnable {
   /** The time of the oldest record that is known to be undelivered. */
   private volatile long oldestMs = NOTHING_WAITS;
 
+  /** Whether that allows for what was owed when this process began. */
+  private volatile boolean hasLooked;
+
   private int failures;
   private long nextComplaintNs;
 
@@ -66,22 +70,27 @@ final class Exporter implements Runnable {
     this.roundMs = roundMs;
   }
 
-  /** For any thread. */
-  long lagMs() {
-    return Math.max(0, System.currentTimeMillis() - oldestMs);
+  /** For any thread. Empty while it is unknown. */
+  Optional<Long> lagMs() {
+    return trail.held().filter(_ -> hasLooked).map(_ -> Math.max(0, trail.nowMs() - oldestMs));
   }
 
-  /** For any thread. */
-  long lagRecords() {
-    return trail.held().minus(cursor.delivered()).count();
+  /** For any thread. Empty while it is unknown. */
+  Optional<Long> lagRecords() {
+    return trail.held().map(held -> held.minus(cursor.delivered()).count());
   }
 
   @Override
   public void run() {
     try {
       while (true) {
-        try (Sink sink = sinks.open()) {
-          deliverTo(sink);
+        try {
+          if (!hasLooked) {
+            next(Ranges.NONE); // A sink that cannot be opened has a lag too.
+          }
+          try (Sink sink = sinks.open()) {
+            deliverTo(sink);
+          }
         } catch (IOException | RuntimeException | LinkageError e) {
           if (Thread.currentThread().isInterrupted()) {
             return;
@@ -115,11 +124,9 @@ final class Exporter implements Runnable {
     long gapMs = roundMs / LOOKS;
     Ranges sent = Ranges.union(unconfirmed.stream().map(Extent::ranges).toList());
     do {
-      long recentMs = System.currentTimeMillis() - gapMs;
-      cursor.add(inherited.get());
-      Batch batch = trail.next(cursor.delivered().plus(sent));
+      long recentMs = trail.nowMs() - gapMs;
+      Batch batch = next(sent);
       if (!batch.isEmpty()) {
-        oldestMs = Math.min(oldestMs, batch.extent().oldestMs());
         unconfirmed.add(batch.extent());
         sent = sent.plus(batch.ranges());
         sink.send(isMaskedAlready(batch) ? batch : remasking.apply(batch));
@@ -129,15 +136,24 @@ final class Exporter implements Runnable {
     } while (System.nanoTime() - endNs < 0);
   }
 
+  private Batch next(Ranges sent) throws IOException {
+    cursor.add(inherited.get());
+    boolean isKnown = trail.held().isPresent();
+    Batch batch = trail.next(cursor.delivered().plus(sent));
+    oldestMs = Math.min(oldestMs, batch.extent().oldestMs());
+    hasLooked = hasLooked || (isKnown && (!batch.isEmpty() || lagRecords().orElse(1L) == 0));
+    return batch;
+  }
+
   /** What was written since this process began was masked by the rules that it has. */
   private boolean isMaskedAlready(Batch batch) {
     return batch.extent().oldestMs() >= startedAtMs
         && batch.extent().newestMs() <= System.currentTimeMillis();
   }
 
-  /** One failure is not worth a warning: a server that has just started is reading its files. */
+  /** One failure is not worth a warning. */
   private void failed(Throwable failure) {
-    oldestMs = Math.min(oldestMs, System.currentTimeMillis());
+    oldestMs = Math.min(oldestMs, trail.nowMs());
     failures++;
     if (failures == 2 || (failures > 2 && System.nanoTime() - nextComplaintNs >= 0)) {
       LOG.warn("Cannot export audit records to {}, and keeps them: {}", name, reasons(failure));

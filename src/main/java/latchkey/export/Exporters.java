@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,7 +36,7 @@ public final class Exporters implements AutoCloseable {
   private final Trail trail;
   private final Remasking remasking;
   private final Path dir;
-  private final Supplier<Ranges> inherited;
+  private final boolean blank;
   private final Map<String, Exporter> exporters = new TreeMap<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<Cursor> cursors = new ArrayList<>();
@@ -47,7 +48,7 @@ public final class Exporters implements AutoCloseable {
    *
    * @param dir where the cursors are kept
    * @param blank whether the server has lost its files, or never had any. Only then do the members'
-   *     memories count, because they do not say which sinks the server had.
+   *     memories count, so that deleting a cursor sends everything again.
    */
   public Exporters(
       ServerOptions options,
@@ -61,7 +62,7 @@ public final class Exporters implements AutoCloseable {
     this.trail = trail;
     this.remasking = remasking;
     this.dir = dir;
-    inherited = blank ? trail::remembered : () -> Ranges.NONE;
+    this.blank = blank;
     if (options.kafka().isPresent()) {
       KafkaOptions kafka = options.kafka().get();
       add("kafka", () -> new KafkaSink(kafka, server));
@@ -82,10 +83,11 @@ public final class Exporters implements AutoCloseable {
     }
   }
 
-  /** For any thread. */
+  /** For any thread. Those that are unknown are left out. */
   public List<ServerNote.Export> lags() {
     var lags = new ArrayList<ServerNote.Export>();
-    exporters.forEach((sink, it) -> lags.add(new ServerNote.Export(sink, it.lagMs())));
+    exporters.forEach(
+        (sink, it) -> it.lagMs().ifPresent(ms -> lags.add(new ServerNote.Export(sink, ms))));
     return lags;
   }
 
@@ -99,8 +101,9 @@ public final class Exporters implements AutoCloseable {
   private void add(String name, Sink.Opener sinks) throws IOException {
     sinks.open().close();
     var cursor = new Cursor(dir.resolve(name + ".cursor"));
+    Supplier<Ranges> inherited = () -> blank ? trail.remembered(name) : Ranges.NONE;
     var exporter = new Exporter(name, trail, remasking, cursor, inherited, sinks, ROUND_MS);
-    trail.holdBack(cursor::delivered);
+    trail.holdBack(name, cursor::delivered);
     cursors.add(cursor);
     threads.add(THREADS.newThread(exporter));
     exporters.put(name, exporter);
@@ -111,14 +114,19 @@ public final class Exporters implements AutoCloseable {
         metrics,
         "latchkey_export_lag_seconds",
         "The age of the oldest audit record that the sink has not confirmed.",
-        gauge -> exporters.forEach((sink, exporter) -> gauge.call(exporter.lagMs() / 1000.0, sink)),
+        gauge ->
+            exporters.forEach((sink, exporter) -> gauge.call(orNaN(exporter.lagMs()) / 1000, sink)),
         "sink");
     Series.gauges(
         metrics,
         "latchkey_export_lag_records",
         "Audit records that the sink has not confirmed.",
         gauge ->
-            exporters.forEach((sink, exporter) -> gauge.call((double) exporter.lagRecords(), sink)),
+            exporters.forEach((sink, exporter) -> gauge.call(orNaN(exporter.lagRecords()), sink)),
         "sink");
+  }
+
+  private static double orNaN(Optional<Long> lag) {
+    return lag.map(Long::doubleValue).orElse(Double.NaN);
   }
 }

@@ -1,5 +1,6 @@
 package latchkey.node;
 
+import java.util.function.LongSupplier;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Holder;
@@ -21,13 +22,20 @@ final class AuditLane {
   }
 
   /** Not started yet. */
-  static Copies copies(Node node, Channel keeping, Channel watching, Holder own, boolean searched) {
+  static Copies copies(
+      Node node,
+      LongSupplier groupTimeMs,
+      Channel keeping,
+      Channel watching,
+      Holder own,
+      boolean searched) {
     var config = node.config;
     return new Copies(
         config.identity(),
         Boot.id(),
         node.around.layouts(),
         config.settings(),
+        groupTimeMs,
         keeping,
         watching,
         own,

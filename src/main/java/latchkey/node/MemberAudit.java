@@ -36,6 +36,8 @@ final class MemberAudit {
 
   private final Node node;
   private @Nullable Own own;
+
+  /** The group's time a moment ago, or an earlier one while that is unknown. */
   private volatile long timeMs;
 
   /** Whether the retention lets a file go. Only a store knows what exporters wait for. */
@@ -52,11 +54,6 @@ final class MemberAudit {
   /** {@code groupTimeMs} is asked on the node's loop. */
   void followTime(LongSupplier groupTimeMs) {
     node.loop.every(TIME_GAP_MS, () -> timeMs = groupTimeMs.getAsLong());
-  }
-
-  /** The group's time a moment ago, or an earlier one while that is unknown. */
-  long timeMs() {
-    return timeMs;
   }
 
   /** Returns once the record is on disk. A step that cannot be audited does not happen. */
@@ -85,7 +82,7 @@ final class MemberAudit {
     Path dir = node.config.auditDir().resolve("copies");
     Channel lane = AuditLane.open(node, "audit-watch");
     Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space.sampled()));
-    Copies copies = AuditLane.copies(node, lane, lane, shelf, true);
+    Copies copies = AuditLane.copies(node, () -> timeMs, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
     released = file -> copies.isExpired(file) && holds.releases(file.ranges());
     shelf.start(
@@ -102,7 +99,7 @@ final class MemberAudit {
 
           @Override
           public void prepare() throws IOException {
-            holds.save(lane.loop().monotonicMs());
+            holds.save(lane.loop().monotonicMs(), lane.has(Feature.SURE_COPIES));
           }
         });
     copies.start();
@@ -118,7 +115,7 @@ final class MemberAudit {
       Channel lane = AuditLane.open(node, "audit-own");
       Shelf shelf = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space.sampled()));
       shelf.start(new Keeping(lane));
-      AuditLane.copies(node, lane, lane, shelf, false).start();
+      AuditLane.copies(node, () -> timeMs, lane, lane, shelf, false).start();
       own = new Own(shelf, lane.loop());
     }
     return own;

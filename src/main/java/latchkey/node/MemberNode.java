@@ -127,6 +127,7 @@ public final class MemberNode {
                 record,
                 what -> audit.record("floor_override", System.getProperty("user.name"), what)));
     listenForVouching(node, log, new Vouching(options.dataDirectory()), audit);
+    audit.followTime(log::nowMs);
     if (node.config.identity().kind() == Identity.Kind.STORE) {
       audit.holdCopies(listener, () -> node.id().equals(log.leader()));
     }

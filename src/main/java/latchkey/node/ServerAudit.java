@@ -2,6 +2,7 @@ package latchkey.node;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Channel;
@@ -39,6 +42,9 @@ import latchkey.wire.Release;
 
 /** A server's audit log, wired to its own disk and to its region's store members. */
 final class ServerAudit implements Trail, Retention {
+  /** Its last records reach a second member, and it hears of that, in about a second. */
+  private static final long LEAVE_PATIENCE_MS = 2500;
+
   final AuditWriter writer;
   final ClusterSearch search;
 
@@ -48,6 +54,7 @@ final class ServerAudit implements Trail, Retention {
   private final int mostFiles;
   private final Exporters exporters;
   private volatile BooleanSupplier levelIsCurrent = () -> false;
+  private volatile LongSupplier groupTimeMs = () -> 0;
   private volatile Supplier<View> view = () -> View.EMPTY;
 
   ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
@@ -64,7 +71,8 @@ final class ServerAudit implements Trail, Retention {
       throw new IOException("cannot open the audit log in " + dir + ": " + e, e);
     }
     Channel keeping = AuditLane.open(node, "audit-copies");
-    copies = AuditLane.copies(node, keeping, lane, shelf, false);
+    copies = AuditLane.copies(node, () -> groupTimeMs.getAsLong(), keeping, lane, shelf, false);
+    node.own(() -> copies.leave().completeOnTimeout(null, LEAVE_PATIENCE_MS, MILLISECONDS).join());
     var collector = options.syslog().map(Endpoint::resolve).orElse(null);
     Syslog syslog = collector == null ? null : new Syslog(collector, node.id());
     var platforms = Platforms.in(() -> view.get());
@@ -77,6 +85,7 @@ final class ServerAudit implements Trail, Retention {
                 copies::keep,
                 () -> copies.health().room(),
                 syslog));
+    writer.stampWith(copies::nowMs);
     search = new ClusterSearch(node.around.layouts(), AuditLane.open(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
@@ -89,26 +98,18 @@ final class ServerAudit implements Trail, Retention {
    *
    * @param serves whether the server holds a lease. Until then its level may be an old one
    */
-  void start(Supplier<View> view, BooleanSupplier serves) {
+  void start(Supplier<View> view, LongSupplier groupTimeMs, BooleanSupplier serves) {
     this.view = view;
+    this.groupTimeMs = groupTimeMs;
     levelIsCurrent = serves;
-    if (exports()) {
-      shelf.start(this); // Until then an exporter would report that it owes nothing.
-    }
     copies.start();
     exporters.start();
     writer.reportStrangers(lane.loop());
   }
 
-  /** Searches and repairs need this. Keeping new records does not. */
+  /** Repairs and exports need this. Keeping new records does not. */
   void readOldFiles() {
-    if (!exports()) {
-      shelf.start(this);
-    }
-  }
-
-  private boolean exports() {
-    return !exporters.lags().isEmpty();
+    shelf.start(this);
   }
 
   /** For any thread. */
@@ -124,7 +125,7 @@ final class ServerAudit implements Trail, Retention {
   @Override
   public Batch next(Ranges delivered) throws IOException {
     try {
-      return copies.undelivered(delivered).get();
+      return copies.backlog().next(delivered).get();
     } catch (ExecutionException e) {
       throw new IOException("cannot read the audit log: " + e.getCause(), e);
     } catch (InterruptedException e) {
@@ -134,18 +135,23 @@ final class ServerAudit implements Trail, Retention {
   }
 
   @Override
-  public Ranges held() {
-    return copies.exportable();
+  public Optional<Ranges> held() {
+    return copies.backlog().held();
   }
 
   @Override
-  public Ranges remembered() {
-    return copies.remembered();
+  public long nowMs() {
+    return copies.nowMs();
   }
 
   @Override
-  public void holdBack(Supplier<Ranges> delivered) {
-    copies.holdBack(delivered);
+  public Ranges remembered(String sink) {
+    return copies.backlog().remembered(sink);
+  }
+
+  @Override
+  public void holdBack(String sink, Supplier<Ranges> delivered) {
+    copies.backlog().holdBack(sink, delivered);
   }
 
   @Override
@@ -164,7 +170,8 @@ final class ServerAudit implements Trail, Retention {
         copies.isExpired(file)
             || (newerFiles >= mostFiles
                 && copies.areSpare(file.ranges(), levelIsCurrent.getAsBoolean()));
-    return due && copies.delivered().map(all -> all.containsAll(file.ranges())).orElse(true);
+    return due
+        && copies.backlog().delivered().map(all -> all.containsAll(file.ranges())).orElse(true);
   }
 
   /**

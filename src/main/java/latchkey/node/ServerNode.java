@@ -80,11 +80,11 @@ public final class ServerNode {
     Broker broker =
         Broker.start(
             node.around, keyring, audit, restoreMirror(), hashing(), () -> devicePortsOpen);
-    log.start(broker::view, () -> broker.status().standing().serves());
+    log.start(broker::view, broker::timeMs, () -> broker.status().standing().serves());
     broker.report(log::note);
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, audit, region);
-    MemberMetrics.register(metrics, broker, node.loop, region);
+    MemberMetrics.register(metrics, broker, log.search, node.loop, region);
     var requests = new RequestMetrics(metrics);
     if (WARMS_UP) {
       warmUp(log, broker, region);

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.audit.SimulatedRegion.Host;
@@ -105,7 +104,7 @@ class CopiesTest {
   @Test
   void oneCopyIsNeverAcknowledged() {
     region.members.forEach(member -> member.syncMs = HUNG_MS);
-    assertThat(settle(region.write(false))).isCompletedExceptionally();
+    assertThat(region.settle(region.write(false))).isCompletedExceptionally();
     region.scheduler.runFor(5000);
     assertThat(region.server.disk).hasSize(1);
     assertThat(region.server.copies.health().owed()).isEqualTo(1);
@@ -118,10 +117,10 @@ class CopiesTest {
     assertThat(roomAfter(500, 500, 500, 500)).isEqualTo(Health.Room.OK);
     assertThat(roomAfter(500, 500, 90, 500)).isEqualTo(Health.Room.LOW);
     assertThat(roomAfter(0, 0, 500, 500)).isEqualTo(Health.Room.LOW);
-    assertThat(settle(region.write(false))).isCompleted();
+    assertThat(region.settle(region.write(false))).isCompleted();
     assertThat(roomAfter(0, 0, 0, 500)).isEqualTo(Health.Room.FULL);
-    assertThat(settle(region.write(false))).isCompletedExceptionally();
-    assertThat(settle(region.write(true))).isCompleted();
+    assertThat(region.settle(region.write(false))).isCompletedExceptionally();
+    assertThat(region.settle(region.write(true))).isCompleted();
     assertThat(roomAfter(500, 500, 500, 500)).isEqualTo(Health.Room.OK);
   }
 
@@ -166,7 +165,7 @@ class CopiesTest {
     Ranges delivered = Ranges.NONE;
     Batch next;
     do {
-      next = settle(region.server.copies.undelivered(delivered)).join();
+      next = region.settle(region.server.copies.backlog().next(delivered)).join();
       exported.addAll(next.records());
       delivered = delivered.plus(next.ranges());
     } while (!next.isEmpty());
@@ -176,20 +175,20 @@ class CopiesTest {
   @Test
   void aDestroyedServerHearsWhatItHadExportedBeforeItIsOfferedItsOldRecords() {
     Ranges delivered = Ranges.of(region.server.id, "run", 1, 101);
-    region.server.copies.holdBack(() -> delivered);
+    region.server.copies.backlog().holdBack("kafka", () -> delivered);
     region.load(6000);
     region.scheduler.runFor(2000);
     region.server.destroy();
     region.server.start();
     Copies copies = region.server.copies;
-    copies.holdBack(() -> Ranges.NONE);
+    copies.backlog().holdBack("kafka", () -> Ranges.NONE);
 
     region.scheduler.runFor(2000);
-    assertThat(copies.exportable().count()).isEqualTo(300);
-    assertThat(settle(copies.undelivered(Ranges.NONE)).join().isEmpty()).isTrue();
+    assertThat(copies.backlog().held().orElseThrow().count()).isEqualTo(300);
+    assertThat(region.settle(copies.backlog().next(Ranges.NONE)).join().isEmpty()).isTrue();
     region.scheduler.runFor(10_000);
-    assertThat(copies.remembered()).isEqualTo(delivered);
-    assertThat(settle(copies.undelivered(delivered)).join().records().getFirst().seq())
+    assertThat(copies.backlog().remembered("kafka")).isEqualTo(delivered);
+    assertThat(region.settle(copies.backlog().next(delivered)).join().records().getFirst().seq())
         .isEqualTo(101);
   }
 
@@ -202,7 +201,7 @@ class CopiesTest {
     region.members.getFirst().keep(Batch.of(records), true);
     region.scheduler.runFor(6000);
 
-    assertThat(settle(region.server.copies.undelivered(Ranges.NONE)).join().records())
+    assertThat(region.settle(region.server.copies.backlog().next(Ranges.NONE)).join().records())
         .containsExactly(records.getFirst());
   }
 
@@ -217,7 +216,7 @@ class CopiesTest {
     var found = new ArrayList<Stored>();
     for (var after = Optional.of(Place.before(0)); after.isPresent(); ) {
       var search = new Search(List.of(), after.get(), Long.MAX_VALUE, 7);
-      ClusterSearch.Answer answer = settle(cluster.search(search, Set.of())).join();
+      ClusterSearch.Answer answer = region.settle(cluster.search(search, Set.of())).join();
       assertThat(answer.unanswered()).containsExactly("central", "east");
       found.addAll(Stored.parseAll(answer.found().lines()));
       after = answer.found().through();
@@ -256,10 +255,10 @@ class CopiesTest {
     region.refusesAtOnce = true;
     region.scheduler.runFor(10_000);
 
-    assertThat(searchAll(searcher).unanswered()).contains("west");
+    assertThat(region.searchAll(searcher).unanswered()).contains("west");
     region.server.start();
-    assertThat(searchAll(searcher).unanswered()).doesNotContain("west");
-    assertThat(Stored.parseAll(searchAll(searcher).found().lines()))
+    assertThat(region.searchAll(searcher).unanswered()).doesNotContain("west");
+    assertThat(Stored.parseAll(region.searchAll(searcher).found().lines()))
         .containsAll(region.acknowledged);
   }
 
@@ -279,7 +278,7 @@ class CopiesTest {
     neighbour.destroy();
     region.refusesAtOnce = true;
 
-    ClusterSearch.Answer answer = searchAll(searcher);
+    ClusterSearch.Answer answer = region.searchAll(searcher);
 
     assertThat(answer.unanswered()).doesNotContain("west");
     assertThat(Stored.parseAll(answer.found().lines())).containsAll(region.acknowledged);
@@ -312,14 +311,18 @@ class CopiesTest {
     region.load(2000);
     region.scheduler.runFor(3000);
     assertThat(region.server.copies.health().owed()).isEqualTo(100);
-    assertThat(settle(cluster().holders()).join().values().stream().map(Holding::owed))
+    assertThat(region.settle(cluster().holders()).join().values().stream().map(Holding::owed))
         .containsExactly(100L, 0L, 0L);
   }
 
   @Test
   void whatAnExporterAwaitsIsRepairedPastTheRetentionEvenWhileItsServerIsAway() {
     region = new SimulatedRegion(1, Map.of("audit_retention", "1m"));
-    region.server.copies.holdBack(() -> Ranges.of(region.server.id, "run", 1, 21));
+    region
+        .server
+        .copies
+        .backlog()
+        .holdBack("kafka", () -> Ranges.of(region.server.id, "run", 1, 21));
     region.load(1000);
     region.scheduler.runFor(70_000);
     region.server.destroy();
@@ -345,7 +348,7 @@ class CopiesTest {
     replaced.destroy();
     replaced.start();
     region.scheduler.runFor(2000);
-    assertThat(settle(cluster().holders()).join().get(replaced.id).refilling()).isTrue();
+    assertThat(region.settle(cluster().holders()).join().get(replaced.id).refilling()).isTrue();
     assertThat(unanswered()).doesNotContain("west");
     survivor.machine.process().kill();
     assertThat(unanswered()).contains("west");
@@ -353,7 +356,7 @@ class CopiesTest {
     survivor.start();
     replaced.roomBytes = 500;
     region.scheduler.runFor(5000);
-    assertThat(settle(cluster().holders()).join().get(replaced.id).refilling()).isFalse();
+    assertThat(region.settle(cluster().holders()).join().get(replaced.id).refilling()).isFalse();
     survivor.machine.process().kill();
     assertThat(unanswered()).doesNotContain("west");
   }
@@ -384,14 +387,7 @@ class CopiesTest {
   }
 
   private ClusterSearch.Answer searchAll() {
-    return searchAll(region.server);
-  }
-
-  private ClusterSearch.Answer searchAll(Host from) {
-    var search = new Search(List.of(), Place.before(0), Long.MAX_VALUE, 1000);
-    return settle(
-            new ClusterSearch(() -> SimulatedRegion.LAYOUT, from.channel).search(search, Set.of()))
-        .join();
+    return region.searchAll(region.server);
   }
 
   private Health.Room roomAfter(long... roomBytes) {
@@ -400,10 +396,5 @@ class CopiesTest {
     }
     region.scheduler.runFor(1500);
     return region.server.copies.health().room();
-  }
-
-  private <T> CompletableFuture<T> settle(CompletableFuture<T> result) {
-    assertThat(region.scheduler.runUntil(result::isDone, 5000)).isTrue();
-    return result;
   }
 }

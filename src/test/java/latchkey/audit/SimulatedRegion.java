@@ -2,6 +2,7 @@ package latchkey.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -100,6 +102,16 @@ final class SimulatedRegion {
             });
   }
 
+  ClusterSearch.Answer searchAll(Host from) {
+    var search = new Search(List.of(), Place.before(0), Long.MAX_VALUE, 1000);
+    return settle(new ClusterSearch(() -> LAYOUT, from.channel).search(search, Set.of())).join();
+  }
+
+  <T> CompletableFuture<T> settle(CompletableFuture<T> result) {
+    assertThat(scheduler.runUntil(result::isDone, 5000)).isTrue();
+    return result;
+  }
+
   static long copiesOf(Stored record, List<Host> among) {
     return among.stream().filter(host -> host.disk.containsKey(record.place())).count();
   }
@@ -120,6 +132,15 @@ final class SimulatedRegion {
     long syncMs = 2;
     long roomBytes = 500;
     boolean leads;
+
+    /** Whether it takes records, but has yet to read its files. */
+    boolean loading;
+
+    boolean readsHang;
+
+    /** Whether whatever it acknowledges is soon gone. */
+    boolean forgetful;
+
     String kernel;
     private long destroyedAtMs = Long.MIN_VALUE;
     private Ranges held = Ranges.NONE;
@@ -138,7 +159,15 @@ final class SimulatedRegion {
       boolean member = machine.identity().kind() == Identity.Kind.STORE;
       copies =
           new Copies(
-              machine.identity(), kernel, () -> LAYOUT, settings, channel, channel, this, member);
+              machine.identity(),
+              kernel,
+              () -> LAYOUT,
+              settings,
+              scheduler::wallMs,
+              channel,
+              channel,
+              this,
+              member);
       service = new HolderService("west", this, copies, () -> leads, scheduler.nowMs() * 1000 + 1);
       copies.start();
     }
@@ -208,12 +237,27 @@ final class SimulatedRegion {
 
     @Override
     public CompletableFuture<Stock> stock() {
-      return completedFuture(new Stock(held, roomBytes, 1000, false));
+      if (forgetful) {
+        wipe();
+      }
+      return whenReadable(new Stock(held, roomBytes, 1000, false));
+    }
+
+    @Override
+    public boolean hasUnreadableFiles() {
+      return false;
+    }
+
+    private <T> CompletableFuture<T> whenReadable(T answer) {
+      if (readsHang) {
+        return new CompletableFuture<>();
+      }
+      return loading ? failedFuture(new IOException("not read yet")) : completedFuture(answer);
     }
 
     @Override
     public CompletableFuture<Batch> read(Ranges wanted) {
-      return completedFuture(
+      return whenReadable(
           Batch.of(disk.values().stream().filter(wanted::contains).limit(readLimit).toList()));
     }
 
@@ -221,7 +265,7 @@ final class SimulatedRegion {
     public CompletableFuture<Found> search(Search search) {
       var results = new Results(search.limit());
       disk.values().stream().filter(search::matches).forEach(results::add);
-      return completedFuture(results.page());
+      return whenReadable(results.page());
     }
 
     /** Whoever is dead, or in another region, is silent. */

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -42,6 +44,7 @@ class ExporterTest {
           .toList();
   private final Ranges all = Batch.of(records).ranges();
   private volatile Ranges stored = Ranges.NONE;
+  private volatile boolean loaded = true;
   private long sentCount;
   private final StringBuilder sentLines = new StringBuilder();
 
@@ -73,7 +76,11 @@ class ExporterTest {
     Exporter exporter =
         exporter(cursor(), Ranges.of("s", "r", 201, 301), () -> new LateSink(() -> false));
 
-    run(exporter, () -> exporter.lagRecords() == 0 && exporter.lagMs() == 0);
+    run(
+        exporter,
+        () ->
+            exporter.lagRecords().equals(Optional.of(0L))
+                && exporter.lagMs().equals(Optional.of(0L)));
 
     assertThat(stored.text()).isEqualTo("s r 101 200\ns r 301 500\n");
     assertThat(sentCount).isEqualTo(300);
@@ -83,7 +90,7 @@ class ExporterTest {
   void aSecretThatAnEarlierReleaseStoredIsNotSent() throws Exception {
     Exporter exporter = exporter(cursor(), Ranges.NONE, () -> new LateSink(() -> false));
 
-    run(exporter, () -> exporter.lagRecords() == 0);
+    run(exporter, () -> exporter.lagRecords().equals(Optional.of(0L)));
 
     assertThat(sentLines).doesNotContain("hunter2");
     assertThat(Stored.parseAll(sentLines.toString()))
@@ -95,9 +102,9 @@ class ExporterTest {
   void theLagOfADeadSinkIsThatOfTheOldestRecord() throws Exception {
     Exporter exporter = exporter(cursor(), Ranges.NONE, () -> new LateSink(() -> true));
 
-    run(exporter, () -> exporter.lagMs() >= HOUR_MS);
+    run(exporter, () -> exporter.lagMs().orElse(0L) >= HOUR_MS);
 
-    assertThat(exporter.lagRecords()).isEqualTo(500);
+    assertThat(exporter.lagRecords()).contains(500L);
   }
 
   @ParameterizedTest
@@ -113,6 +120,59 @@ class ExporterTest {
     Files.writeString(dir.resolve("cursor"), text);
 
     assertThat(cursor().delivered()).isEqualTo(Ranges.NONE);
+  }
+
+  @Test
+  void theLagIsUnknownUntilTheFilesAreReadAndThenTrueThoughTheSinkCannotBeOpened()
+      throws Exception {
+    loaded = false;
+    var attempts = new AtomicInteger();
+    Exporter exporter =
+        exporter(
+            cursor(),
+            Ranges.NONE,
+            () -> {
+              attempts.incrementAndGet();
+              throw new IOException("it is down");
+            });
+    run(exporter, () -> attempts.get() > 2);
+    assertThat(exporter.lagMs()).isEmpty();
+    assertThat(exporter.lagRecords()).isEmpty();
+
+    loaded = true;
+    run(exporter, () -> exporter.lagMs().isPresent());
+
+    assertThat(exporter.lagMs().orElseThrow()).isGreaterThanOrEqualTo(HOUR_MS);
+  }
+
+  @Test
+  void noFlippedBitMakesACursorNameARecordThatWasNotDelivered() throws IOException {
+    Cursor cursor = cursor();
+    cursor.add(Ranges.of("s", "r", 1, 130).plus(Ranges.of("s", "t", 7, 20)));
+    cursor.save();
+    assertThat(cursor().delivered()).isEqualTo(cursor.delivered());
+    byte[] sound = Files.readAllBytes(dir.resolve("cursor"));
+
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      byte[] damaged = sound.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      Files.write(dir.resolve("cursor"), damaged);
+
+      assertThat(cursor.delivered().containsAll(cursor().delivered())).as("bit " + bit).isTrue();
+    }
+  }
+
+  @Test
+  void aCursorOfAnEarlierReleaseIsTakenAndGainsAChecksumThatSuchAReleaseIgnores()
+      throws IOException {
+    String header = "latchkey export cursor 1\n";
+    Path file = Files.writeString(dir.resolve("cursor"), header + "s r 1 500\n");
+
+    cursor().save();
+
+    assertThat(cursor().delivered()).isEqualTo(all);
+    assertThat(file).content().startsWith(header + "#crc32c");
+    assertThat(Ranges.parse(Files.readString(file).substring(header.length()))).isEqualTo(all);
   }
 
   private Cursor cursor() {
@@ -137,21 +197,27 @@ class ExporterTest {
   private final class Listed implements Trail {
     @Override
     public Batch next(Ranges delivered) {
-      return Batch.of(records.stream().filter(it -> !delivered.contains(it)).limit(7).toList());
+      return Batch.of(
+          records.stream().filter(it -> loaded && !delivered.contains(it)).limit(7).toList());
     }
 
     @Override
-    public Ranges held() {
-      return all;
+    public Optional<Ranges> held() {
+      return Optional.of(all).filter(_ -> loaded);
     }
 
     @Override
-    public Ranges remembered() {
+    public long nowMs() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public Ranges remembered(String sink) {
       return Ranges.NONE;
     }
 
     @Override
-    public void holdBack(Supplier<Ranges> delivered) {}
+    public void holdBack(String sink, Supplier<Ranges> delivered) {}
   }
 
   /** Stores each round's records a round late, and loses the rest when it fails. */

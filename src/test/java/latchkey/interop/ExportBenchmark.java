@@ -146,20 +146,25 @@ final class ExportBenchmark {
   private record Own(Shelf shelf) implements Trail {
     @Override
     public Batch next(Ranges delivered) {
-      return shelf.read(held().minus(delivered)).join();
+      return shelf.read(held().orElseThrow().minus(delivered)).join();
     }
 
     @Override
-    public Ranges held() {
-      return shelf.stock().thenApply(Stock::held).join();
+    public Optional<Ranges> held() {
+      return Optional.of(shelf.stock().thenApply(Stock::held).join());
     }
 
     @Override
-    public Ranges remembered() {
+    public long nowMs() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public Ranges remembered(String sink) {
       return Ranges.NONE;
     }
 
     @Override
-    public void holdBack(Supplier<Ranges> delivered) {}
+    public void holdBack(String sink, Supplier<Ranges> delivered) {}
   }
 }

@@ -1,10 +1,13 @@
 package latchkey.audit.disk;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class Catalogue {
   private static final Logger LOG = LoggerFactory.getLogger(Catalogue.class);
 
+  /** Long enough for the records of a file that cannot be read to be copied again. */
+  private static final long RETRY_NS = SECONDS.toNanos(30);
+
   private final Path folder;
   private Volume live;
 
@@ -29,6 +35,9 @@ final class Catalogue {
   private final TreeMap<String, Volume> closed = new TreeMap<>();
 
   private final Map<String, Volume> growing = new TreeMap<>();
+
+  /** The files that could not be read, and when. They count as holding nothing. */
+  private final Map<Path, Long> failedAtNs = new HashMap<>();
 
   /** What the closed files hold, or null if that has to be worked out again. */
   private @Nullable Ranges heldInClosed;
@@ -117,6 +126,15 @@ final class Catalogue {
     }
   }
 
+  /** Call it when the live file is no longer what was written. */
+  synchronized void forgetLive() {
+    live = new Volume(live.path());
+  }
+
+  synchronized boolean hasUnreadableFiles() {
+    return !failedAtNs.isEmpty();
+  }
+
   /** Takes in files that have been put in the folder, and forgets those that have left it. */
   void refresh() throws IOException {
     List<Volume> known = closed();
@@ -126,8 +144,12 @@ final class Catalogue {
         forget(volume);
       }
     }
+    growing().stream().filter(Volume::isCutShort).forEach(this::forget);
+    synchronized (this) {
+      failedAtNs.keySet().retainAll(present);
+    }
     for (Path path : present) {
-      if (!knows(path)) {
+      if (!knows(path) && !hasJustFailed(path)) {
         takeIn(path);
       }
     }
@@ -155,12 +177,31 @@ final class Catalogue {
     }
   }
 
-  /** A damaged file is put aside, so that its records count as lost and are copied here again. */
+  /**
+   * Its records count as lost, and so are copied again. A damaged file is put aside, and any other
+   * is tried again later. The live file stays, since records are being added to it.
+   */
   void unreadable(Volume volume, IOException why) {
     if (why instanceof Archive.DamagedException) {
       putAside(volume.path(), String.valueOf(why.getMessage()));
       forget(volume);
+    } else if (!volume.equals(live())) {
+      if (!(why instanceof NoSuchFileException) && noteFailure(volume.path())) {
+        LOG.error(
+            "Cannot read {}, so its records count as lost: {}", volume.path(), why.toString());
+      }
+      forget(volume);
     }
+  }
+
+  /** Says whether that is news. */
+  private synchronized boolean noteFailure(Path path) {
+    return failedAtNs.put(path, System.nanoTime()) == null;
+  }
+
+  private synchronized boolean hasJustFailed(Path path) {
+    Long atNs = failedAtNs.get(path);
+    return atNs != null && System.nanoTime() - atNs < RETRY_NS;
   }
 
   private static void putAside(Path path, String why) {
@@ -181,6 +222,10 @@ final class Catalogue {
     return heldInClosed().overlaps(wanted) ? all() : open();
   }
 
+  private synchronized List<Volume> growing() {
+    return List.copyOf(growing.values());
+  }
+
   private synchronized List<Volume> open() {
     var open = new ArrayList<>(growing.values());
     open.add(live);
@@ -192,20 +237,21 @@ final class Catalogue {
     try {
       numbers.taken(path);
       volume.load();
-    } catch (Archive.DamagedException | NoSuchFileException e) {
-      if (volume.isAtRest()) {
+    } catch (IOException e) {
+      if (!(e instanceof Archive.DamagedException) || volume.isAtRest()) {
         unreadable(volume, e);
       }
       return;
     }
     synchronized (this) {
+      failedAtNs.remove(path);
       if (!knows(path)) {
         add(volume);
       }
     }
   }
 
-  private synchronized void forget(Volume volume) {
+  synchronized void forget(Volume volume) {
     closed.remove(nameOf(volume.path()), volume);
     growing.remove(nameOf(volume.path()), volume);
     heldInClosed = null;

@@ -10,12 +10,15 @@ import java.util.stream.Stream;
 import latchkey.audit.Claims;
 import latchkey.audit.Ranges;
 import latchkey.linux.DurableFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member's {@link Claims} on disk: one file for each server that has an exporter. A server that
  * is away thus still holds back the member's retention. One thread saves.
  */
 public final class Holds {
+  private static final Logger LOG = LoggerFactory.getLogger(Holds.class);
   private static final String SUFFIX = ".delivered";
 
   /** An older value only holds back more, so a newer one is not worth many syncs. */
@@ -37,7 +40,7 @@ public final class Holds {
   }
 
   /** Reads the files the first time, and brings them up to date. */
-  public void save(long nowMs) throws IOException {
+  public void save(long nowMs, boolean withChecksums) throws IOException {
     if (!loaded) {
       load();
     }
@@ -48,7 +51,8 @@ public final class Holds {
         Files.deleteIfExists(file);
         savedAtMs.remove(hold.server());
       } else if (lastMs == null || nowMs - lastMs > SAVE_GAP_MS) {
-        DurableFile.replace(file, hold.delivered().get().text());
+        Ranges delivered = hold.delivered().get();
+        DurableFile.replace(file, withChecksums ? Checksummed.text(delivered) : delivered.text());
         savedAtMs.put(hold.server(), nowMs);
       }
     }
@@ -59,9 +63,19 @@ public final class Holds {
       for (Path file : files.filter(it -> it.toString().endsWith(SUFFIX)).toList()) {
         String name = file.getFileName().toString();
         String server = name.substring(0, name.length() - SUFFIX.length());
-        claims.recall(new Claims.Claim(server, Optional.of(Ranges.parse(Files.readString(file)))));
+        claims.recall(new Claims.Claim(server, Optional.of(read(file))));
       }
     }
     loaded = true;
+  }
+
+  /** A file that cannot be trusted holds back all its server's records, until the server speaks. */
+  private static Ranges read(Path file) {
+    try {
+      return Checksummed.parse(Files.readString(file));
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("Cannot use {}, so nothing counts as delivered: {}", file, e.toString());
+      return Ranges.NONE;
+    }
   }
 }

@@ -1,7 +1,6 @@
 package latchkey.audit.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -13,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,14 +62,14 @@ final class Inflow {
 
   synchronized List<Tail> tails() {
     return growing.values().stream()
-        .filter(it -> !it.hasEnded)
+        .filter(it -> !it.hasEnded && !it.isForgotten())
         .map(it -> new Tail(it.name, it.length))
         .toList();
   }
 
   /** Closes those that nothing will be added to. They are then compressed like any other file. */
   void closeForsaken() throws IOException {
-    close(Segment::isForsaken);
+    close(it -> it.isForsaken() || it.isForgotten());
   }
 
   void closeAll() throws IOException {
@@ -99,7 +97,7 @@ final class Inflow {
     final Volume volume;
     final WriteQueue<Piece> queue =
         new WriteQueue<>(room.guard(this::prepare, this::write), writers);
-    @Nullable FileChannel file;
+    @Nullable OpenFile file;
     volatile long length;
     volatile long deadlineNs = System.nanoTime() + OPEN_PAGE_NS;
     volatile boolean hasEnded;
@@ -111,6 +109,11 @@ final class Inflow {
 
     boolean isForsaken() {
       return System.nanoTime() - deadlineNs > 0;
+    }
+
+    /** Whether its file has been put aside as damaged, or has left the folder. */
+    boolean isForgotten() {
+      return length > 0 && !volume.equals(catalogue.named(name));
     }
 
     void prepare() throws IOException {
@@ -131,16 +134,19 @@ final class Inflow {
           } else if (piece.end() > end) {
             var bytes = ByteBuffer.wrap(piece.bytes()).position((int) (end - piece.offset()));
             while (bytes.hasRemaining()) {
-              end += file().write(bytes, end);
+              end += file().write(bytes);
             }
             written.add(piece);
           }
         }
-        if (file != null && !volume.equals(catalogue.named(name))) {
-          throw new IOException(name + " has been put aside as damaged");
-        }
         if (!written.isEmpty()) {
           Syncs.force(file(), false);
+        }
+        if (isForgotten() || (file != null && !file.isInPlace(end))) {
+          catalogue.forget(volume);
+          throw new IOException(name + " has been moved, changed or put aside as damaged");
+        }
+        if (!written.isEmpty()) {
           synced(written);
         }
       } catch (IOException e) {
@@ -164,14 +170,14 @@ final class Inflow {
     FileChannel file() throws IOException {
       if (file == null) {
         catalogue.startGrowing(volume);
-        file = FileChannel.open(volume.path(), Set.of(CREATE_NEW, WRITE), RotatingFile.PERMISSIONS);
+        file = OpenFile.open(volume.path(), CREATE_NEW);
         DurableFile.syncName(volume.path());
       }
-      return file;
+      return file.channel();
     }
 
     void end() throws IOException {
-      try (FileChannel closing = file) {
+      try (OpenFile closing = file) {
         file = null;
         catalogue.stopGrowing(volume, closing != null);
         hasEnded = true;

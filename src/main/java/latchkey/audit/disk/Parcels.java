@@ -50,7 +50,7 @@ final class Parcels {
     if (volume.isSegment()) {
       return Optional.of(new Parcel(path.getFileName().toString(), extent));
     }
-    if (!names.containsKey(path)) {
+    if (!volume.equals(named.get(names.get(path)))) {
       if (2 * extent.ranges().within(owed).count() < extent.ranges().count()) {
         return Optional.empty();
       }
@@ -85,6 +85,9 @@ final class Parcels {
     }
     try (var in = new DigestInputStream(Files.newInputStream(volume.path()), digest)) {
       in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      catalogue.unreadable(volume, e);
+      throw e;
     }
     String hash = HexFormat.of().formatHex(digest.digest(), 0, NAME_BYTES);
     String name = "audit-file-" + hash + ".jsonl" + Volume.COMPRESSED;

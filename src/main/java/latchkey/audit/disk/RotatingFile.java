@@ -1,25 +1,25 @@
 package latchkey.audit.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import latchkey.audit.Batch;
 import latchkey.audit.Page;
 import latchkey.linux.DurableFile;
 import latchkey.linux.Syncs;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The live file, {@code audit.jsonl}, which is closed and given a number when it is full. For one
@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * was never acknowledged from here, and is cut off before the next one is written.
  */
 final class RotatingFile implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RotatingFile.class);
   static final FileAttribute<?> PERMISSIONS =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
 
@@ -40,11 +41,14 @@ final class RotatingFile implements Closeable {
   private final Catalogue catalogue;
   private final long maxFileBytes;
   private final Scratch scratch = new Scratch();
-  private @Nullable FileChannel current;
+  private @Nullable OpenFile current;
   private @Nullable Inherited inherited;
 
   /** Where the lines that are known to be synced end, once the file has been opened. */
   private long end = Long.MAX_VALUE;
+
+  /** Whether the name leads to something else than what was written, which is not added to. */
+  private boolean displaced;
 
   RotatingFile(Catalogue catalogue, long maxFileBytes) {
     this.catalogue = catalogue;
@@ -71,17 +75,21 @@ final class RotatingFile implements Closeable {
       if (open() + batches.stream().mapToLong(it -> it.lines().length()).sum() > maxFileBytes) {
         rotate();
       }
-      FileChannel file = current();
+      OpenFile file = current();
       var added = new ArrayList<Page>();
       long at = end;
       for (Batch batch : batches) {
         var lines = scratch.bytesOf(batch.lines());
         added.add(new Page(at, lines.remaining(), batch.extent()));
         while (lines.hasRemaining()) {
-          at += file.write(lines, at);
+          at += file.channel().write(lines);
         }
       }
-      Syncs.force(file, false);
+      Syncs.force(file.channel(), false);
+      if (!file.isInPlace(at)) {
+        displaced = true;
+        throw new IOException(file.path() + " has been moved or changed");
+      }
       end = at;
       added.forEach(catalogue.live()::appended);
     } catch (IOException e) {
@@ -90,34 +98,48 @@ final class RotatingFile implements Closeable {
     }
   }
 
+  /** Starts a new file if somebody has moved or changed this one. */
+  void check() throws IOException {
+    if (!current().isInPlace(end)) {
+      displaced = true;
+      close();
+      current();
+    }
+  }
+
   /** Does nothing to an empty file. */
   void rotate() throws IOException {
     if (open() > 0) {
       close();
       catalogue.closeLive();
+      end = 0;
       current();
     }
   }
 
   @Override
   public void close() throws IOException {
-    try (FileChannel _ = current) {
+    try (OpenFile _ = current) {
       current = null;
     }
   }
 
-  private FileChannel current() throws IOException {
+  private OpenFile current() throws IOException {
     if (current != null) {
       return current;
     }
     Path path = catalogue.live().path();
     DurableFile.createFolder(catalogue.folder());
-    FileChannel file = FileChannel.open(path, Set.of(CREATE, READ, WRITE), PERMISSIONS);
-    try {
-      end = Math.min(end, endOfLastLine(file));
-      file.truncate(end);
+    if (displaced || (inherited != null && path.toFile().length() < end)) {
+      abandon(path);
+    }
+    OpenFile file = OpenFile.open(path, CREATE);
+    try (FileChannel reading = FileChannel.open(path)) {
+      end = Math.min(end, endOfLastLine(reading));
+      file.channel().truncate(end);
       if (end > 0) {
-        Syncs.force(file, false); // a process that was killed may have left lines unsynced
+        Syncs.force(
+            file.channel(), false); // a process that was killed may have left lines unsynced
       }
       DurableFile.syncName(path);
     } catch (IOException e) {
@@ -127,6 +149,18 @@ final class RotatingFile implements Closeable {
     current = file;
     inherited = inherited == null ? new Inherited(catalogue.live(), end) : inherited;
     return file;
+  }
+
+  /** Whatever has the name now becomes a closed file, and is read like one that was moved in. */
+  private void abandon(Path path) throws IOException {
+    if (path.toFile().length() > 0) {
+      Files.move(path, catalogue.nextName());
+    }
+    LOG.error("{} has been moved or changed, so a new one is started", path);
+    catalogue.forgetLive();
+    inherited = null;
+    end = 0;
+    displaced = false;
   }
 
   private static long endOfLastLine(FileChannel file) throws IOException {

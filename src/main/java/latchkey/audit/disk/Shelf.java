@@ -146,6 +146,11 @@ public final class Shelf implements Holder, Closeable {
   }
 
   @Override
+  public boolean hasUnreadableFiles() {
+    return catalogue.hasUnreadableFiles();
+  }
+
+  @Override
   public CompletableFuture<Batch> read(Ranges wanted) {
     return onceLoaded(reader, () -> Batch.of(first(wanted)));
   }

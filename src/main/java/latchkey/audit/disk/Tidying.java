@@ -1,7 +1,9 @@
 package latchkey.audit.disk;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,6 +19,10 @@ final class Tidying implements Runnable {
   /** Going through all the files takes at most about one part in this many of the time. */
   private static final int SURVEY_SHARE = 50;
 
+  private interface Step {
+    void run() throws IOException, ExecutionException, InterruptedException;
+  }
+
   private final Catalogue catalogue;
   private final RotatingFile file;
   private final ExecutorService writer;
@@ -26,7 +32,9 @@ final class Tidying implements Runnable {
   private volatile boolean loaded;
   private boolean liveIsLoaded;
   private long nextSurveyNs = System.nanoTime();
-  private String trouble = "";
+
+  /** How each step failed last time, so that it is logged once. */
+  private final Map<String, String> troubles = new HashMap<>();
 
   Tidying(
       Catalogue catalogue,
@@ -47,11 +55,34 @@ final class Tidying implements Runnable {
     return loaded;
   }
 
+  /** A step that fails stops no other: deleting may be what makes room for it. */
   @Override
   public void run() {
+    if (!loaded) {
+      attempt("read", this::load);
+    }
+    if (!loaded) {
+      return;
+    }
+    attempt("close", inflow::closeForsaken);
+    if (System.nanoTime() - nextSurveyNs >= 0) {
+      long startNs = System.nanoTime();
+      attempt("list", catalogue::refresh);
+      attempt("hold back", retention::prepare);
+      List<Volume> doomed = doomed();
+      nextSurveyNs = startNs + SURVEY_SHARE * (System.nanoTime() - startNs);
+      attempt("delete", () -> delete(doomed));
+    }
+    attempt("check", () -> onWriter(file::check));
+    if (retention.compresses()) {
+      attempt("compress", this::compress);
+    }
+  }
+
+  private void attempt(String what, Step step) {
     try {
-      tidy();
-      trouble = "";
+      step.run();
+      troubles.remove(what);
     } catch (RejectedExecutionException closing) {
       // The shelf is being closed.
     } catch (IOException
@@ -59,36 +90,30 @@ final class Tidying implements Runnable {
         | InterruptedException
         | RuntimeException
         | LinkageError e) {
-      if (!trouble.equals(e.toString())) {
-        LOG.error("Cannot look after the audit files in {}: {}", catalogue.folder(), e.toString());
+      if (!e.toString().equals(troubles.put(what, e.toString()))) {
+        LOG.error("Cannot {} the audit files in {}: {}", what, catalogue.folder(), e.toString());
       }
-      trouble = e.toString();
     }
   }
 
-  private void tidy() throws IOException, ExecutionException, InterruptedException {
-    if (!loaded) {
-      load();
-    }
-    inflow.closeForsaken();
-    if (System.nanoTime() - nextSurveyNs >= 0) {
-      long startNs = System.nanoTime();
-      catalogue.refresh();
-      retention.prepare();
-      List<Volume> doomed = doomed();
-      nextSurveyNs = startNs + SURVEY_SHARE * (System.nanoTime() - startNs);
-      for (Volume volume : doomed) {
+  private void delete(List<Volume> doomed) throws IOException {
+    IOException first = null;
+    for (Volume volume : doomed) {
+      try {
         catalogue.delete(volume);
+      } catch (IOException e) {
+        first = first == null ? e : first;
       }
     }
-    if (retention.compresses()) {
-      compress();
+    if (first != null) {
+      throw first;
     }
   }
 
   private void load() throws IOException, ExecutionException, InterruptedException {
     Zstandard.load();
     if (!liveIsLoaded) {
+      onWriter(file::check);
       RotatingFile.Inherited found = writer.submit(file::inherited).get();
       found.volume().loadStart(found.length());
       catalogue.recount();
@@ -115,7 +140,7 @@ final class Tidying implements Runnable {
   /** The newest file first, and one at a time, so that a backlog holds up nothing else. */
   private void compress() throws IOException, ExecutionException, InterruptedException {
     if (catalogue.live().hasUnnumbered()) {
-      writer.submit(this::rotate).get();
+      onWriter(file::rotate);
     }
     if (!compressFirst(it -> !it.isIndexed()) && retention.sorts()) {
       compressFirst(Volume::isMixed);
@@ -138,8 +163,13 @@ final class Tidying implements Runnable {
     return false;
   }
 
-  private boolean rotate() throws IOException {
-    file.rotate();
-    return true;
+  private void onWriter(Step step) throws ExecutionException, InterruptedException {
+    writer
+        .submit(
+            () -> {
+              step.run();
+              return true;
+            })
+        .get();
   }
 }

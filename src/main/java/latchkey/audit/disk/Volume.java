@@ -186,14 +186,12 @@ final class Volume {
       var sent = rest.stream().filter(page -> page.offset() < tail.length() + mostBytes).toList();
       long end = sent.isEmpty() ? tail.length() : sent.getLast().end();
       var ending = midPage && sent.size() == rest.size() ? Piece.Ending.BATCH : Piece.Ending.PAGE;
-      if (file instanceof Archive) {
-        for (Page page : sent) {
-          file.read(page); // damage must not spread
-        }
-        if (sent.size() == rest.size()) {
-          end = file.file().size();
-          ending = Piece.Ending.SEGMENT;
-        }
+      for (Page page : sent) {
+        file.read(page); // damage must not spread
+      }
+      if (file instanceof Archive && sent.size() == rest.size()) {
+        end = file.file().size();
+        ending = Piece.Ending.SEGMENT;
       }
       if (end <= tail.length()) {
         return Optional.empty();
@@ -224,6 +222,15 @@ final class Volume {
   /** Whether somebody has written to a closed file since it was read, or has taken it away. */
   boolean hasChanged() {
     return path.toFile().length() != closedBytes;
+  }
+
+  /** Whether a segment that is growing lacks bytes that it had, or has been taken away. */
+  boolean isCutShort() {
+    long end;
+    synchronized (this) {
+      end = pages.isEmpty() ? 0 : pages.getLast().end();
+    }
+    return path.toFile().length() < end;
   }
 
   /** Whether a closed file is whole, and as it was read. One that is moved in comes in pieces. */

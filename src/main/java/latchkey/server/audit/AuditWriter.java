@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Health;
@@ -37,6 +38,7 @@ public final class AuditWriter implements Audit, Closeable {
   private final Strangers strangers = new Strangers();
   private final LongAdder turnedAway = new LongAdder();
   private final LongAdder suppressed = new LongAdder();
+  private volatile LongSupplier clock = System::currentTimeMillis;
 
   /**
    * @param syslog a collector that gets a copy of each record. It is closed with this writer
@@ -60,6 +62,11 @@ public final class AuditWriter implements Audit, Closeable {
   public static AuditWriter discarding(String server, Loop loop) {
     return new AuditWriter(
         server, Platforms.NONE, loop, (_, _) -> completedFuture(null), () -> Health.Room.OK, null);
+  }
+
+  /** From now on, records take their times from this clock. */
+  public void stampWith(LongSupplier clock) {
+    this.clock = clock;
   }
 
   /** From now on, says every few seconds how many strangers' records were only counted. */
@@ -144,7 +151,7 @@ public final class AuditWriter implements Audit, Closeable {
   }
 
   private Entry entry(String event, String[] fields, boolean vital) {
-    return drafts.entry(System.currentTimeMillis(), event, fields, vital);
+    return drafts.entry(clock.getAsLong(), event, fields, vital);
   }
 
   private CompletableFuture<Void> submit(Entry entry) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import latchkey.audit.ClusterSearch;
 import latchkey.consensus.MemberStatus;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Series;
@@ -27,6 +28,7 @@ public final class MemberMetrics {
   private final Broker broker;
   private final Map<String, String> states = new ConcurrentHashMap<>();
   private final Set<String> unwell = ConcurrentHashMap.newKeySet();
+  private final Set<String> withoutCopies = ConcurrentHashMap.newKeySet();
   private final Histogram commits;
   private final Histogram syncs;
   private volatile boolean canSave = true;
@@ -49,8 +51,7 @@ public final class MemberMetrics {
         metrics,
         "latchkey_member_unwell",
         "1 while a member of this region answers, but is unwell or behind its group.",
-        gauge ->
-            members.get().forEach(member -> gauge.call(unwell.contains(member) ? 1 : 0, member)),
+        gauge -> members.get().forEach(member -> gauge.call(isUnwell(member) ? 1 : 0, member)),
         "member");
     Series.gauge(
         metrics,
@@ -73,11 +74,25 @@ public final class MemberMetrics {
     members.get().forEach(syncs::initLabelValues);
   }
 
-  public static void register(PrometheusRegistry metrics, Broker broker, Loop loop, String region) {
+  public static void register(
+      PrometheusRegistry metrics, Broker broker, ClusterSearch audit, Loop loop, String region) {
     Supplier<List<String>> members = () -> broker.layout().membersIn(region);
     var all = new MemberMetrics(metrics, broker, members);
     loop.every(MemberStatus.WINDOW_MS, () -> members.get().forEach(all::ask));
+    loop.every(
+        MemberStatus.WINDOW_MS, () -> members.get().forEach(it -> all.askForCopies(it, audit)));
     loop.every(MemberStatus.WINDOW_MS, () -> broker.canSave().thenAccept(can -> all.canSave = can));
+  }
+
+  private boolean isUnwell(String member) {
+    return unwell.contains(member)
+        || (withoutCopies.contains(member) && !UNREACHABLE.equals(states.get(member)));
+  }
+
+  private void askForCopies(String member, ClusterSearch audit) {
+    audit
+        .isSilent(member)
+        .thenApply(silent -> silent ? withoutCopies.add(member) : withoutCopies.remove(member));
   }
 
   private void ask(String member) {

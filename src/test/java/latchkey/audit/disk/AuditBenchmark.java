@@ -118,6 +118,7 @@ public final class AuditBenchmark {
             self.id(),
             () -> LAYOUT,
             Settings.parse(Map.of()),
+            System::currentTimeMillis,
             keeping,
             watching,
             shelf,

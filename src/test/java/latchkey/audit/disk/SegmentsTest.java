@@ -1,6 +1,7 @@
 package latchkey.audit.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +32,8 @@ import latchkey.audit.Tail;
 import latchkey.lab.Patience;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Segments on real disks: a server's folder, and two members'. */
 class SegmentsTest {
@@ -177,6 +180,72 @@ class SegmentsTest {
       assertThat(dir.resolve("second/" + name)).hasSameBinaryContentAs(sorted);
       assertThat(unpacked("second/" + name).lines())
           .containsExactlyInAnyOrderElementsOf(before.lines().toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "emptied", "replaced"})
+  void nothingIsAcknowledgedIntoAFileThatHasGone(String how) throws IOException {
+    try (Shelf member = start("member", AS_IT_IS)) {
+      Packer packer = member.pack(NAME);
+      member.append(packer.add(next(5)), false).join();
+      member.keep(next(5), false).join();
+      for (String name : List.of(NAME, Shelf.LIVE_FILE)) {
+        Path file = dir.resolve("member").resolve(name);
+        switch (how) {
+          case "deleted" -> Files.delete(file);
+          case "emptied" -> Files.write(file, new byte[0]);
+          default -> Files.move(Files.copy(file, dir.resolve("copy")), file, REPLACE_EXISTING);
+        }
+      }
+
+      assertThatThrownBy(member.append(packer.add(next(5)), false)::join)
+          .hasCauseInstanceOf(IOException.class);
+      Batch plain = next(5);
+      member.keep(plain, false).exceptionallyCompose(_ -> member.keep(plain, false)).join();
+
+      assertThat(member.read(plain.ranges()).join().records())
+          .containsAnyElementsOf(plain.records());
+      assertThat(dir.resolve("member/audit.jsonl")).content().endsWith(plain.lines());
+    }
+  }
+
+  @Test
+  void idleFilesThatAreMovedOffCountAsLostAndCanBeSentBack() throws IOException {
+    try (Shelf member = start("member", AS_IT_IS)) {
+      Piece piece = member.pack(NAME).add(next(5));
+      member.append(piece, false).join();
+      member.keep(next(5), false).join();
+
+      Files.delete(dir.resolve("member").resolve(NAME));
+      Files.delete(dir.resolve("member").resolve(Shelf.LIVE_FILE));
+
+      await(() -> member.stock().join().held().isEmpty());
+      assertThat(member.tails()).isEmpty();
+      await(() -> member.append(piece, false).handle((_, failure) -> failure == null).join());
+      member.keep(Batch.of(written.subList(5, 10)), false).join();
+      assertThat(member.stock().join().held()).isEqualTo(Extent.of(written).ranges());
+    }
+  }
+
+  @Test
+  void anOpenSegmentThatIsDamagedIsNotPassedOnAndIsCopiedAgain() throws IOException {
+    try (Shelf first = start("first", SORTING);
+        Shelf second = start("second", SORTING)) {
+      Packer packer = first.pack(NAME);
+      first.append(packer.add(next(100)), false).join();
+      first.append(packer.endPage().orElseThrow(), false).join();
+      copy(NAME, first, second);
+      byte[] bytes = Files.readAllBytes(dir.resolve("second/" + NAME));
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(dir.resolve("second/" + NAME), bytes);
+
+      assertThatThrownBy(second.after(new Tail(NAME, 0))::join).hasMessageContaining("is bad");
+
+      assertThat(second.tails()).isEmpty();
+      Piece whole = first.after(new Tail(NAME, 0)).join().orElseThrow();
+      await(() -> second.append(whole, false).handle((_, failure) -> failure == null).join());
+      assertHoldsAll(second);
     }
   }
 

@@ -192,17 +192,17 @@ class ShelfTest {
   void anExportersHoldOutlastsAMembersRestartUntilItsServerLiftsIt() throws IOException {
     var before = new Claims(List::of);
     before.tell(new Claims.Claim("s", Optional.of(batch(1).ranges())));
-    new Holds(dir, before).save(0);
+    new Holds(dir, before).save(0, true);
 
     var claims = new Claims(() -> List.of("member"));
     var holds = new Holds(dir, claims);
     assertThat(holds.releases(batch(1).ranges())).as("before it has read its files").isFalse();
-    holds.save(0);
+    holds.save(0, true);
     assertThat(holds.releases(batch(1).ranges().plus(Ranges.of("other", "a", 1, 9)))).isTrue();
     assertThat(holds.releases(batch(2).ranges())).isFalse();
     assertThat(holds.releases(Ranges.of("member", "a", 1, 9))).isFalse();
     claims.tell(new Claims.Claim("s", Optional.empty()));
-    holds.save(1);
+    holds.save(1, true);
     assertThat(holds.releases(batch(2).ranges())).isTrue();
     assertThat(dir).isEmptyDirectory();
   }
@@ -247,6 +247,58 @@ class ShelfTest {
       }
     }
     assertThat(names()).containsExactly("audit.jsonl");
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsReportedAndHidesNoOther() throws IOException {
+    Path unreadable = Files.createDirectory(dir.resolve("audit-000000001.jsonl"));
+    Files.createFile(unreadable.resolve("inside"));
+    putIn("audit-000000002.jsonl", batch(2));
+
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      assertThat(shelf.stock().join().held()).isEqualTo(batch(2).ranges());
+      assertThat(shelf.hasUnreadableFiles()).isTrue();
+      Files.move(unreadable, dir.resolve(".away"));
+      await(() -> !shelf.hasUnreadableFiles());
+    }
+  }
+
+  @Test
+  void theRetentionGoesOnThoughWhatHoldsItBackCannotBeSaved() throws IOException {
+    putIn("audit-000000001.jsonl", batch(1));
+    var retention =
+        new Retention() {
+          @Override
+          public void prepare() throws IOException {
+            throw new IOException("no space left");
+          }
+
+          @Override
+          public boolean mayDelete(Extent file, int newerFiles) {
+            return true;
+          }
+        };
+
+    try (Shelf _ = start(1 << 20, retention)) {
+      await(() -> names().equals(List.of("audit.jsonl")));
+    }
+  }
+
+  @Test
+  void aDamagedHoldReleasesNoneOfItsServersRecordsAndAllOthers() throws IOException {
+    var before = new Claims(List::of);
+    before.tell(new Claims.Claim("s", Optional.of(batch(1).ranges())));
+    new Holds(dir, before).save(0, true);
+    Path file = dir.resolve("s.delivered");
+    for (String damaged : List.of(Files.readString(file).replace("a 1 1", "a 1 9"), "\0\0\0")) {
+      Files.writeString(file, damaged);
+      var holds = new Holds(dir, new Claims(List::of));
+
+      holds.save(0, true);
+
+      assertThat(holds.releases(batch(2).ranges())).isFalse();
+      assertThat(holds.releases(Ranges.of("other", "a", 1, 9))).isTrue();
+    }
   }
 
   private void putIn(String name, Batch batch) throws IOException {

@@ -1,0 +1,83 @@
+package latchkey.audit;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import latchkey.audit.Members.Member;
+
+/**
+ * Works out what a server tells the members of its newest records. They take a server that says
+ * nothing for one that has stopped writing, so it speaks even when its disk does not. For the loop,
+ * but where noted.
+ */
+final class Disclosure {
+  private final OwnDisk own;
+  private final Members members;
+
+  /** Stands for what files that are still unread may hold. No member ever has it. */
+  private final Ranges unread;
+
+  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private volatile boolean leaving;
+
+  /** What has been acknowledged, and not yet seen on its disk or on two members. */
+  private Ranges fresh = Ranges.NONE;
+
+  Disclosure(String server, OwnDisk own, Members members) {
+    this.own = own;
+    this.members = members;
+    unread = Ranges.of(server, "unread", 1, 2);
+  }
+
+  /** For any thread. */
+  synchronized void kept(Ranges records) {
+    fresh = fresh.plus(records);
+  }
+
+  /** All that the server knows itself to have kept. Empty until its files have been read. */
+  synchronized Optional<Ranges> known() {
+    return own.lastHeld().map(fresh::plus);
+  }
+
+  /**
+   * For any thread, once the last record is kept. Completes when the members have been told that
+   * they hold everything, and that no more will come.
+   */
+  CompletableFuture<Void> leave() {
+    leaving = true;
+    return left;
+  }
+
+  /** Polls the members. {@code settled} is known to be on two of them, or past the retention. */
+  CompletableFuture<?> poll(Ranges settled) {
+    boolean last = leaving;
+    Ranges recent = recent().minus(settled);
+    Ranges unshared = recent.minus(members.heldByTwo(recent));
+    return last && needsNoVouching(unshared)
+        ? members.poll(true, Optional.of(new Unshared(unshared, members.ids()))).thenRun(this::end)
+        : members.poll(true, Optional.of(new Unshared(unshared, members.neighbours())));
+  }
+
+  /** With one member silent already, the silence of another names the region in any case. */
+  private boolean needsNoVouching(Ranges unshared) {
+    return unshared.isEmpty()
+        || (members.all.stream().anyMatch(Member::isSilent)
+            && members.heldByOne(unshared, Member::answers).containsAll(unshared));
+  }
+
+  private void end() {
+    left.complete(null);
+  }
+
+  private Ranges recent() {
+    Ranges seen;
+    synchronized (this) {
+      seen = fresh;
+    }
+    Ranges shared = members.heldByTwo(seen);
+    Ranges here = own.lastHeld().orElse(unread);
+    synchronized (this) {
+      fresh = fresh.minus(shared).minus(seen.within(here));
+    }
+    return here.plus(seen);
+  }
+}

@@ -1,0 +1,258 @@
+package latchkey.audit;
+
+import static latchkey.audit.SimulatedRegion.copiesOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import latchkey.audit.SimulatedRegion.Host;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** P13: what is unknown, unread or unanswered never counts as a copy, or as a whole search. */
+class SureCopiesTest {
+  private static final long DAY_MS = 86_400_000;
+
+  private SimulatedRegion region = new SimulatedRegion(1, Map.of());
+
+  static LongStream seeds() {
+    return CopiesTest.seeds();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void recordsOutliveAServersMachineThoughMembersHaveNotSaidWhereTheyRun(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host neighbour = region.scheduler.oneOf(region.members);
+    region.members.forEach(member -> member.loading = !region.scheduler.oneIn(4));
+    region.server.kernel = neighbour.kernel;
+    restart(region.server);
+    region.load(2000);
+
+    region.server.destroy();
+    neighbour.destroy();
+
+    assertThat(region.acknowledged).hasSizeGreaterThan(95).allMatch(this::isOnAMember);
+    assertThat(region.refused).isZero();
+  }
+
+  @Test
+  void aMemberThatIsBesideTheKnownNeighbourInItsShardIsElsewhere() {
+    region.server.kernel = region.members.get(0).kernel;
+    region.members.get(1).loading = true;
+    region.members.get(2).machine.process().kill();
+    restart(region.server);
+    region.scheduler.runFor(2000);
+
+    region.load(1000);
+
+    assertThat(region.acknowledged).hasSize(50);
+  }
+
+  @Test
+  void aMemberThatReturnsOnTheServersMachineIsNotCountedWhereItWas() {
+    region.load(1000);
+    Host moved = region.members.getFirst();
+    moved.machine.process().kill();
+    region.scheduler.runFor(10_000);
+    region.members.forEach(member -> member.loading = true);
+    moved.kernel = region.server.kernel;
+    moved.start();
+    region.scheduler.runFor(1000);
+    region.load(1000);
+
+    region.server.destroy();
+    moved.destroy();
+
+    assertThat(region.acknowledged).hasSize(100).allMatch(this::isOnAMember);
+  }
+
+  @Test
+  void oneWrongClockExpiresNothingAndMisdatesNoRecord() {
+    region = new SimulatedRegion(1, Map.of("audit_retention", "30d"));
+    region.load(1000);
+    Host wrong = region.members.getFirst();
+    wrong.machine.setClockError(40 * DAY_MS);
+    region.server.machine.setClockError(-40 * DAY_MS);
+
+    assertThat(wrong.copies.isExpired(Extent.of(region.acknowledged))).isFalse();
+    assertThat(region.server.copies.nowMs()).isEqualTo(region.scheduler.wallMs());
+  }
+
+  @Test
+  void aMemberThatKeepsNothingIsPassedOverAndUntilThenTheCopiesAreOwed() {
+    region.load(1000);
+    region.scheduler.runFor(3000);
+    region.server.destroy();
+    region.members.get(1).forgetful = true;
+    region.members.get(2).roomBytes = 0;
+    region.scheduler.runFor(5000);
+    assertThat(region.members.getFirst().copies.owed()).isEqualTo(50);
+
+    region.members.get(2).roomBytes = 500;
+    region.scheduler.runFor(5000);
+
+    assertThat(region.members.get(0).disk).hasSize(50);
+    assertThat(region.members.get(2).disk).hasSize(50);
+    assertThat(region.members.getFirst().copies.owed()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aServerThatHasNotReadItsFilesIsNotTakenForOneThatHasStopped(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    region.server.loading = true;
+    restart(region.server);
+    region.load(region.scheduler.between(6000, 7000));
+    region.members.getFirst().destroy();
+    region.members.getFirst().start();
+    region.scheduler.runFor(30_000);
+    region.refusesAtOnce = true;
+    assertThat(unanswered(region.server)).contains("west");
+    assertThat(region.server.copies.health().ownDiskIsBad()).isTrue();
+
+    region.server.loading = false;
+    region.scheduler.runFor(3000);
+
+    assertWhole(region.server);
+    assertThat(region.server.copies.health().ownDiskIsBad()).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRegionIsNamedUntilAServerThatDiedWithAMembersDiskIsBack(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.load(region.scheduler.between(6000, 7000));
+    region.server.machine.process().kill();
+    region.members.getFirst().destroy();
+    region.scheduler.runFor(region.scheduler.between(0, 90_000));
+    region.members.getFirst().start();
+    region.scheduler.runFor(30_000);
+    region.refusesAtOnce = true;
+    assertThat(unanswered(searcher)).contains("west");
+    assertThat(settle(cluster(searcher).holders()).values()).anyMatch(Holding::refilling);
+
+    region.server.start();
+    region.scheduler.runFor(3000);
+
+    assertWhole(searcher);
+    assertThat(settle(cluster(searcher).holders()).values()).noneMatch(Holding::refilling);
+  }
+
+  @Test
+  void noRegionIsNamedForADeadServerIfTheMemberKeptItsDisk() {
+    Host searcher = region.addServer();
+    region.load(6000);
+    region.server.machine.process().kill();
+    region.members.getFirst().machine.process().kill();
+    region.scheduler.runFor(10_000);
+    region.members.getFirst().start();
+    region.scheduler.runFor(10_000);
+    region.refusesAtOnce = true;
+
+    assertWhole(searcher);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aServerThatStopsInGoodOrderLeavesNoDoubt(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.load(6000);
+    region.scheduler.oneOf(region.members).machine.process().kill();
+    region.refusesAtOnce = true;
+    region.load(region.scheduler.between(1000, 3000));
+    region.scheduler.runFor(500);
+
+    settle(region.server.copies.leave());
+    region.server.machine.process().kill();
+    region.scheduler.runFor(10_000);
+
+    assertWhole(searcher);
+  }
+
+  @Test
+  void aDiskThatHangsForReadsIsReportedAndItsRecordsAreExportedFromMembers() {
+    Backlog backlog = region.server.copies.backlog();
+    backlog.holdBack("kafka", () -> Ranges.NONE);
+    region.scheduler.runFor(6000);
+    region.server.readsHang = true;
+    region.load(2000);
+    region.scheduler.runFor(10_000);
+
+    assertThat(region.server.copies.health().ownDiskIsBad()).isTrue();
+    assertThat(backlog.held().orElseThrow().count()).isEqualTo(100);
+    assertThat(settle(backlog.next(Ranges.NONE)).records()).isEqualTo(region.acknowledged);
+  }
+
+  @Test
+  void theBacklogIsUnknownUntilTheFilesAreRead() {
+    region.load(1000);
+    region.server.loading = true;
+    restart(region.server);
+    Backlog backlog = region.server.copies.backlog();
+    backlog.holdBack("kafka", () -> Ranges.NONE);
+    region.scheduler.runFor(3000);
+    assertThat(backlog.held()).isEmpty();
+
+    region.server.loading = false;
+    region.scheduler.runFor(1000);
+
+    assertThat(backlog.held().orElseThrow().count()).isEqualTo(50);
+  }
+
+  @Test
+  void aReplacementInheritsOnlyWhatTheSameSinkWasSent() {
+    Ranges delivered = Ranges.of(region.server.id, "run", 1, 101);
+    region.server.copies.backlog().holdBack("syslog_tls", () -> delivered);
+    region.load(6000);
+    region.server.destroy();
+    region.server.start();
+
+    region.scheduler.runFor(6000);
+
+    assertThat(region.server.copies.backlog().remembered("syslog_tls")).isEqualTo(delivered);
+    assertThat(region.server.copies.backlog().remembered("kafka")).isEqualTo(Ranges.NONE);
+  }
+
+  @Test
+  void aMemberThatDoesNotReportOnItsCopiesIsFoundOut() {
+    region.members.getFirst().readsHang = true;
+
+    assertThat(
+            SimulatedRegion.LAYOUT.membersIn("west").stream()
+                .filter(id -> settle(cluster(region.server).isSilent(id))))
+        .containsExactly(region.members.getFirst().id);
+  }
+
+  private boolean isOnAMember(Stored record) {
+    return copiesOf(record, region.members) > 0;
+  }
+
+  private static void restart(Host host) {
+    host.machine.process().kill();
+    host.start();
+  }
+
+  private void assertWhole(Host from) {
+    ClusterSearch.Answer answer = region.searchAll(from);
+    assertThat(answer.unanswered()).doesNotContain("west");
+    assertThat(Stored.parseAll(answer.found().lines())).containsAll(region.acknowledged);
+  }
+
+  private List<String> unanswered(Host from) {
+    return region.searchAll(from).unanswered();
+  }
+
+  private static ClusterSearch cluster(Host from) {
+    return new ClusterSearch(() -> SimulatedRegion.LAYOUT, from.channel);
+  }
+
+  private <T> T settle(CompletableFuture<T> result) {
+    return region.settle(result).join();
+  }
+}
