@@ -35,6 +35,7 @@ final class Succession {
   private final long index;
   private final boolean byBox;
   private final boolean keepsRemoved;
+  private final boolean knowsItsBox;
   private final Table<String, Lineage>.Editor byName;
   private final Table<String, Lineage>.Editor replaced;
   private final Table<Prefix, Origin>.Editor vacated;
@@ -52,6 +53,7 @@ final class Succession {
   Succession(Estate before, Estate after, long index, int level) {
     byBox = Feature.HAND_OVER_BY_BOX.isOnAt(level);
     keepsRemoved = Feature.WHOLE_LISTINGS.isOnAt(level);
+    knowsItsBox = Feature.SHELLS_IN_DOUBT.isOnAt(level);
     replaced = before.lineages().former().edit();
     this.before = before;
     this.after = after;
@@ -172,9 +174,33 @@ final class Succession {
 
   private void take(@Nullable Device heir, Origin origin) {
     if (heir != null
+        && !hasKeptItsBox(heir, origin.from())
         && (!isInheritedByName(heir.name(), origin.from()) || becomesABox(heir, origin))) {
       taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin);
     }
+  }
+
+  /**
+   * Whether the record has only dropped one of its other addresses, and takes it back. Its first
+   * address has been the same box's all along, so its own lines are newer than those that it left.
+   */
+  private boolean hasKeptItsBox(Device heir, Lineage left) {
+    Place now = Place.of(heir);
+    if (!knowsItsBox
+        || !heir.name().equals(left.place().name())
+        || !now.prefix().isHost()
+        || now.prefix().equals(left.place().prefix())) {
+      return false;
+    }
+    Lineage own = lineageBefore(now);
+    while (own.place().equals(now) && own.generation() > left.generation()) {
+      Origin earlier = own.originByName();
+      if (earlier == null) {
+        return false;
+      }
+      own = before.lineages().whole(earlier.from());
+    }
+    return own.place().equals(now) && own.hasTheLinesOf(left);
   }
 
   /** In a network each address is a box of its own, and only the first is inherited by name. */

@@ -48,6 +48,24 @@ class OtherAddressesTest {
   }
 
   @Test
+  void anAddressThatComesBackBringsBackNoShellThatHasEnded() {
+    var shard = new Shard(Level.NEWEST);
+    Device dual = device("a", "west", HOSTS.subList(0, 2));
+    Device single = device("a", "west", HOSTS.subList(0, 1));
+    shard.edit(new Edit.PutDevice(dual));
+    Shard.Session ended = shard.logIn("alice", dual).start();
+    shard.edit(new Edit.PutDevice(single));
+    ended.stop();
+    shard.revoke(ended.token());
+    Shard.Session good = shard.logIn("alice", single);
+
+    shard.edit(new Edit.PutDevice(dual));
+    shard.handOverTo(dual);
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
   void noEditOfAddressesRevivesARevokedShell() {
     for (int seed = 0; seed < 1000; seed++) {
       var random = new Random(seed);

@@ -4,6 +4,7 @@ import static latchkey.store.Shard.LIFETIME_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
@@ -14,6 +15,8 @@ import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.LineLogins;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +122,8 @@ class ShellsInDoubtTest {
     Session left = run().start();
     shortRuns(false);
     assertThat(left.command()).isEmpty();
+    assertThat(shard.page(new LoginQuery("", "", false), 0, 1000).logins())
+        .anyMatch(row -> row.login().token().serial() == left.serial);
     shard.restart();
 
     logOut(left);
@@ -152,6 +157,62 @@ class ShellsInDoubtTest {
     logOut(later);
 
     assertThat(earlier.command()).isEmpty();
+  }
+
+  @Test
+  void lateCopiesFromABoxOfANetworkLiftNoBar() {
+    Device ring = shard.put("ring", "198.51.100.0/24", Platform.EOS);
+    Session ended = shard.logIn("alice", ring).start();
+    ended.stop();
+    shard.runFor(5000);
+    Session stolen = shard.logIn("alice", ring);
+    shard.revoke(stolen.token());
+    forgetEveryRecord(shard, leaf);
+    shard.restart();
+
+    ended.start().stop();
+
+    assertThat(shard.mint("alice", ring).given).isEqualTo(1);
+    stolen.start().stop();
+    assertThat(shard.mint("alice", ring).given).isZero();
+  }
+
+  @Test
+  void aBoxThatReturnsToItsAddressInANetworkKeepsItsGoodShells() {
+    Device ring = shard.put("ring", "192.0.2.0/24", Platform.EOS);
+    Session good = shard.logIn("alice", leaf).start();
+    shard.handOverTo(shard.put("leaf", "192.0.2.9", Platform.EOS));
+    shard.handOverTo(ring);
+
+    shard.handOverTo(shard.put("leaf", "192.0.2.2", Platform.EOS));
+
+    assertThat(good.command()).isEmpty();
+    shard.revoke(good.token());
+    assertThat(good.command()).contains(Refusal.REVOKED);
+  }
+
+  @Test
+  void theLateStopOfAClosedShellEndsNoOtherOnceTheBoxHasOwnPorts() {
+    Session old = shard.logIn("alice", leaf);
+    var seen = Seen.everythingBefore(shard.nowMs + 1);
+    shard.state.apply(new StoreCommand.Close(old.line, Scope.LINE, seen));
+    Device router = shard.put("leaf", "192.0.2.2", Platform.IOS);
+    shard.handOverTo(router);
+    Session good = shard.logIn("alice", router);
+
+    old.movedTo(router).stop();
+
+    assertThat(good.given).isZero();
+    assertThat(good.command()).isEmpty();
+  }
+
+  /** By over two million later ones from this device. */
+  static void forgetEveryRecord(Shard shard, Device busy) {
+    var random = new SplittableRandom(0);
+    for (int i = 0; i < 2_200_000; i++) {
+      var stamp = new StoreCommand.Stamp(random.nextLong(), DeviceTimes.NONE, busy.prefix());
+      shard.state.apply(new StoreCommand.Restart(busy.name(), "", stamp));
+    }
   }
 
   private void shortRuns(boolean logOut) {

@@ -123,7 +123,7 @@ record Closes(LineTable table, Numbering numbering) {
 
   /** What a device confirms comes with stop records, which are no news. */
   private static boolean isAsSeen(long grewAtMs, Seen now, Seen seen) {
-    boolean isListed = seen.fingerprint() != 0 && !seen.confirmed();
+    boolean isListed = seen.generation() != Seen.ANY_GENERATION && !seen.confirmed();
     return grewAtMs < seen.atMs()
         && (seen.barred() || !now.barred())
         && (!isListed || seen.fingerprint() == now.fingerprint());

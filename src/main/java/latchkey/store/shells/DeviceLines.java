@@ -3,6 +3,9 @@ package latchkey.store.shells;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import latchkey.model.Lineage;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +29,18 @@ final class DeviceLines {
       long coarseGrewAtMs,
       StartTimes starts,
       @Since(3) List<HeldRecord> held,
-      @Since(3) List<DeviceClock> clocks) {}
+      @Since(3) List<DeviceClock> clocks,
+      @Since(4) List<BoxStarts> boxes,
+      @Since(4) long goneUntilMs) {}
+
+  /** The boxes of a network each have a clock of their own. */
+  record BoxStarts(String box, StartTimes starts) {}
 
   /** A principal's first free number from {@code from} on, by the marks up to the index. */
   record FreeNumber(long from, long number, long index) {}
+
+  /** An IPv6 network has no other bound. */
+  private static final int MOST_BOXES = 65_536;
 
   final Key key;
 
@@ -59,6 +70,9 @@ final class DeviceLines {
   /** When the newest shell that its coarse records stand for was added. */
   long coarseGrewAtMs;
 
+  /** Until then, shells that were gone when its lines ceased to be shared may send their stops. */
+  long goneUntilMs;
+
   /**
    * The parts of {@link #starts}. A new object at each start would be more for a collector to move.
    */
@@ -67,6 +81,9 @@ final class DeviceLines {
   private long forgottenStartS;
   private long olderStartS;
   private long newerStartS;
+
+  /** By box, as a line has it. Null until there is one, since most records are single devices. */
+  private @Nullable SortedMap<String, StartTimes> boxStarts;
 
   /** In order of arrival. It is replaced and never changed, since a snapshot may share it. */
   List<HeldRecord> held = List.of();
@@ -102,6 +119,9 @@ final class DeviceLines {
     setStarts(facts.starts());
     held = facts.held();
     clocks = facts.clocks();
+    goneUntilMs = facts.goneUntilMs();
+    boxStarts = null;
+    facts.boxes().forEach(it -> setStarts(it.box(), it.starts()));
   }
 
   StartTimes starts() {
@@ -115,6 +135,41 @@ final class DeviceLines {
     newerStartS = times.newerS();
   }
 
+  /** Of one box as a line has it. */
+  StartTimes starts(String box) {
+    if (box.isEmpty()) {
+      return starts();
+    }
+    return boxStarts == null ? StartTimes.NONE : boxStarts.getOrDefault(box, StartTimes.NONE);
+  }
+
+  void setStarts(String box, StartTimes times) {
+    if (box.isEmpty()) {
+      setStarts(times);
+      return;
+    }
+    boxStarts = boxStarts == null ? new TreeMap<>() : boxStarts;
+    if (boxStarts.size() < MOST_BOXES || boxStarts.containsKey(box)) {
+      boxStarts.put(box, times);
+    }
+  }
+
+  /** Those of the device, and of each of its boxes. */
+  void changeStarts(UnaryOperator<StartTimes> change) {
+    setStarts(change.apply(starts()));
+    if (boxStarts != null) {
+      boxStarts.replaceAll((_, times) -> change.apply(times));
+    }
+  }
+
+  List<BoxStarts> boxes() {
+    return boxStarts == null
+        ? List.of()
+        : boxStarts.entrySet().stream()
+            .map(it -> new BoxStarts(it.getKey(), it.getValue()))
+            .toList();
+  }
+
   Facts facts() {
     return new Facts(
         key,
@@ -126,6 +181,8 @@ final class DeviceLines {
         coarseGrewAtMs,
         starts(),
         held,
-        clocks);
+        clocks,
+        boxes(),
+        goneUntilMs);
   }
 }

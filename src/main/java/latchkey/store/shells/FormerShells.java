@@ -89,6 +89,11 @@ final class FormerShells {
     }
   }
 
+  /** Notes that shells which are gone from a shared line may send their stops from any port. */
+  void addOnAnyPort(String device, Line line) {
+    records.add(device, idOnAnyPort(line));
+  }
+
   Doubts doubtsOn(DeviceLines device, Line line) {
     CoarseRecord coarse = device.coarse.get(line.user());
     return doubtsOn(device, line, coarse, isNoted(line, coarse, 0));
@@ -99,6 +104,11 @@ final class FormerShells {
     CoarseRecord coarse = device.coarse.get(line.user());
     boolean noted = isNoted(line, coarse, state.count().untracked());
     Doubts doubts = doubtsOn(device, line, coarse, noted);
+    if (line.kind() == LineKind.OWN_PORT
+        && record.arrivedAtMs() < device.goneUntilMs
+        && records.contains(line.device(), idOnAnyPort(line))) {
+      return doubts.orBesideUnknown(true).with(Doubts.Task.A_FORMER_SHELLS);
+    }
     if (noted && (owes(line, record.task()) || owes(line, ANY_TASK))) {
       return doubts.with(Doubts.Task.A_FORMER_SHELLS);
     }
@@ -173,6 +183,10 @@ final class FormerShells {
   private static long idOf(Line line) {
     return Digest.of(String.join("\0", line.loginName().text(), line.remoteAddress(), line.port()))
         .high();
+  }
+
+  private static long idOnAnyPort(Line line) {
+    return Digest.of(String.join("\0", line.loginName().text(), line.remoteAddress())).high();
   }
 
   /** Counts a principal's coarsened lines on a device. */

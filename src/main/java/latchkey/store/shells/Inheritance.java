@@ -27,16 +27,19 @@ public final class Inheritance {
   private final LineTable table;
   private final Numbering numbering;
   private final RecentRecords records;
+  private final FormerShells former;
   private final Consumer<DeviceLines> onSettled;
 
   Inheritance(
       LineTable table,
       Numbering numbering,
       RecentRecords records,
+      FormerShells former,
       Consumer<DeviceLines> onSettled) {
     this.table = table;
     this.numbering = numbering;
     this.records = records;
+    this.former = former;
     this.onSettled = onSettled;
   }
 
@@ -127,6 +130,7 @@ public final class Inheritance {
     DeviceLines device = table.own(DeviceLines.Key.of(heir));
     device.inheritedAtMint = newestMint;
     device.setStarts(linesOf(own.getFirst()).starts());
+    linesOf(own.getFirst()).boxes().forEach(it -> device.setStarts(it.box(), it.starts()));
     device.vouchedLoss = own.stream().mapToLong(it -> linesOf(it).vouchedLoss).min().orElseThrow();
     List<Set<Line>> copied = own.stream().map(it -> copyLines(heir, it, device)).toList();
     for (int at = 0; at < own.size(); at++) {
@@ -186,14 +190,17 @@ public final class Inheritance {
       Bequest.Held held = withItsClosedShells(sent, heir);
       Line line = asTheHeirNamesIt(held, heir).movedTo(heir.place(), inherited.from()).orElse(null);
       if (line != null) {
-        LineState merged = table.stateOf(device, line).inheriting(held.state(), newestMint, nowMs);
+        LineState merged =
+            table
+                .stateOf(device, line)
+                .inheriting(held.state(), table.has(Feature.SHELLS_IN_DOUBT), newestMint, nowMs);
         table.put(device, line, merged, 0);
       } else if (held.state().hasShells()) {
         CoarseRecord record = coarse(held.line(), heir.place());
         add(device, held.line().user(), record, nowMs);
         bar(device, held.line().user(), record, exposed);
-      } else if (held.state().mayHaveShells()) {
-        add(device, held.line().user(), CoarseRecord.ofOwnPortsBelow(held.line().number() + 1), 0);
+      } else if (table.has(Feature.SHELLS_IN_DOUBT)) {
+        allowForGoneShells(device, held, nowMs);
       }
     }
     Arrays.stream(page.records()).forEach(id -> records.add(heir.place().name(), id));
@@ -218,6 +225,18 @@ public final class Inheritance {
     return ownPort && !held.line().isOverRadius()
         ? held
         : new Bequest.Held(held.line(), held.state().reopened());
+  }
+
+  /** For a line that counts no shell, and that the heir has no name for. */
+  private void allowForGoneShells(DeviceLines device, Bequest.Held held, long nowMs) {
+    Line line = held.line();
+    if (held.state().mayHaveShells()) {
+      add(device, line.user(), CoarseRecord.ofOwnPortsBelow(line.number() + 1), 0);
+    }
+    if (line.kind() == LineKind.SHARED && held.state().awaitsAStop()) {
+      former.addOnAnyPort(device.key.name(), line);
+      device.goneUntilMs = nowMs + Shell.LATEST_RECORD_MS;
+    }
   }
 
   /** Shells that are gone from a port must still take their late stops once ports share a line. */

@@ -277,11 +277,14 @@ public record LineLogins(
     return all;
   }
 
-  /** With the other's logins too, all as revoked. */
-  LineLogins inheriting(LineLogins other) {
+  /**
+   * With the other's logins too, all as revoked unless {@code knowsItsOwn} and they are its own.
+   */
+  LineLogins inheriting(LineLogins other, boolean knowsItsOwn) {
     LineLogins all = other.hasUnnamed() || other.named.isEmpty() ? withUnnamedRevoked() : this;
     for (Named login : other.named) {
-      if (!named.contains(login.asRevoked())) {
+      boolean own = knowsItsOwn && named.stream().anyMatch(it -> it.token().equals(login.token()));
+      if (!own && !named.contains(login.asRevoked())) {
         all = all.with(login.asRevoked());
       }
     }

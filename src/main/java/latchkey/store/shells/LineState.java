@@ -265,10 +265,14 @@ public record LineState(
         setAside);
   }
 
-  /** With the shells that another device record had on this line, which bar it until they end. */
-  public LineState inheriting(LineState other, long newestMint, long nowMs) {
+  /**
+   * With the shells that another device record had on this line, which bar it until they end.
+   *
+   * @param knowsItsOwn a login that this line names already stays as the marks have left it
+   */
+  public LineState inheriting(LineState other, boolean knowsItsOwn, long newestMint, long nowMs) {
     return new LineState(
-        other.hasShells() ? logins.inheriting(other.logins) : logins,
+        other.hasShells() ? logins.inheriting(other.logins, knowsItsOwn) : logins,
         count.inheriting(other.count),
         Math.max(expiresAtMs, other.expiresAtMs),
         newestMint,

@@ -175,12 +175,13 @@ final class RecordCounter {
         && records.add(name, box.isEmpty() ? plain : mixed);
   }
 
-  /** The boxes of a network have many clocks, so their starts are known only by their ids. */
+  /** A start from before the ids that are remembered may be a copy. Its box's clock tells. */
   private boolean isRecent(DeviceLines device, Line line, Report start) {
-    long startS = line.box().isEmpty() ? start.times().madeS() : 0;
-    StartTimes times = device.starts().in(records.generation());
+    String box = table.has(Feature.SHELLS_IN_DOUBT) ? line.box() : "";
+    long startS = line.box().equals(box) ? start.times().madeS() : 0;
+    StartTimes times = device.starts(box).in(records.generation());
     boolean recent = !times.mayBeForgotten(startS);
-    device.setStarts(recent ? times.after(startS) : times);
+    device.setStarts(box, recent ? times.after(startS) : times);
     return recent;
   }
 }

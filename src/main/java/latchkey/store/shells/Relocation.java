@@ -71,7 +71,7 @@ public final class Relocation {
       device.become(facts);
       device.coarseGrewAtMs = Math.max(grewAtMs, device.coarseGrewAtMs);
       device.vouchedLoss = facts.vouchedLoss() == terms.loss().block() ? loss().block() : 0;
-      device.setStarts(facts.starts().allIn(records.generation()));
+      device.changeStarts(times -> times.allIn(records.generation()));
     }
     for (TrackedLine tracked : page.lines()) {
       Line line = tracked.line();
@@ -90,7 +90,7 @@ public final class Relocation {
   }
 
   private void remove(DeviceLines device, Pages pages) {
-    device.setStarts(device.starts().in(records.generation()));
+    device.changeStarts(times -> times.in(records.generation()));
     pages.devices.add(device.facts());
     pages.weigh(1 + device.held.size());
     for (TrackedLine it : table.lines.after(device, 0).toList()) {

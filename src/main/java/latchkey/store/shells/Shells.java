@@ -42,7 +42,7 @@ public final class Shells {
   }
 
   public Inheritance inheritance() {
-    return new Inheritance(table, numbering, records, counter::countHeld);
+    return new Inheritance(table, numbering, records, former, counter::countHeld);
   }
 
   public Relocation relocation() {

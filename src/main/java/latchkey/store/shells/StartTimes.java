@@ -10,6 +10,8 @@ import java.time.Duration;
  * @param generation that of {@code newerS}
  */
 record StartTimes(long generation, long forgottenS, long olderS, long newerS) {
+  static final StartTimes NONE = new StartTimes(0, 0, 0, 0);
+
   /** A start that seems older than this comes from a clock that was reset. */
   private static final long LATEST_COPY_S = Duration.ofDays(30).toSeconds();
 

@@ -35,9 +35,17 @@ record Evidence(History history) {
     return copies.isEmpty() ? NEVER : copies.getFirst().sentMs();
   }
 
+  /** On Linux a login's look-up may be counted before its token is typed. */
+  static long firstCountedMs(Login login) {
+    return Math.min(login.firstSentMs(), firstSentMs(login.shells.getFirst().lookUps));
+  }
+
   /** A refusal proves nothing once the receipt of an acceptance may be gone. */
   static boolean mayHaveOpened(Login login) {
     var first = login.firstDecided();
+    if (login.shells.getFirst().lookUps.stream().anyMatch(Attempt::wasTakenUp)) {
+      return true; // Its look-up may be counted as a further session.
+    }
     return first == null
         ? login.copies.stream().anyMatch(Attempt::wasTakenUp)
         : first.outcome().isYes()
@@ -105,10 +113,11 @@ record Evidence(History history) {
     if (shell.openedMs() == NEVER) {
       boolean uncounted =
           shell != shell.login().shells.getFirst()
-              && shell.execs.stream().allMatch(exec -> isOnce(exec) && !exec.outcome().isYes());
+              && Stream.concat(shell.execs.stream(), shell.lookUps.stream())
+                  .allMatch(exec -> isOnce(exec) && !exec.outcome().isYes());
       return uncounted ? 0 : NEVER;
     }
-    if (!isCountedOnce(shell)) {
+    if (!isCountedOnce(shell) || mayLeaveALookUp(shell, line)) {
       return NEVER;
     }
     if (shell.openedMs() < history.upgradedMs && shell.starts.size() > 1) {
@@ -121,6 +130,22 @@ record Evidence(History history) {
 
   private static boolean isCountedOnce(Shell shell) {
     return shell.execs.size() <= 1 && shell.execs.stream().allMatch(Evidence::isOnce);
+  }
+
+  /** A look-up does not say whose it is, so it is paired surely only if nothing comes between. */
+  private static boolean mayLeaveALookUp(Shell shell, List<Login> line) {
+    return !shell.lookUps.isEmpty()
+        && (shell.lookUps.size() > 1
+            || !isOnce(shell.lookUps.getFirst())
+            || (shell == shell.login().shells.getFirst()
+                && shell.lookUps.getFirst().endedMs() > shell.login().firstSentMs())
+            || line.stream()
+                .flatMap(login -> login.shells.stream())
+                .anyMatch(
+                    other ->
+                        other != shell
+                            && firstSentMs(other.lookUps) <= acknowledgedMs(shell.starts)
+                            && firstSentMs(shell.lookUps) <= acknowledgedMs(other.starts)));
   }
 
   private static boolean isOnce(Attempt<?> exec) {
@@ -160,6 +185,7 @@ record Evidence(History history) {
     long settledMs = settledMs(login);
     return closesOf(login)
         .filter(chosen)
+        .filter(_ -> !login.box().isLinux()) // It ends only what was counted under one address.
         .filter(close -> close.attempt().outcome().isYes() && settledMs < close.listedMs())
         .mapToLong(close -> close.attempt().endedMs())
         .min()
@@ -170,7 +196,8 @@ record Evidence(History history) {
   static long settledMs(Login login) {
     long settledMs = login.firstDecided() == null ? NEVER : login.firstDecided().endedMs();
     for (Shell shell : login.shells) {
-      for (List<? extends Attempt<?>> requests : List.of(shell.execs, shell.starts)) {
+      for (List<? extends Attempt<?>> requests :
+          List.of(shell.execs, shell.lookUps, shell.starts)) {
         for (Attempt<?> request : requests) {
           boolean lost = request.hasEnded() && !request.wasTakenUp();
           if (!lost) {

@@ -50,7 +50,7 @@ final class LineHistory {
     logins =
         typed.stream()
             .filter(Evidence::mayHaveOpened)
-            .sorted(Comparator.comparingLong(Login::firstSentMs))
+            .sorted(Comparator.comparingLong(Evidence::firstCountedMs))
             .toList();
     var evidence = new Evidence(world.history());
     logins.forEach(login -> accountedMs.put(login, evidence.accountedMs(login, logins)));
@@ -117,6 +117,19 @@ final class LineHistory {
    * rights of an older login.
    */
   boolean mayHaveLostItsRights(Shell shell, long byMs) {
+    return mayBeTakenForAnother(shell, byMs) || mayLackItsOwnRights(shell, byMs);
+  }
+
+  /** Anybody can cause a look-up, so on Linux only its start gives a further session rights. */
+  private boolean mayLackItsOwnRights(Shell shell, long byMs) {
+    return shell.login().box().isLinux()
+        && logins.stream().anyMatch(login -> login.shells.size() > 1)
+        && Stream.concat(Stream.of(shell), othersThan(shell))
+            .anyMatch(
+                it -> it.openedMs() <= byMs && acknowledgedMs(it.starts) >= byMs - 2 * SLACK_MS);
+  }
+
+  private boolean mayBeTakenForAnother(Shell shell, long byMs) {
     return !shell.login().box().hasOwnPorts()
         && shell.login().box().habits().givesElapsed()
         && othersThan(shell)
@@ -130,7 +143,7 @@ final class LineHistory {
   private long firstEmptyMs(Login first, Map<Login, Long> endsMs) {
     long emptyMs = endsMs.get(first);
     for (Login login : logins) {
-      if (login.firstSentMs() <= emptyMs) {
+      if (Evidence.firstCountedMs(login) <= emptyMs) {
         emptyMs = Math.max(emptyMs, endsMs.get(login));
       }
     }

@@ -1,13 +1,16 @@
 package latchkey.simulation.random;
 
 import java.util.List;
+import latchkey.model.LineKind;
 import latchkey.simulation.world.LineKey;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Shell;
 
 /**
- * Honest admins: each lists a line, sees on the box that no shell is left there, and closes the
- * line. The close may be long on its way, and a copy of it longer.
+ * Honest admins: each lists a line, sees on the box that no revoked shell is left there, and closes
+ * the line. The close may be long on its way, and a copy of it longer, so it races with marks and
+ * with shells.
  */
 record Closers(Stage stage, List<Terminals> boxes) {
   void start() {
@@ -20,25 +23,34 @@ record Closers(Stage stage, List<Terminals> boxes) {
     if (stage.isUpgraded() && !stage.opened.isEmpty()) {
       Login login = stage.chance.oneOf(stage.opened).login();
       Listing listing = Listing.of(login, stage.serverFor(login.box().record()));
-      listing.attempt().then(Stage.PATIENCE_MS, () -> closeIfEmpty(listing));
+      listing.attempt().then(Stage.PATIENCE_MS, () -> closeIfClear(listing));
     }
   }
 
-  private void closeIfEmpty(Listing listing) {
+  private void closeIfClear(Listing listing) {
+    if (!listing.hasTheLoginOnItsBox()) {
+      return;
+    }
     LineKey line = LineKey.of(listing.login());
-    boolean isEmpty =
+    List<Login> open =
         boxes.stream()
             .flatMap(at -> at.busyShells().stream())
-            .noneMatch(shell -> LineKey.of(shell.login()).equals(line));
-    if (isEmpty && listing.hasTheLoginOnItsBox()) {
+            .map(Shell::login)
+            .filter(login -> LineKey.of(login).equals(line))
+            .toList();
+    List<String> good =
+        listing.record().platform().lineKind() == LineKind.SHARED
+            ? listing.tokens(false)
+            : List.of();
+    if (open.stream().allMatch(login -> good.contains(login.mint().attempt().value().id()))) {
       for (int copies = stage.chance.oneIn(3) ? 2 : 1; copies > 0; copies--) {
-        stage.later(stage.chance.between(1, 40_000) - 1, () -> close(listing));
+        stage.later(stage.chance.between(1, 40_000) - 1, () -> close(listing, open));
       }
     }
   }
 
-  private void close(Listing listing) {
-    var close = listing.closeAt(stage.serverFor(listing.record()));
+  private void close(Listing listing, List<Login> open) {
+    var close = listing.closeAt(stage.serverFor(listing.record()), open);
     close.then(
         Stage.PATIENCE_MS, () -> stage.tell("close the line of " + listing.login() + ": " + close));
   }

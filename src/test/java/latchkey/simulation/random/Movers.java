@@ -74,6 +74,9 @@ final class Movers {
         move(Kind.REGION, List.of(), new Part(covered, moved));
       }
       case 3 -> {
+        if (box.isLinux()) {
+          return;
+        }
         Platform other =
             chance.oneOf(
                 Terminals.PLATFORMS.stream().filter(it -> !it.equals(old.platform())).toList());
@@ -92,7 +95,9 @@ final class Movers {
         send(kind, removal, covered, () -> stage.later(chance.between(1, 5000), addAgain));
       }
       default -> {
-        if (isHost) {
+        if (isHost && chance.oneIn(4)) {
+          changeItsSecondAddress(box);
+        } else if (isHost) {
           changeAddress(box, chance.oneOf(boxes));
         } else {
           Region home = chance.oneIn(2) ? elsewhere : region;
@@ -126,11 +131,34 @@ final class Movers {
     }
   }
 
+  /** The record gains one, or drops the one that it has. A box always gets the same. */
+  private void changeItsSecondAddress(Box box) {
+    Device old = box.record();
+    Prefix second = Prefix.parse("10.1.0." + boxes.indexOf(box));
+    var changed =
+        new Device(
+            old.name(),
+            old.prefix(),
+            old.platform(),
+            old.region(),
+            old.groups(),
+            old.sealedSecrets(),
+            false,
+            0,
+            false,
+            old.addresses().size() == 1 ? List.of(second) : List.of());
+    move(Kind.NEW_ADDRESS, List.of(), new Part(List.of(box), changed));
+  }
+
   /** Two records swap their addresses over boxes that stay, or a box takes a new one. */
   private void changeAddress(Box box, Box other) {
     Device old = box.record();
     Device others = other.record();
-    if (other != box && !moving.contains(other) && others.prefix().length() == Prefix.MAX_LENGTH) {
+    if (other != box
+        && !box.isLinux()
+        && !other.isLinux()
+        && !moving.contains(other)
+        && others.prefix().length() == Prefix.MAX_LENGTH) {
       box.maySwapWith(other);
       move(
           Kind.SWAP_ADDRESSES,

@@ -71,6 +71,8 @@ final class Terminals {
       if (stage.isUpgraded() && chance.oneIn(5)) {
         Device ring = Population.network(region, chance.oneOf(PLATFORMS.subList(0, 2)));
         boxes.addAll(List.of(stage.history.box(ring, 1), stage.history.box(ring, 2)));
+      } else if (stage.isUpgraded() && chance.oneIn(6)) {
+        boxes.add(stage.history.box(Population.device(region, Platform.LINUX)));
       } else {
         boxes.add(stage.history.box(Population.device(region, chance.oneOf(PLATFORMS))));
       }
@@ -92,7 +94,12 @@ final class Terminals {
     if (!down) {
       Shell shell = stage.history.shell(server(), mint, box, new Caller(name, freePort(), from));
       busy.put(shell, 0);
-      redeem(shell, chance.oneIn(4) ? 1 : TRIES);
+      Runnable logIn = () -> redeem(shell, chance.oneIn(4) ? 1 : TRIES);
+      if (box.isLinux() && box.habits().asksExec()) {
+        shell.execAt(server()).then(Stage.PATIENCE_MS, logIn);
+      } else {
+        logIn.run();
+      }
     }
   }
 
@@ -118,7 +125,7 @@ final class Terminals {
   }
 
   private void exec(Shell shell, int tries) {
-    if (!box.habits().asksExec()) {
+    if (!box.habits().asksExec() || (box.isLinux() && shell == shell.login().shells.getFirst())) {
       open(shell);
       return;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import latchkey.model.Device;
 import latchkey.model.LineKind;
+import latchkey.model.Platform;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Caller;
 
@@ -80,6 +81,11 @@ public final class Box {
   /** By every record that it has had. */
   public boolean hasOwnPorts() {
     return hasOwnPorts;
+  }
+
+  /** Its requests' remote addresses tell no lines apart, and its exec requests are look-ups. */
+  public boolean isLinux() {
+    return record.platform().equals(Platform.LINUX);
   }
 
   public InetAddress address() {

@@ -5,6 +5,7 @@ public record LineKey(Box box, String name, String remoteAddress, String port) {
   public static LineKey of(Login login) {
     var caller = login.caller();
     String port = login.box().hasOwnPorts() ? caller.port() : "";
-    return new LineKey(login.box(), caller.user(), caller.remoteAddress(), port);
+    String from = login.box().isLinux() ? "" : caller.remoteAddress();
+    return new LineKey(login.box(), caller.user(), from, port);
   }
 }

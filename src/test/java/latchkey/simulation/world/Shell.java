@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import latchkey.server.Authorization;
 import latchkey.store.Redemption;
+import latchkey.tacacs.Caller;
 
 /** A shell that a login may open: when it really was open, and all that its box sent about it. */
 public final class Shell {
   public static final long NEVER = Long.MAX_VALUE;
 
   public final List<Attempt<Authorization>> execs = new ArrayList<>();
+  public final List<Attempt<Authorization>> lookUps = new ArrayList<>();
   public final List<Attempt<Authorization>> commands = new ArrayList<>();
   public final List<Attempt<?>> starts = new ArrayList<>();
   public final List<Attempt<?>> stops = new ArrayList<>();
@@ -99,15 +101,17 @@ public final class Shell {
     return login.redeemAt(server);
   }
 
+  /** On Linux it is a look-up. */
   public Attempt<Authorization> execAt(Server server) {
-    execs.add(
+    List<Attempt<Authorization>> asked = login.box().isLinux() ? lookUps : execs;
+    asked.add(
         server.ask(
             login.box(),
             login.box().address(),
             login.caller(),
             (broker, asker) -> broker.authorizer().exec(asker),
             Shell::outcomeOf));
-    return execs.getLast();
+    return asked.getLast();
   }
 
   /** Opens it, and sends the start record or another copy of it. */
@@ -126,7 +130,7 @@ public final class Shell {
         server.ask(
             login.box(),
             login.box().address(),
-            login.caller(),
+            login.box().isLinux() ? new Caller(name(), "UNK", "UNK") : login.caller(),
             (broker, asker) -> broker.authorizer().command(asker, command),
             Shell::outcomeOf));
     return commands.getLast();

@@ -1,0 +1,36 @@
+# K7: a close compared a summary, and forgot good shells
+
+**Found by** a model tester of shells, with `revocation-close-forgets-a-good-shell.py` and `revocation-close-misses-a-new-shell.py`.
+
+**How it showed.** In three ways, each of which ended with a revoked shell that ran after its user's next login.
+
+1. A line was listed as barred. A second login on it was revoked before the close, which went through.
+2. A login's first shell opened between the listing and the close, which went through.
+3. A good shell was open on the line, as the manual allowed, and was revoked after the close.
+
+**Cause.** `Seen` held one flag for the bar, and a time that moved only when the count rose. And `LineState.closed` forgot every login, though the admin had looked only for revoked shells.
+
+**Fix.** From level 4 a listing carries a fingerprint of the line's logins and counted shells, and any difference is a conflict (`Closes`). A mark on a login with no name changes neither, so the fingerprint
+of such a line, and of a coarse record, includes the index of the newest mark on the principal's credentials.
+
+A close now sets the unrevoked logins aside (`ClosedLogins`), with the ids of the shells that it took off. A mark on one of them counts those shells again. So does a hand-over, and coarsening keeps a coarse record.
+The doubt ends when records have ended each closed shell.
+
+**Tried and dropped.**
+
+| Idea | Why not |
+|---|---|
+| Move `grewAtMs` at each exec and start | A restart's proof rests on that time, and it says nothing of a second mark |
+| Refuse to close a line with a good login, without `--all` | The hole stays with `--all`, and for a line that is listed as live |
+| Keep the logins only until they expire | A mark on an expired login bars its line everywhere else, and an expired shell rides on the next login |
+| Leave a coarse record | Any mark on any of the principal's tokens would bar, and the row could never be closed |
+| Bring back one untracked shell at a mark | The first draft. A shell whose stop was merely late would then have cost its name until another close |
+| Hand closed logins over as closed | A mark on a token touches only its own device's name, so a renamed device would not have looked |
+
+**What is left.** Logins that a line no longer names are set aside only until they expire, and the close of a coarse record or of a device sets nothing aside. Any of the principal's marks may hit those,
+so keeping them would undo every close for good. For a row with no token the admin must therefore find no such shell at all. A close that names no listing vouches for what there is when it arrives.
+
+**Cost.** A line that was closed before any mark hit it is barred once more by a later mark or move, and costs a numbered name until it is closed again. It stays in memory, unpacked, within the budget.
+A stop record or a logout between the listing and the close is a conflict too.
+
+**Tests.** `ClosesTest`. The simulated admins now close lines with good shells on them, and the checker takes a close as the end of a bar only for logins that were listed as revoked.

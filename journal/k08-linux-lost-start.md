@@ -1,0 +1,24 @@
+# K8: on Linux, one lost start record let a line empty
+
+**Found by** a model tester of shells, with `revocation-linux-lost-start.py`.
+
+**How it showed.** A shell's start record was lost. A second session of its login came and went, and its start and stop took the login's one place off the count. The bar lifted, and the next login revived the revoked shell.
+
+**Cause.** Other platforms count each further shell at its exec. On Linux that request is a look-up which comes before the login, and it never reached the shard. The mirror image was open too: if the
+second session's start was lost, nothing counted that session at all.
+
+**Fix.** From level 4 a look-up goes to the shard (`LookUps`). If the name has a shell on the box, it counts as one more. Most look-ups are those of logins, so the next token that is spent under that name,
+accepted or refused, takes one off again. It does not if a start has come between, since that start may have been the look-up's.
+
+Anybody can cause a look-up, with no password. So it gives no rights, and past 16 on a line they take no more memory.
+
+**Tried and dropped.** The tester suggested that a start should fill a login's place only if it follows at once, or has its port. In the script the second session's start does both. Marking the login's place as passed over,
+without counting the look-up, cures the script and not the mirror image.
+
+**What is left.** A login that has had no look-up of its own, or whose look-up came while the name had no shell, can take off that of a further session. If that session's start is then lost, it is not counted.
+The shard gets the same requests as for a plain login. A good further session whose start is lost has no rights of its own, as before.
+
+**Cost.** A look-up is one entry in the shard's log, and fails while the shard has no leader, as the login would. One that no token follows, such as a mistyped password beside an open shell, leaves the count too high.
+So does a host that asks again after the login. That costs a numbered name after the next mark, until a close or a proven restart.
+
+**Tests.** The first four of `ShellsInDoubtTest`, and Linux hosts in the random runs.

@@ -1,0 +1,14 @@
+# K58: a close with no `--all` cut off a good shell
+
+**Found by** a model tester of shells, with `denial-close-cuts-a-crowded-line.py` and `denial-close-loses-a-renumbered-devices-lines.py`.
+
+**How it showed.** On a line with over 256 logins no row was `live`, so `logins close --user` did not spare it. And `logins close --device` dropped the good shell of a device that was renumbered twice while its hand-over was due.
+
+**Cause.** The long shell's login had lost its name. And giving up the hand-over copied only the generation just before, which was empty.
+
+**Fix.** Neither needed code of its own. A crowded line now [names the login](k13-logout-on-a-crowded-line.md) that an open shell's rights come from, so it has a `live` row.
+A close [no longer gives up a hand-over](k06-close-cancels-a-hand-over.md).
+
+**What is left.** If that login logs out, and the shell's rights then come from an earlier one with no name, the line may have no `live` row.
+
+**Tests.** `ShellsInDoubtTest.aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt` checks the row, and `ClosesTest.aCloseCancelsNoHandOver` the refusal.
