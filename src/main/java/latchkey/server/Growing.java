@@ -127,19 +127,23 @@ public final class Growing {
 
   private CompletableFuture<Saved> commit(SignIn by, Growth plan, String source) {
     core.requireRoom();
+    String region = core.around.layout().regions().get(plan.region()).name();
+    String[] fields = {
+      "sign_in",
+      by.subject().id(),
+      "region",
+      region,
+      "shards",
+      Integer.toString(plan.to()),
+      "source",
+      source
+    };
     return core.audited(
-        core.directory
-            .save(new Proposal.Grow(by, plan))
+        Intent.write(core, "grow", fields)
+            .thenCompose(_ -> core.directory.save(new Proposal.Grow(by, plan)))
             .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved)),
         "grow",
         saved -> List.of("index", Long.toString(saved.index())),
-        "sign_in",
-        by.subject().id(),
-        "region",
-        core.around.layout().regions().get(plan.region()).name(),
-        "shards",
-        Integer.toString(plan.to()),
-        "source",
-        source);
+        fields);
   }
 }

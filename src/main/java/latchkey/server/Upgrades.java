@@ -40,20 +40,19 @@ public final class Upgrades {
 
   /** May be repeated. It fails as {@link #check} does, or as any change to the directory may. */
   public CompletableFuture<Saved> commit(SignIn by, String source) {
+    String[] fields = {
+      "sign_in", by.subject().id(), "level", Integer.toString(Level.NEWEST), "source", source
+    };
     return core.audited(
         core.loop.call(
             () ->
                 requireSupport()
+                    .thenCompose(_ -> Intent.write(core, "upgrade", fields))
                     .thenCompose(_ -> new DirectoryClient(ahead).raise(by, Level.NEWEST))
                     .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved))),
         "upgrade",
         saved -> List.of("index", Long.toString(saved.index())),
-        "sign_in",
-        by.subject().id(),
-        "level",
-        Integer.toString(Level.NEWEST),
-        "source",
-        source);
+        fields);
   }
 
   private CompletableFuture<Void> requireSupport() {
