@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Latchkey
   version: "1"
-  description: Sign in, mint tokens, write marks and change the estate. Any server of any region answers.
+  description: Sign in, mint tokens, write marks and change the estate. Any server of any region answers. A request that has waited at its sender gives its age in the header Latchkey-Age-Ms.
 security:
   - signIn: []
 paths:
@@ -758,6 +758,8 @@ components:
       description: A record's changed fields, or all of them if it is added or removed. Any other field is text, and a secret reads [withheld].
       properties:
         admin: {type: boolean}
+        admin_rights: {type: array, items: {type: string}}
+        invite_groups: {type: array, items: {type: string}}
         groups: {type: array, items: {type: string}}
         keys: {type: array, items: {type: string}, description: Their ids.}
         require_message_authenticator: {type: boolean}
@@ -883,6 +885,8 @@ components:
         key: {type: string, description: "For a job, the id of the key that it signed in with."}
         expires_at: {type: string, format: date-time}
         grants: {type: array, description: Those that cover the caller., items: {$ref: "#/components/schemas/GrantSpec"}}
+        index: {type: integer, description: The mark index of the server that answered.}
+        state: {type: string, description: "That server's state. Unless it is current, changes after the index are missing."}
     LoginsReply:
       type: object
       required: [logins, bars, unanswered]

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param signIn an id
  * @param key for a job, the id of the key that it signed in with
  * @param grants those that cover the caller
+ * @param state that of the server which answered, as of {@code index}. Earlier releases give
+ *     neither
  */
 public record WhoamiReply(
     String name,
@@ -21,4 +23,6 @@ public record WhoamiReply(
     String signIn,
     @Nullable String key,
     Instant expiresAt,
-    List<GrantSpec> grants) {}
+    List<GrantSpec> grants,
+    long index,
+    @Nullable String state) {}

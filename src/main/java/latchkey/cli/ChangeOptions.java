@@ -1,5 +1,7 @@
 package latchkey.cli;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -65,8 +67,7 @@ final class ChangeOptions {
     String requestId = requireNonNullElse(retryId, Client.newRequestId());
     try (Connection connection = connect()) {
       return print(
-          Connection.await(
-              submission.send(connection.client(), connection.keyOrCredential(), requestId)),
+          replyTo(submission.send(connection.client(), connection.keyOrCredential(), requestId)),
           requestId,
           null);
     }
@@ -88,7 +89,7 @@ final class ChangeOptions {
         return unsent(e, ifStale);
       }
       Client client = connection.client();
-      ChangeReply reply = Connection.await(submission.send(client, credential, requestId));
+      ChangeReply reply = replyTo(submission.send(client, credential, requestId));
       Long index = reply.index();
       if (followUp == null || index == null) {
         return print(reply, requestId, null);
@@ -115,7 +116,7 @@ final class ChangeOptions {
   }
 
   private int unsent(RuntimeException failure, String ifStale) {
-    if (!Client.anotherServerMayDo(failure)) {
+    if (!Client.anotherServerMayDo(failure) && !leavesARetryOpen(failure)) {
       throw failure;
     }
     boolean stale =
@@ -124,6 +125,25 @@ final class ChangeOptions {
     String detail = failure.getMessage() + (stale && !ifStale.isEmpty() ? " " + ifStale : "");
     var reply = new ChangeReply(Outcome.REFUSED, null, null, detail);
     return print(reply, requireNonNullElse(retryId, Client.newRequestId()), null);
+  }
+
+  private ChangeReply replyTo(CompletableFuture<ChangeReply> sent) {
+    try {
+      return Connection.await(sent);
+    } catch (ProblemException e) {
+      if (!leavesARetryOpen(e)) {
+        throw e;
+      }
+      return new ChangeReply(Outcome.UNKNOWN, null, null, e.getMessage());
+    }
+  }
+
+  /** The first attempt may be the very change that took its author's key or rights away. */
+  private boolean leavesARetryOpen(RuntimeException failure) {
+    return retryId != null
+        && failure instanceof ProblemException told
+        && (told.problem().status() == HTTP_UNAUTHORIZED
+            || told.problem().status() == HTTP_FORBIDDEN);
   }
 
   Connection connect() throws IOException {

@@ -2,33 +2,19 @@ package latchkey.cli;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import latchkey.client.HttpsTransport;
 import latchkey.lab.LabFile;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say which cluster a command talks to, and as whom. */
 final class ClusterOptions {
-  @Option(
-      names = "--server",
-      split = ",",
-      paramLabel = "URL",
-      description =
-          "Servers to try, in order (default: LATCHKEY_SERVERS, or those of the last login).")
-  private @Nullable List<String> servers;
-
-  @Option(
-      names = "--ca",
-      paramLabel = "FILE",
-      description =
-          "The PEM that signs their certificates (default: LATCHKEY_CA, or as at the last login).")
-  private @Nullable Path ca;
+  @Mixin private final ServerOptions where = new ServerOptions();
 
   @Option(
       names = "--key-file",
@@ -55,7 +41,9 @@ final class ClusterOptions {
 
   /** The job key that the caller gave, if any. */
   Optional<String> key() throws IOException {
-    return keyFile != null ? Optional.of(Secrets.inFile(keyFile)) : variable("LATCHKEY_KEY");
+    return keyFile != null
+        ? Optional.of(Secrets.inFile(keyFile))
+        : ServerOptions.variable("LATCHKEY_KEY");
   }
 
   /** Connects as the given key, or else as the lab's admin, or else as the last login. */
@@ -76,48 +64,6 @@ final class ClusterOptions {
     if (labRegion != null) {
       throw new IllegalArgumentException("--region needs --lab");
     }
-    return new Connection(servers(), ca(), key().orElse(null));
-  }
-
-  private List<URI> servers() throws IOException {
-    Optional<String> listed =
-        servers != null ? Optional.of(String.join(",", servers)) : variable("LATCHKEY_SERVERS");
-    return listed.isPresent()
-        ? Stream.of(listed.get().split("[,\\s]+")).map(ClusterOptions::url).toList()
-        : lastLogin().servers();
-  }
-
-  private static URI url(String text) {
-    try {
-      var url = new URI(text);
-      if ("https".equals(url.getScheme()) && url.getHost() != null) {
-        return url;
-      }
-    } catch (URISyntaxException _) {
-      // The message below helps more than the parser's.
-    }
-    throw new IllegalArgumentException("a server is written https://HOST:PORT, not " + text);
-  }
-
-  private Path ca() throws IOException {
-    if (ca != null) {
-      return ca;
-    }
-    Optional<String> named = variable("LATCHKEY_CA");
-    return Path.of(named.isPresent() ? named.get() : lastLogin().ca());
-  }
-
-  private static Optional<String> variable(String name) {
-    return Optional.ofNullable(System.getenv(name))
-        .map(String::strip)
-        .filter(value -> !value.isEmpty());
-  }
-
-  private static SavedSignIn lastLogin() throws IOException {
-    return SavedSignIn.load()
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "not signed in, so no cluster is known. Give --server URL and --ca FILE, to this command or to: latchkey login USER"));
+    return where.connect(key().orElse(null));
   }
 }

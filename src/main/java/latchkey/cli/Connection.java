@@ -27,7 +27,7 @@ final class Connection implements AutoCloseable {
     this.ca = ca;
     this.key = key;
     transport = new HttpsTransport(ca, 1);
-    client = new Client(transport, servers);
+    client = new Client(transport, servers).beginningNow();
   }
 
   /**

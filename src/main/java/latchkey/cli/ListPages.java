@@ -48,9 +48,12 @@ final class ListPages {
   private void warnIfBehind(ListReply page) {
     if (!page.state().equals("current") && !warned) {
       warned = true;
-      output.warn(
-          "The server that answers is %s, so changes after index %d are missing."
-              .formatted(Terminal.oneLine(page.state()), page.index()));
+      output.warn(behind(page.state(), page.index()));
     }
+  }
+
+  static String behind(String state, long index) {
+    return "The server that answers is %s, so changes after index %d are missing."
+        .formatted(Terminal.oneLine(state), index);
   }
 }

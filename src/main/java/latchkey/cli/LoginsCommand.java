@@ -51,7 +51,9 @@ final class LoginsCommand implements Callable<Integer> {
           new LoginPages(connection.client(), connection.credential(), query).read(after, limit);
       output.report(reply, describe(reply));
       try {
-        connection.seenLines().add(reply.rows().map(LoginsReply.Row::line).toList());
+        if (cluster.key().isEmpty()) {
+          connection.seenLines().add(reply.rows().map(LoginsReply.Row::line).toList());
+        }
       } catch (IOException e) {
         output.warn("This listing was not kept, so `logins close` cannot go by it: " + e);
       }

@@ -1,9 +1,11 @@
 package latchkey.cli;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import latchkey.api.ChangeReply;
@@ -43,18 +45,31 @@ final class LogoutCommand implements Callable<Integer> {
   private static final Set<String> UNUSABLE =
       Set.of(Refusal.SIGN_IN_EXPIRED.code(), Refusal.BAD_SIGN_IN.code());
 
-  @Option(names = "--revoke", description = "Revoke a job's logins too, which bars their lines.")
+  @Option(
+      names = "--revoke",
+      description =
+          "Revoke a job's logins too, which bars their lines. It works after a logout too.")
   private boolean revoke;
 
+  @Mixin private final ServerOptions where = new ServerOptions();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
-    SavedSignIn saved = SavedSignIn.load().orElse(null);
-    ChangeReply reply =
-        saved == null ? new ChangeReply(Outcome.SAVED, null, null, null) : end(saved);
+    Optional<SavedSignIn> saved = SavedSignIn.load();
+    if (saved.isEmpty() && !revoke) {
+      String detail = "You were not signed in, so nothing was sent.";
+      output.report(new ChangeReply(Outcome.SAVED, null, null, detail), detail);
+      return 0;
+    }
+    ChangeReply reply = end(saved.isPresent() ? saved.get() : loggedOut());
     if (reply.outcome() == Outcome.SAVED) {
-      Files.deleteIfExists(SavedSignIn.file());
+      Files.deleteIfExists(SavedSignIn.loggedOutFile());
+      if (revoke) {
+        Files.deleteIfExists(SavedSignIn.file());
+      } else {
+        Files.move(SavedSignIn.file(), SavedSignIn.loggedOutFile(), ATOMIC_MOVE);
+      }
       output.report(reply, "Signed out.");
       if (reply.index() != null && !output.isJson()) {
         output.warn(revoke ? Enforcement.NAMES_NOTE : EXPIRY_NOTE);
@@ -63,6 +78,14 @@ final class LogoutCommand implements Callable<Integer> {
       output.report(reply, "Not signed out: " + reply.detail());
     }
     return ChangeOptions.exitCode(reply.outcome());
+  }
+
+  private static SavedSignIn loggedOut() throws IOException {
+    return SavedSignIn.load(SavedSignIn.loggedOutFile())
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "there is no sign-in here, so nothing was revoked. An admin can run: latchkey revoke NAME"));
   }
 
   private ChangeReply end(SavedSignIn saved) throws IOException {
@@ -80,10 +103,10 @@ final class LogoutCommand implements Callable<Integer> {
     return send("revoke", saved);
   }
 
-  private static ChangeReply send(String kind, SavedSignIn saved) throws IOException {
+  private ChangeReply send(String kind, SavedSignIn saved) throws IOException {
     SignInReply signIn = saved.signIn();
     var mark = MarkSpec.of(kind, SubjectKind.SIGN_IN, signIn.id(), "logout");
-    try (var connection = new Connection(saved.servers(), Path.of(saved.ca()), null)) {
+    try (var connection = where.connectFor(saved)) {
       return Connection.await(
           connection
               .client()

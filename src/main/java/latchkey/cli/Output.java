@@ -1,6 +1,7 @@
 package latchkey.cli;
 
 import latchkey.api.Json;
+import latchkey.server.audit.Redaction;
 import picocli.CommandLine.Option;
 
 /** The {@code --json} option, and the printing that it decides. */
@@ -23,7 +24,8 @@ final class Output {
     return !System.out.append(part).checkError();
   }
 
+  /** A warning may quote an argument, and that may be a key that was given in error. */
   void warn(String text) {
-    System.err.println(text);
+    System.err.println(Redaction.apply(text));
   }
 }

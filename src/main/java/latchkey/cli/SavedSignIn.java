@@ -36,17 +36,26 @@ record SavedSignIn(
     return folder.toAbsolutePath().resolve("sign-in.json");
   }
 
+  /** Where a job's sign-in goes at its logout. All that it can still do is revoke itself. */
+  static Path loggedOutFile() {
+    return file().resolveSibling("logged-out.json");
+  }
+
   static Optional<SavedSignIn> load() throws IOException {
+    return load(file());
+  }
+
+  static Optional<SavedSignIn> load(Path file) throws IOException {
     try {
-      SavedSignIn saved = Json.readReply(Files.readAllBytes(file()), SavedSignIn.class);
+      SavedSignIn saved = Json.readReply(Files.readAllBytes(file), SavedSignIn.class);
       if (saved == null || saved.version() != VERSION) {
-        throw new IOException(file() + " is from another release. Delete it, and sign in again.");
+        throw new IOException(file + " is from another release. Delete it, and sign in again.");
       }
       return Optional.of(saved);
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (JacksonException e) {
-      throw new IOException(file() + " is damaged. Delete it, and sign in again.", e);
+      throw new IOException(file + " is damaged. Delete it, and sign in again.", e);
     }
   }
 

@@ -21,6 +21,10 @@ final class WhoamiCommand implements Callable<Integer> {
     try (Connection connection = cluster.connect()) {
       WhoamiReply self = Connection.await(connection.client().whoami(connection.credential()));
       output.report(self, describe(self));
+      String state = self.state();
+      if (state != null && !state.equals("current")) {
+        output.warn(ListPages.behind(state, self.index()));
+      }
     }
     return 0;
   }

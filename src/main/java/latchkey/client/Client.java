@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -76,6 +77,7 @@ public final class Client {
   private final Transport transport;
   private final List<URI> servers;
   private final Duration timeout;
+  private final OptionalLong begunNanos;
   private volatile int preferred;
 
   public Client(Transport transport, List<URI> servers) {
@@ -84,12 +86,26 @@ public final class Client {
 
   /** The timeout is for one attempt. Changes of the estate get five minutes. */
   public Client(Transport transport, List<URI> servers, Duration timeout) {
+    this(transport, servers, timeout, OptionalLong.empty());
+  }
+
+  private Client(
+      Transport transport, List<URI> servers, Duration timeout, OptionalLong begunNanos) {
     if (servers.isEmpty()) {
       throw new IllegalArgumentException("a client needs at least one server");
     }
     this.transport = transport;
     this.servers = List.copyOf(servers);
     this.timeout = timeout;
+    this.begunNanos = begunNanos;
+  }
+
+  /**
+   * A client whose requests all count their age from now. It is for one piece of work, such as a
+   * sign-in and then an unlock, where a wait for the first makes the second late.
+   */
+  public Client beginningNow() {
+    return new Client(transport, servers, timeout, OptionalLong.of(System.nanoTime()));
   }
 
   public static String newRequestId() {
@@ -322,7 +338,7 @@ public final class Client {
       int serversLeft,
       Consumer<RuntimeException> onFailure) {
     return transport
-        .send(servers.get(server), request)
+        .send(servers.get(server), request.begunAt(begunNanos.orElse(request.begunNanos())))
         .thenApply(response -> read(servers.get(server), response, reply))
         .exceptionallyCompose(
             thrown -> {

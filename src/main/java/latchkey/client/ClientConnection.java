@@ -2,6 +2,7 @@ package latchkey.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,7 @@ import java.net.URI;
 import java.security.cert.CertificateException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import latchkey.api.RequestAge;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +84,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
     if (body != null) {
       http.headers()
           .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-          .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+          .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+          .set(RequestAge.HEADER, NANOSECONDS.toMillis(System.nanoTime() - request.begunNanos()));
     }
     if (request.credential() != null) {
       http.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + request.credential());

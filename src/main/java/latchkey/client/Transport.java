@@ -10,9 +10,26 @@ public interface Transport {
   /** Fails with {@link NoAnswerException} if no response comes in the request's time. */
   CompletableFuture<Response> send(URI server, Request request);
 
-  /** A POST if it has a body, and otherwise a GET. */
+  /**
+   * A POST if it has a body, and otherwise a GET.
+   *
+   * @param begunNanos the {@link System#nanoTime} from which its age counts
+   */
   record Request(
-      String path, @Nullable String credential, byte @Nullable [] body, Duration timeout) {
+      String path,
+      @Nullable String credential,
+      byte @Nullable [] body,
+      Duration timeout,
+      long begunNanos) {
+    public Request(
+        String path, @Nullable String credential, byte @Nullable [] body, Duration timeout) {
+      this(path, credential, body, timeout, System.nanoTime());
+    }
+
+    Request begunAt(long nanos) {
+      return new Request(path, credential, body, timeout, nanos);
+    }
+
     @Override
     public String toString() {
       return "Request[" + path + "]";

@@ -14,6 +14,7 @@ import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Target;
+import org.jspecify.annotations.Nullable;
 
 /** What a change must satisfy. Each check throws {@link Refused}. */
 public final class ChangeRules {
@@ -26,14 +27,24 @@ public final class ChangeRules {
     }
   }
 
-  /** Anyone may end their own credentials, and a sign-in that has logged out may revoke itself. */
-  static void checkMayMark(SignIn by, List<Mark> marks, View view, long nowMs) {
+  /**
+   * Why the sign-in is too dead for these marks, or null. One that logged out may revoke itself.
+   */
+  public static @Nullable Refusal againstMarking(
+      SignIn by, List<Mark> marks, View view, long nowMs) {
     boolean onlyLoggedOut = view.marks().hasLoggedOut(by) && view.marks().revocationOf(by) == null;
-    if (!Mark.allOwnedBy(marks, by.principal())) {
-      authorityOf(by, view, nowMs).checkMayMark(marks);
-    } else if (!onlyLoggedOut || !marks.equals(List.of(Mark.revoke(by.subject())))) {
-      checkLive(by, view, nowMs);
+    return onlyLoggedOut && marks.equals(List.of(Mark.revoke(by.subject())))
+        ? null
+        : view.marks().againstUse(by, nowMs);
+  }
+
+  /** Anyone may end their own credentials. */
+  static void checkMayMark(SignIn by, List<Mark> marks, View view, long nowMs) {
+    Refusal refusal = againstMarking(by, marks, view, nowMs);
+    if (refusal != null) {
+      throw new Refused(refusal);
     }
+    Authority.of(view.estate(), by.principal()).checkMayMark(marks, view.level());
   }
 
   static void checkAdmin(SignIn by, View view, long nowMs) {

@@ -18,16 +18,20 @@ import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
+import latchkey.model.Enrolment;
 import latchkey.model.Estate;
 import latchkey.model.Growth;
+import latchkey.model.Inviter;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.model.Target;
 import latchkey.model.Totp;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
@@ -43,13 +47,11 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private static final int MAX_BULKS = 4;
   private static final int MAX_CHUNKS = 1000;
 
-  /** Among the answers, this stands for the last plan that edited the estate. No request has it. */
-  private static final Digest LAST_PLAN = Digest.of("plan");
-
   private final Mirror mirror = new Mirror();
   private final CodeSteps codes = new CodeSteps();
   private final SecretSteps secrets = new SecretSteps();
   private final Answers changes = new Answers(Duration.ofDays(1));
+  private final Overtaking overtaking = new Overtaking(changes);
   private final Answers signIns = new Answers(Duration.ofMinutes(2));
   private final Deque<Dated> pastIndexes = new ArrayDeque<>();
   private final Map<Long, Dated> bulks = new TreeMap<>();
@@ -140,7 +142,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     Account account = view().estate().accounts().get(name);
     boolean mayHaveMoved =
         view().marks().standings().get(Subject.principal(name).id()) != null
-            && Totp.stepAt(changes.decidedAtMs(LAST_PLAN)) >= step - 1;
+            && Totp.stepAt(overtaking.lastPlanAtMs()) >= step - 1;
     long version = account == null || mayHaveMoved ? SecretSteps.MOVED : account.enrolmentVersion();
     secrets.spent(SecretSteps.UNKNOWN, name, version, step);
   }
@@ -171,12 +173,13 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case Proposal.SpendCode spend ->
           signIns.once(spend.attempt(), spend.attempt(), nowMs, () -> signIn(spend));
       case Proposal.Enrol enrol -> enrol(enrol);
+      case Proposal.Resolve question -> resolve(question);
       case Proposal.Grow(SignIn by, Growth growth) -> grow(by, growth);
       case Proposal.ApplyPlan(long basis, Proposal.ApplyEdits change) ->
-          unlessOvertaken(basis, change.origin(), change);
+          unlessOvertaken(basis, change.origin(), change, List.of(change.edits()));
       case Proposal.SwitchOnPlan(long basis, Proposal.SwitchOn change) -> {
         try {
-          yield unlessOvertaken(basis, change.origin(), change);
+          yield unlessOvertaken(basis, change.origin(), change, view().chunksOf(change.bulk()));
         } finally {
           discard(change.bulk());
         }
@@ -185,17 +188,31 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   /** The refusal is not remembered, so that the same request can come again with a new plan. */
-  private Object unlessOvertaken(long basis, Proposal.Origin origin, Proposal change) {
-    if (!changes.has(origin.id()) && changes.savedAt(LAST_PLAN) > basis) {
-      throw new Refused(
-          Refusal.CONFLICT, "Other changes were saved while this one was planned. Apply it again.");
+  private Object unlessOvertaken(
+      long basis, Proposal.Origin origin, Proposal change, List<List<Edit>> chunks) {
+    if (!changes.has(origin.id())) {
+      overtaking.checkPlan(basis, chunks, view());
     }
     Estate before = view().estate();
     Object result = decide(change);
     if (view().estate() != before) {
-      changes.note(LAST_PLAN, (Saved) result, nowMs);
+      overtaking.notePlan(chunks, (Saved) result, view(), nowMs);
     }
     return result;
+  }
+
+  /** A retry must reach its earlier answer, whatever has become of its groups or its author. */
+  private Resolved resolve(Proposal.Resolve question) {
+    List<Target> targets = question.targets();
+    try {
+      ChangeRules.authorityOf(question.by(), view(), nowMs).require(Resolved.needFor(targets));
+      return Resolved.in(view(), targets);
+    } catch (Refused refused) {
+      if (!changes.has(question.id())) {
+        throw refused;
+      }
+      return Resolved.asNamed(targets);
+    }
   }
 
   /**
@@ -348,13 +365,21 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       return new Saved(view().index());
     }
     enrol.invitation().checkOpen(view().estate(), view().marks(), nowMs);
+    overtaking.checkEnrolment(enrol);
     if (spend(name, enrol.enrolment().version(), enrol.secret(), enrol.matches())
         != CodeSteps.Verdict.SPENT) {
       throw new Refused(
           Refusal.BAD_CREDENTIALS,
           "The code is wrong or spent. Try the next one, and check your phone's clock.");
     }
-    return publish(new Delta.Edited(List.of(new Edit.PutEnrolment(name, enrol.enrolment()))));
+    boolean guarded = Feature.GUARDED_CHANGES.isOnAt(level());
+    Authority inviter = Authority.of(view().estate(), enrol.invitation().by().principal());
+    Enrolment enrolment = enrol.enrolment().invitedBy(inviter.asInviter().filter(_ -> guarded));
+    Saved saved = publish(new Delta.Edited(List.of(new Edit.PutEnrolment(name, enrolment))));
+    if (guarded) {
+      overtaking.noteEnrolment(enrol, saved, nowMs);
+    }
+    return saved;
   }
 
   private Done prune(long markLifetimeMs) {
@@ -379,6 +404,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     if (step.view().estate() != before
         || step.marks().stream().anyMatch(mark -> couldShutOut(mark, before))) {
       ChangeRules.checkAnAdminRemains(step.view());
+    }
+    if (step.view().estate() != before) {
+      Inviter.checkNoneGains(before, step.view().estate());
     }
     mirror.take(step, Delta.CODEC.encode(delta, step.view().level()));
     return new Saved(view().index());

@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 
 /**
  * The numbers of the locks that stand on a subject, each 0 if there is none. An operator's lock has
- * the index that it was saved at. A wrong-code lock has a number above every index.
+ * the index that it was saved at. A wrong-code lock is numbered by its time.
  */
 public record Locks(long byOperator, long byWrongCodes) {
   public List<Long> standing() {

@@ -9,6 +9,7 @@ import latchkey.model.Invitation;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
+import latchkey.model.Target;
 import latchkey.wire.Since;
 
 /** What a server may ask the directory to decide. Each may safely be decided more than once. */
@@ -19,7 +20,11 @@ public sealed interface Proposal {
    * @param id a hash of the caller's request id
    * @param content a hash of what the caller asked for, which a retry must repeat
    */
-  record Origin(SignIn by, Digest id, Digest content) {}
+  record Origin(SignIn by, Digest id, Digest content) {
+    public static Digest idOf(SignIn by, String requestId) {
+      return Digest.of(by.principal() + ' ' + requestId);
+    }
+  }
 
   /** Gives {@link Saved}. */
   record WriteMarks(Origin origin, List<Mark> marks) implements Proposal {}
@@ -53,8 +58,15 @@ public sealed interface Proposal {
   /**
    * Sets an engineer's password and code secret, and spends the confirming code. Gives {@link
    * Saved}, as does a retry with the same enrolment.
+   *
+   * @param basis the index of the view in which nobody else had this code secret
    */
-  record Enrol(Invitation invitation, Enrolment enrolment, long[] matches, @Since(2) Digest secret)
+  record Enrol(
+      Invitation invitation,
+      Enrolment enrolment,
+      long[] matches,
+      @Since(2) Digest secret,
+      @Since(4) long basis)
       implements Proposal {}
 
   /**
@@ -77,6 +89,10 @@ public sealed interface Proposal {
   /** Adds shards to a region, unless they are there already. Gives {@link Saved}. */
   @Since(3)
   record Grow(SignIn by, Growth growth) implements Proposal {}
+
+  /** Gives {@link Resolved}, for the change with this id. It changes nothing. */
+  @Since(4)
+  record Resolve(SignIn by, Digest id, List<Target> targets) implements Proposal {}
 
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}

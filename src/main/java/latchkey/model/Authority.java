@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +47,15 @@ public final class Authority {
   }
 
   /** That an admin remains is checked apart from this, and holds for admins' marks too. */
-  public void checkMayMark(List<Mark> marks) {
+  public void checkMayMark(List<Mark> marks, int level) {
     if (!caller.admin()) {
-      marks.stream().filter(mark -> !mark.isOwnedBy(caller.name())).forEach(this::checkMayMark);
+      marks.stream()
+          .filter(mark -> !mark.isOwnedBy(caller.name()))
+          .forEach(mark -> checkMayMark(mark, level));
     }
   }
 
-  private void checkMayMark(Mark mark) {
+  private void checkMayMark(Mark mark, int level) {
     Subject subject = mark.subject();
     if (mark.kind() == Mark.Kind.UNLOCK) {
       require(Need.UNLOCK);
@@ -66,7 +69,9 @@ public final class Authority {
     require(Need.REVOKE);
     // A lock stays, so the last admin is safe from it. These could be repeated without end.
     boolean endsSignIns =
-        subject.kind() == Subject.Kind.PRINCIPAL || subject.kind() == Subject.Kind.SIGN_IN;
+        subject.kind() == Subject.Kind.PRINCIPAL
+            || subject.kind() == Subject.Kind.SIGN_IN
+            || (subject.kind() == Subject.Kind.KEY && Feature.GUARDED_CHANGES.isOnAt(level));
     if (mark.kind() != Mark.Kind.LOCK && endsSignIns && estate.isAdmin(subject.principal())) {
       throw onlyAnAdmin("revoke an admin's sign-ins. Lock " + subject.principal() + " instead");
     }
@@ -100,14 +105,21 @@ public final class Authority {
   }
 
   private Optional<Grant> grantBeyondReach(Principal engineer) {
-    if (caller.inviteGroups().contains(Names.EVERYTHING)) {
-      return Optional.empty();
-    }
-    List<String> reach =
-        Stream.concat(caller.groups().stream(), caller.inviteGroups().stream()).toList();
+    Inviter self = Inviter.of(caller);
     return estate.policy().grants().values().stream()
-        .filter(grant -> grant.covers(engineer) && !grant.isForAnyOf(reach))
+        .filter(grant -> grant.covers(engineer) && !self.reaches(grant))
         .findFirst();
+  }
+
+  /** What an enrolment remembers of this caller's invitation. Nothing, for an admin's. */
+  public Optional<Inviter> asInviter() {
+    return caller.admin() ? Optional.empty() : Optional.of(Inviter.of(caller));
+  }
+
+  /** Whether it may learn that this principal has a wrong-code lock, which confirms a password. */
+  public boolean seesCodeLockOn(String principal) {
+    Account account = estate.accounts().get(principal);
+    return caller.admin() || account == null || !account.principal().isPrivileged();
   }
 
   /** A lock is on a name, so giving a locked box another name would be an unlock. */
@@ -130,7 +142,7 @@ public final class Authority {
             throw onlyAnAdmin("change anything but devices");
           }
           if (!locked.isEmpty()) {
-            displacedBy(edit).forEach(device -> checkNotAmong(locked, device.name()));
+            displacedBy(edit, estate).forEach(device -> checkNotAmong(locked, device.name()));
           }
         });
   }
@@ -145,7 +157,7 @@ public final class Authority {
       return;
     }
     edits.stream()
-        .flatMap(this::displacedBy)
+        .flatMap(edit -> displacedBy(edit, estate))
         .forEach(
             device -> {
               checkNotAmong(lockedDevices, device.name());
@@ -159,7 +171,7 @@ public final class Authority {
   }
 
   /** The devices that the edit removes, moves, or takes an address from. */
-  private Stream<Device> displacedBy(Edit edit) {
+  public static Stream<Device> displacedBy(Edit edit, Estate estate) {
     return switch (edit) {
       case Edit.RemoveDevice(String name) -> Stream.ofNullable(estate.devices().get(name));
       case Edit.PutDevice(Device device) -> {

@@ -9,7 +9,7 @@ import latchkey.wire.Bytes;
 /** Who holds each code secret of an estate. No two engineers may share one (RFC 6238 §3, R5). */
 public final class CodeSecrets {
   private final Keyring keyring;
-  private final Map<Bytes, List<String>> holders = new HashMap<>();
+  private final Map<Digest, List<String>> holders = new HashMap<>();
 
   /** Opens every secret, since equal ones are sealed differently during a rotation. */
   public CodeSecrets(Estate estate, Keyring keyring) {
@@ -33,8 +33,12 @@ public final class CodeSecrets {
         .ifPresent(names -> names.add(account.principal().name()));
   }
 
-  private Bytes opened(Enrolment enrolment) {
+  /** Secrets that give the same codes are the same, even if their bytes differ. */
+  private Digest opened(Enrolment enrolment) {
     Bytes sealed = enrolment.sealedCodeSecret();
-    return keyring.open(Keyring.Purpose.CODE_SECRET, sealed).map(Bytes::new).orElse(sealed);
+    return keyring
+        .open(Keyring.Purpose.CODE_SECRET, sealed)
+        .map(Totp::fingerprint)
+        .orElseGet(() -> Digest.of(sealed.array()));
   }
 }

@@ -1,15 +1,22 @@
 package latchkey.model;
 
 import java.util.HexFormat;
+import java.util.Optional;
 import latchkey.wire.Bytes;
+import latchkey.wire.Since;
 
 /**
  * What an engineer signs in with: an Argon2id hash in PHC form, and the sealed code secret.
  *
  * @param version differs whenever the password or the code secret does, but not with the key that
  *     seals. Never 0, which means not enrolled
+ * @param inviter empty unless it came by the invitation of somebody who is no admin
  */
-public record Enrolment(String passwordHash, Bytes sealedCodeSecret, long version) {
+public record Enrolment(
+    String passwordHash,
+    Bytes sealedCodeSecret,
+    long version,
+    @Since(4) Optional<Inviter> inviter) {
   public Enrolment {
     Passwords.checkFormat(passwordHash);
   }
@@ -20,7 +27,12 @@ public record Enrolment(String passwordHash, Bytes sealedCodeSecret, long versio
     return new Enrolment(
         passwordHash,
         keyring.seal(Keyring.Purpose.CODE_SECRET, codeSecret),
-        Digest.of(both).high() | 1);
+        Digest.of(both).high() | 1,
+        Optional.empty());
+  }
+
+  public Enrolment invitedBy(Optional<Inviter> desk) {
+    return new Enrolment(passwordHash, sealedCodeSecret, version, desk);
   }
 
   @Override

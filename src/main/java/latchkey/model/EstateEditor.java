@@ -179,7 +179,7 @@ public final class EstateEditor {
     Optional.ofNullable(accounts.get(reseal.principal()))
         .flatMap(Account::enrolment)
         .filter(old -> old.sealedCodeSecret().equals(reseal.from()))
-        .map(old -> new Enrolment(old.passwordHash(), reseal.to(), old.version()))
+        .map(old -> new Enrolment(old.passwordHash(), reseal.to(), old.version(), old.inviter()))
         .ifPresent(resealed -> enrol(reseal.principal(), resealed));
   }
 

@@ -42,7 +42,8 @@ public final class Passwords {
 
   /** Throws {@link Refused} unless an engineer may choose this password. */
   public static void checkNew(String password) {
-    if (password.length() < LEAST_NEW_LENGTH || password.length() > MAX_LENGTH) {
+    if (password.codePointCount(0, password.length()) < LEAST_NEW_LENGTH
+        || password.length() > MAX_LENGTH) {
       throw Refused.invalid(
           "A password has %d to %d characters.".formatted(LEAST_NEW_LENGTH, MAX_LENGTH));
     }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** What an admin names in a request for marks: one subject, or the members of a group. */
 public sealed interface Target {
@@ -38,13 +39,19 @@ public sealed interface Target {
    * @throws Refused naming every target that the estate lacks, or if the subjects are too many
    */
   static List<List<Subject>> subjectsOf(List<Target> targets, Estate estate) {
+    return subjectsOf(targets, estate, estate::mayHave);
+  }
+
+  /** The same, with another test of whether a subject that is named exists. */
+  static List<List<Subject>> subjectsOf(
+      List<Target> targets, Estate estate, Predicate<Subject> isKnown) {
     Map<Target, List<Subject>> members = membersOf(targets, estate);
     List<List<Subject>> subjects =
         targets.stream()
             .map(
                 target ->
                     target instanceof One(Subject subject)
-                        ? estate.mayHave(subject) ? List.of(subject) : List.<Subject>of()
+                        ? isKnown.test(subject) ? List.of(subject) : List.<Subject>of()
                         : members.getOrDefault(target, List.of()))
             .toList();
     var unknown = new ArrayList<Target>();

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import latchkey.runtime.Loop;
 
 /**
- * When a request reached this machine. Any thread may use it.
+ * When a request reached this machine, or began if its sender says so. Any thread may use it.
  *
  * <p>A request that gives access, and names no state, means the state that stood when it was sent.
  * While it is prompt, the present state stands in for that one. Once it is late, its sender may
@@ -23,6 +23,7 @@ public final class Arrival {
   private final long knownIndex;
   private final BooleanSupplier heldUp;
   private volatile boolean keptWaiting;
+  private volatile long atDirectoryMs;
 
   Arrival(Loop loop, long atMs, long knownIndex, BooleanSupplier heldUp) {
     this.loop = loop;
@@ -39,6 +40,16 @@ public final class Arrival {
   /** The newest index that the request may act on, given one that was just read. */
   long limit(long presentIndex) {
     return isLate() ? Math.min(presentIndex, knownIndex) : presentIndex;
+  }
+
+  /** Takes the directory's time from an answer that has just come. */
+  void date(long directoryMs) {
+    atDirectoryMs = directoryMs - (loop.monotonicMs() - atMs);
+  }
+
+  /** Whether the request is known to have come after this time of the directory's. */
+  boolean cameAfter(long directoryMs) {
+    return directoryMs < atDirectoryMs;
   }
 
   /** The same answer, to a question that was just asked. If it is slow, the request is late. */

@@ -20,7 +20,7 @@ public final class Arrivals {
   /**
    * Dates a request. Any thread may call it.
    *
-   * @param waitedMs the longest that the request can have been at this machine
+   * @param waitedMs the longest that the request can have been at this machine, and on its way
    * @param heldUp whether this process has stood still since then, or the request came slowly
    */
   public synchronized Arrival of(long waitedMs, BooleanSupplier heldUp) {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
+import latchkey.directory.ChangeRules;
 import latchkey.directory.CodeLocks;
 import latchkey.directory.Locks;
 import latchkey.directory.Majority;
@@ -26,6 +27,7 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
@@ -83,17 +85,16 @@ public final class Changes {
       List<String> reasons,
       String source,
       Arrival arrival) {
-    return mark(credential, requestId, false, asked, reasons, source, arrival);
+    return mark(credential, requestId, Optional.empty(), asked, reasons, source, arrival);
   }
 
   /**
-   * @param mayVary whether a retry may hold other marks, as it does once a group has changed. It is
-   *     then a change of its own, so this must be false for a request that lifts anything
+   * @param asSent a hash of the request, if a retry of it may come to other marks, or to none
    */
   CompletableFuture<Saved> mark(
       String credential,
       String requestId,
-      boolean mayVary,
+      Optional<Digest> asSent,
       List<Mark> asked,
       List<String> reasons,
       String source,
@@ -101,7 +102,11 @@ public final class Changes {
     Optional<SignIn> signedIn = SignIn.verify(credential, core.keyring);
     List<Mark> marks = signedIn.map(signIn -> asMeantBy(signIn, asked)).orElse(asked);
     Optional<SignIn> by = signedIn.map(signIn -> forLogout(signIn, marks));
-    Digest content = Digest.of(MARKS.encode(new MarkList(marks)));
+    Digest content = asSent.orElseGet(() -> Digest.of(MARKS.encode(new MarkList(marks))));
+    View before = core.view();
+    boolean isDead =
+        by.filter(it -> ChangeRules.againstMarking(it, marks, before, core.lease.timeMs()) != null)
+            .isPresent();
     boolean unlocks = marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK);
     Stake stake = unlocks ? Stake.CHANGE : Stake.RESCUE;
     var lifted = new ArrayList<LocalLock>();
@@ -109,32 +114,83 @@ public final class Changes {
         change(
             stake,
             by,
-            mayVary ? requestId + ' ' + content.high() + ' ' + content.low() : requestId,
+            requestId,
             content,
             origin -> {
-              checkMarks(origin.by(), marks);
+              checkMarks(origin.by(), marks, asSent.isPresent() ? 0 : 1);
               return checkAuthor(origin.by(), marks)
                   .thenCompose(_ -> arrival.waitFor(core.directory.checkReach()))
-                  .thenCompose(majority -> checkLevel(marks, majority))
+                  .thenCompose(
+                      majority -> {
+                        arrival.date(majority.timeMs());
+                        return checkLevel(marks, majority);
+                      })
                   .thenCompose(_ -> localLocking.unlockedBy(marks, arrival))
                   .thenAccept(lifted::addAll)
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
                   .thenApply(named -> proposalOf(origin, named, lifted));
             },
             _ -> completedFuture(true));
-    var marksKept =
-        result
-            .handle(
-                (saved, failure) ->
-                    failure == null || Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME
-                        ? auditEach(by, marks, reasons, requestId, saved, stake)
-                        : completedFuture(null))
-            .thenCompose(kept -> kept.thenAccept(_ -> {}))
-            .thenCombine(
-                result.thenCompose(saved -> auditLifts(by, lifted, requestId, saved)),
-                (_, _) -> Done.DONE);
-    return audited(result, stake, by, requestId, "marks", marks.size(), source)
-        .thenCombine(marksKept, (saved, _) -> saved);
+    String[] fields = fieldsOf(by, requestId, "marks", marks.size(), source);
+    return result
+        .handle(
+            (saved, failure) -> {
+              if (isDead && saved != null && saved.index() <= before.index()) {
+                noteRepeat(by, marks, requestId, saved, source, fields);
+                return result;
+              }
+              boolean mayBeSaved =
+                  failure == null
+                      || (!isDead && Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME);
+              CompletableFuture<?> marksKept =
+                  mayBeSaved
+                      ? auditEach(by, marks, reasons, requestId, saved, stake)
+                      : completedFuture(null);
+              var liftsKept = result.thenCompose(it -> auditLifts(by, lifted, requestId, it));
+              return audited(result, stake, by, fields)
+                  .thenCombine(CompletableFuture.allOf(marksKept, liftsKept), (it, _) -> it);
+            })
+        .thenCompose(told -> told);
+  }
+
+  /** False for a member who has joined its group since an earlier attempt was saved. */
+  boolean mayHaveHit(Saved saved, Subject subject) {
+    View view = core.view();
+    Marks.Standing standing = view.marks().standings().get(subject.id());
+    return view.index() < saved.index()
+        || view.marks().horizon() >= saved.index()
+        || subject.kind().isCredential()
+        || (standing != null && standing.revokedAt() >= saved.index());
+  }
+
+  /**
+   * A dead sign-in is told of its earlier success, but adds no text to the log, and is rationed.
+   */
+  private void noteRepeat(
+      Optional<SignIn> by,
+      List<Mark> marks,
+      String requestId,
+      Saved saved,
+      String source,
+      String[] fields) {
+    core.audit.noteStranger(source, "change", Core.withOutcome("ok", fields, indexOf(saved)));
+    for (Mark mark : marks) {
+      if (isPartOf(saved, mark)) {
+        core.audit.noteStranger(
+            source, "mark", recordOf(by, mark, "", requestId).fields(saved.index(), 0));
+      }
+    }
+  }
+
+  private boolean isPartOf(Saved saved, Mark mark) {
+    return !mark.kind().revokes() || mayHaveHit(saved, mark.subject());
+  }
+
+  private static MarkRecord recordOf(
+      Optional<SignIn> by, Mark mark, String reason, String requestId) {
+    String signIn = by.map(it -> it.subject().id()).orElse("");
+    return new MarkRecord(
+        Names.fold(mark.kind().name()), mark.subject(), reason, signIn, requestId);
   }
 
   private static Proposal proposalOf(
@@ -175,15 +231,14 @@ public final class Changes {
       String requestId,
       @Nullable Saved saved,
       Stake stake) {
-    String signIn = by.map(it -> it.subject().id()).orElse("");
     long index = saved == null ? 0 : saved.index();
     var each = new CompletableFuture<?>[marks.size()];
     for (int i = 0; i < each.length; i++) {
       Mark mark = marks.get(i);
       each[i] =
-          new MarkRecord(
-                  Names.fold(mark.kind().name()), mark.subject(), reasons.get(i), signIn, requestId)
-              .write(core, stake, index, 0);
+          saved == null || isPartOf(saved, mark)
+              ? recordOf(by, mark, reasons.get(i), requestId).write(core, stake, index, 0)
+              : completedFuture(null);
     }
     return CompletableFuture.allOf(each);
   }
@@ -233,7 +288,8 @@ public final class Changes {
     } catch (Refused invalid) {
       result = failedFuture(invalid);
     }
-    return audited(result, Stake.CHANGE, by, requestId, "edits", edits.size(), source);
+    return audited(
+        result, Stake.CHANGE, by, fieldsOf(by, requestId, "edits", edits.size(), source));
   }
 
   /** A view that has every change saved before this call, or {@link Refusal#NO_MAJORITY}. */
@@ -284,7 +340,7 @@ public final class Changes {
         () -> {
           SignIn signIn = by.orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));
           var origin =
-              new Proposal.Origin(signIn, Digest.of(signIn.principal() + ' ' + requestId), content);
+              new Proposal.Origin(signIn, Proposal.Origin.idOf(signIn, requestId), content);
           if (stake == Stake.CHANGE && !inDoubt.contains(origin.id())) {
             core.requireRoom();
           }
@@ -321,7 +377,7 @@ public final class Changes {
   }
 
   private CompletableFuture<?> checkLevel(List<Mark> marks, Majority majority) {
-    if (marks.getFirst().kind() != Mark.Kind.LOGOUT
+    if (marks.stream().noneMatch(mark -> mark.kind() == Mark.Kind.LOGOUT)
         || Feature.JOB_LOGOUT.isOnAt(core.mirror.level())) {
       return completedFuture(Done.DONE);
     }
@@ -340,16 +396,20 @@ public final class Changes {
    * for nothing else, neither its expiry nor the horizon counts against it.
    */
   private SignIn forLogout(SignIn by, List<Mark> marks) {
-    if (!marks.equals(List.of(Mark.revoke(by.subject())))
-        && !marks.equals(List.of(Mark.logOut(by)))) {
+    if (!endOnly(by, marks)) {
       return by;
     }
     long epoch = Math.max(by.epoch(), core.view().marks().horizon());
     return new SignIn(by.principal(), by.serial(), by.keySerial(), epoch, Long.MAX_VALUE);
   }
 
-  private void checkMarks(SignIn by, List<Mark> marks) {
-    if (marks.isEmpty() || marks.size() > Mark.MAX_PER_CHANGE) {
+  private static boolean endOnly(SignIn signIn, List<Mark> marks) {
+    return marks.equals(List.of(Mark.revoke(signIn.subject())))
+        || marks.equals(List.of(Mark.logOut(signIn)));
+  }
+
+  private void checkMarks(SignIn by, List<Mark> marks, int fewest) {
+    if (marks.size() < fewest || marks.size() > Mark.MAX_PER_CHANGE) {
       throw Refused.invalid("A request holds 1 to " + Mark.MAX_PER_CHANGE + " marks.");
     }
     if (marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.LOGOUT)
@@ -366,10 +426,12 @@ public final class Changes {
   /** The directory judges the author, but knows no local lock. */
   private CompletableFuture<?> checkAuthor(SignIn by, List<Mark> marks) {
     Estate estate = core.view().estate();
-    if (estate.accounts().get(by.principal()) == null || Mark.allOwnedBy(marks, by.principal())) {
+    if (estate.accounts().get(by.principal()) == null || endOnly(by, marks)) {
       return completedFuture(Done.DONE);
     }
-    Authority.of(estate, by.principal()).require(Need.MARK);
+    if (!Mark.allOwnedBy(marks, by.principal())) {
+      Authority.of(estate, by.principal()).require(Need.MARK);
+    }
     Subject self = Subject.principal(by.principal());
     if (marks.stream().allMatch(it -> it.kind() == Mark.Kind.UNLOCK && it.subject().equals(self))) {
       return lastAdmin.checkClear(by.principal());
@@ -395,12 +457,19 @@ public final class Changes {
         .waitFor(core.directory.locksOn(mark.subject()))
         .thenApply(
             locks ->
-                locks.standing().isEmpty()
-                        || locks.standing().stream().anyMatch(lock -> lock > arrival.limit(lock))
+                locks.standing().isEmpty() || mayBeNewer(locks, arrival)
                     ? List.of(mark)
                     : locks.standing().stream()
                         .map(lock -> new Mark(mark.kind(), mark.subject(), lock))
                         .toList());
+  }
+
+  /** An operator's lock is numbered by an index, and from level 2 a wrong-code lock by a time. */
+  private boolean mayBeNewer(Locks locks, Arrival arrival) {
+    long byCodes = locks.byWrongCodes();
+    boolean isATime = Feature.CODES_BY_SECRET.isOnAt(core.mirror.level());
+    return locks.byOperator() > arrival.limit(locks.byOperator())
+        || (byCodes != 0 && arrival.isLate() && !(isATime && arrival.cameAfter(byCodes)));
   }
 
   private static boolean namesNoLock(Mark mark) {
@@ -442,26 +511,19 @@ public final class Changes {
   }
 
   private CompletableFuture<Saved> audited(
-      CompletableFuture<Saved> result,
-      Stake stake,
-      Optional<SignIn> by,
-      String requestId,
-      String what,
-      int count,
-      String source) {
-    return core.audited(
-        by,
-        result,
-        _ -> stake,
-        "change",
-        saved -> List.of("index", Long.toString(saved.index())),
-        "sign_in",
-        by.map(signIn -> signIn.subject().id()).orElse(""),
-        "request_id",
-        requestId,
-        what,
-        Integer.toString(count),
-        "source",
-        source);
+      CompletableFuture<Saved> result, Stake stake, Optional<SignIn> by, String[] fields) {
+    return core.audited(by, result, _ -> stake, "change", Changes::indexOf, fields);
+  }
+
+  private static List<String> indexOf(Saved saved) {
+    return List.of("index", Long.toString(saved.index()));
+  }
+
+  private static String[] fieldsOf(
+      Optional<SignIn> by, String requestId, String what, int count, String source) {
+    String signIn = by.map(it -> it.subject().id()).orElse("");
+    return new String[] {
+      "sign_in", signIn, "request_id", requestId, what, Integer.toString(count), "source", source
+    };
   }
 }

@@ -134,11 +134,11 @@ public final class Enrolments {
     if (!Totp.isCode(choice.code())) {
       throw new Refused(Refusal.BAD_CREDENTIALS, "A code is six digits.");
     }
-    Estate estate = core.view().estate();
+    View view = core.view();
     return signIns
         .offLoop(
             invitation.user(),
-            () -> unlessShared(invitation.user(), enrolmentOf(choice, secret), estate))
+            () -> unlessShared(invitation.user(), enrolmentOf(choice, secret), view.estate()))
         .thenCompose(
             own ->
                 own.map(CompletableFuture::completedFuture)
@@ -153,7 +153,8 @@ public final class Enrolments {
                                 invitation,
                                 enrolment,
                                 CodeSteps.matches(secret, choice.code(), majority.timeMs()),
-                                Totp.fingerprint(secret))))
+                                Totp.fingerprint(secret),
+                                view.index())))
         .thenCompose(proposal -> core.directory.propose(proposal, Saved.class))
         .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved));
   }

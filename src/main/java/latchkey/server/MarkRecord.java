@@ -10,22 +10,25 @@ record MarkRecord(String kind, Subject subject, String reason, String signIn, St
    * @param localLock the number of the local lock that it saves or lifts, or 0
    */
   CompletableFuture<?> write(Core core, Stake stake, long index, long localLock) {
-    return stake.record(
-        core,
-        "mark",
-        "kind",
-        kind,
-        "subject",
-        subject.id(),
-        "reason",
-        reason,
-        "sign_in",
-        signIn,
-        "request_id",
-        requestId,
-        "index",
-        index == 0 ? "" : Long.toString(index),
-        "local_lock",
-        localLock == 0 ? "" : Long.toString(localLock));
+    return stake.record(core, "mark", fields(index, localLock));
+  }
+
+  String[] fields(long index, long localLock) {
+    return new String[] {
+      "kind",
+      kind,
+      "subject",
+      subject.id(),
+      "reason",
+      reason,
+      "sign_in",
+      signIn,
+      "request_id",
+      requestId,
+      "index",
+      index == 0 ? "" : Long.toString(index),
+      "local_lock",
+      localLock == 0 ? "" : Long.toString(localLock)
+    };
   }
 }

@@ -2,20 +2,26 @@ package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import latchkey.directory.Proposal;
+import latchkey.directory.Resolved;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
+import latchkey.model.Digest;
 import latchkey.model.Mark;
-import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Target;
+import latchkey.wire.Feature;
 
 /** Marks as people ask for them: of groups too, and with every unknown name told at once. */
 public final class Marking {
@@ -51,15 +57,15 @@ public final class Marking {
   /** Has the outcomes of {@link Changes}. A group is its members when the request arrives. */
   public CompletableFuture<Marked> mark(
       String credential, String requestId, List<Asked> asked, String source, Arrival arrival) {
-    return subjectsOf(credential, asked, source, arrival)
+    return resolve(credential, requestId, asked, source, arrival)
         .thenCompose(
-            subjects -> {
+            resolved -> {
               var reasons = new ArrayList<String>();
               var marks = new ArrayList<Mark>();
               var members = new LinkedHashSet<Subject>();
               for (int i = 0; i < asked.size(); i++) {
                 Asked each = asked.get(i);
-                for (Subject subject : subjects.get(i)) {
+                for (Subject subject : resolved.subjects().get(i)) {
                   marks.add(new Mark(each.kind(), subject, each.lock()));
                   reasons.add(each.reason());
                   if (each.target() instanceof Target.Group) {
@@ -67,28 +73,69 @@ public final class Marking {
                   }
                 }
               }
-              boolean mayVary =
-                  !members.isEmpty() && asked.stream().allMatch(each -> each.kind().revokes());
               return changes
-                  .mark(credential, requestId, mayVary, marks, reasons, source, arrival)
+                  .mark(credential, requestId, contentOf(asked), marks, reasons, source, arrival)
                   .exceptionallyCompose(failure -> namingAllUnknown(failure, marks, arrival))
-                  .thenApply(saved -> new Marked(saved, List.copyOf(members)));
+                  .thenApply(
+                      saved ->
+                          new Marked(
+                              saved,
+                              members.stream()
+                                  .filter(it -> changes.mayHaveHit(saved, it))
+                                  .toList()));
             });
   }
 
-  /** Groups show the estate, so their caller is judged first. */
-  private CompletableFuture<List<List<Subject>>> subjectsOf(
-      String credential, List<Asked> asked, String source, Arrival arrival) {
-    List<Target> targets = asked.stream().map(Asked::target).toList();
-    if (targets.stream().allMatch(Target.One.class::isInstance)) {
-      return completedFuture(
-          targets.stream().map(target -> List.of(((Target.One) target).subject())).toList());
+  /** A retry repeats the names of its groups, whatever has become of their members. */
+  private static Optional<Digest> contentOf(List<Asked> asked) {
+    if (asked.stream().noneMatch(each -> each.target() instanceof Target.Group)) {
+      return Optional.empty();
     }
-    core.signInOf(credential);
-    return changes
-        .latest(arrival)
-        .thenCompose(_ -> signIns.judge(credential, Need.REVOKE, "change", source))
-        .thenApplyAsync(_ -> Target.subjectsOf(targets, core.view().estate()), worker);
+    return Optional.of(
+        Digest.of(
+            asked.stream()
+                .map(each -> each.kind() + " " + each.target().id() + ' ' + each.lock())
+                .collect(joining("\n"))));
+  }
+
+  /** Only the latest estate can say who is in a group, or that there is no such key. */
+  private CompletableFuture<Resolved> resolve(
+      String credential, String requestId, List<Asked> asked, String source, Arrival arrival) {
+    List<Target> targets = asked.stream().map(Asked::target).toList();
+    if (targets.stream().noneMatch(this::needsTheLatest)) {
+      return completedFuture(Resolved.asNamed(targets));
+    }
+    SignIn by = core.signInOf(credential);
+    if (!Feature.GUARDED_CHANGES.isOnAt(core.mirror.level())) {
+      return changes
+          .latest(arrival)
+          .thenCompose(_ -> signIns.judge(credential, Resolved.needFor(targets), "change", source))
+          .thenApplyAsync(_ -> Resolved.in(core.view(), targets), worker);
+    }
+    var question = new Proposal.Resolve(by, Proposal.Origin.idOf(by, requestId), targets);
+    return core.loop
+        .call(() -> ask(question, arrival))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                signIns.auditRefusal(credential, "change", source, Refused.reasonOf(failure));
+              }
+            },
+            worker);
+  }
+
+  private CompletableFuture<Resolved> ask(Proposal.Resolve question, Arrival arrival) {
+    core.localLocks().checkClear(question.by().principal(), "");
+    return Refused.ifUndecided(
+        arrival
+            .waitFor(core.directory.checkReach())
+            .thenCompose(_ -> core.directory.propose(question, Resolved.class)),
+        Refusal.NO_MAJORITY);
+  }
+
+  private boolean needsTheLatest(Target target) {
+    return !(target instanceof Target.One(Subject subject))
+        || (subject.kind() == Subject.Kind.KEY && !Resolved.isKnown(subject, core.view()));
   }
 
   /** The directory, which has judged the caller by now, names only the first. */

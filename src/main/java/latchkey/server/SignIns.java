@@ -208,7 +208,7 @@ public final class SignIns {
     return Authority.of(core.view().estate(), signIn.principal());
   }
 
-  private void auditRefusal(String credential, String event, String source, Refusal refusal) {
+  void auditRefusal(String credential, String event, String source, Refusal refusal) {
     SignIn.verify(credential, core.keyring)
         .ifPresent(
             by ->

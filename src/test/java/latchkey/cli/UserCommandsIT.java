@@ -91,6 +91,34 @@ class UserCommandsIT {
   }
 
   @Test
+  void aJobMayRevokeItsSignInAfterItsLogoutAndOnlyOnce() throws Exception {
+    run(0, "login job-7 --lab LAB");
+    long loggedOut = run(0, "logout --json").json().get("index").asLong();
+
+    assertThat(run(0, "logout --revoke --json").json().path("index").asLong(0))
+        .isGreaterThan(loggedOut);
+    assertThat(run(1, "logout --revoke").err()).contains("nothing was revoked");
+  }
+
+  @Test
+  void aLogoutGoesToTheServersThatItIsGiven() throws Exception {
+    run(0, "login job-7 --lab LAB");
+    Path saved = home.resolve("sign-in.json");
+    Files.writeString(
+        saved, Files.readString(saved).replaceAll("https://[^\"]+", "https://127.0.0.1:1"));
+
+    run(0, "logout --server " + lab.file().servers().getLast().api());
+  }
+
+  @Test
+  void aRetryByOneWhoHasNoRightLeavesTheOutcomeUnknown() throws Exception {
+    run(0, "login job-7 --lab LAB");
+
+    run(1, "apply examples/estate.yaml");
+    run(4, "apply --retry earlier examples/estate.yaml");
+  }
+
+  @Test
   void aLogoutThatRevokesNothingSaysSo() throws Exception {
     String id = run(0, "login job-7 --lab LAB --json").json().get("id").asString();
     Path saved = home.resolve("sign-in.json");
@@ -107,6 +135,7 @@ class UserCommandsIT {
     assertThat(run(1, "apply --lab LAB HOME/\033[2J.yaml").err())
         .contains("\\u001b[2J")
         .doesNotContain("\033");
+    assertThat(run(1, "apply --lab LAB " + key).err()).doesNotContain(key);
     assertThat(run(1, "status --lab LAB --key-file " + key).err())
         .contains("no such file")
         .doesNotContain(key);

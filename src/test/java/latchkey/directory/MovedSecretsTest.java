@@ -79,7 +79,11 @@ class MovedSecretsTest {
     for (long step : List.of(STEP, STEP + 1)) {
       var enrol =
           new Proposal.Enrol(
-              invitation, enrolment(FIRST), new long[] {step}, Totp.fingerprint(FIRST));
+              invitation,
+              enrolment(FIRST),
+              new long[] {step},
+              Totp.fingerprint(FIRST),
+              state.mirror().index());
       assertThat(succeeds(enrol)).isEqualTo(step > STEP);
     }
   }

@@ -57,7 +57,7 @@ class AdminRightsTest {
     Subject admin = Subject.principal("admin");
 
     assertThat(mark(Mark.Kind.LOCK, admin)).isEqualTo(CONFLICT);
-    assertThat(mark(Mark.Kind.REVOKE, Population.keyOf("admin").subject())).isEqualTo(CONFLICT);
+    assertThat(mark(Mark.Kind.REVOKE, Population.keyOf("admin").subject())).isEqualTo(NOT_ADMIN);
     assertThat(mark(Mark.Kind.REVOKE, admin)).isEqualTo(NOT_ADMIN);
     assertThat(mark(Mark.Kind.REVOKE, Population.adminSignIn().subject())).isEqualTo(NOT_ADMIN);
 

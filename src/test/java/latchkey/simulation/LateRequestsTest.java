@@ -99,6 +99,21 @@ class LateRequestsTest {
   }
 
   @InWorlds
+  void norDoesItOnceIndexesHaveLeaptPastEveryTime(long seed) {
+    var world = World.threeRegions(seed);
+    MembersTest.overrideFromBackup(world, world.directory(), () -> {});
+    world.runFor(ofSeconds(90));
+    var slow = world.region(WEST).server();
+    slow.process().pause();
+    var late = unlock(world, Subject.principal(ALICE)).sendTo(slow);
+    guessFiveCodes(world);
+    slow.process().resume();
+
+    assertThat(late.await()).isEqualTo(CONFLICT);
+    assertThat(world.region(EAST).trySignIn(ALICE)).isEqualTo(CODE_LOCKED);
+  }
+
+  @InWorlds
   void aLateInvitationDoesNotOutliveARevocationThatOvertookIt(long seed) {
     var world = World.threeRegions(seed);
     var slow = world.region(WEST).server();
@@ -110,6 +125,27 @@ class LateRequestsTest {
     slow.process().resume();
 
     assertThat(late.await()).isEqualTo(CONFLICT);
+  }
+
+  @InWorlds
+  void aLateUnlockLiftsAnOlderWrongCodeLock(long seed) {
+    var world = World.threeRegions(seed);
+    var slow = world.region(WEST).server();
+    guessFiveCodes(world);
+    slow.process().pause();
+    var late = unlock(world, Subject.principal(ALICE)).sendTo(slow);
+    world.runFor(ofSeconds(3));
+    slow.process().resume();
+
+    assertThat(late.await()).isEqualTo(SAVED);
+    assertThat(world.region(EAST).trySignIn(ALICE)).isEqualTo(SIGNED_IN);
+  }
+
+  private static void guessFiveCodes(World world) {
+    for (int guess = 0; guess < 5; guess++) {
+      assertThat(world.region(EAST).trySignIn(world.code(ALICE, 1000))).isEqualTo(BAD_CREDENTIALS);
+    }
+    world.runFor(ofSeconds(2));
   }
 
   private static Change unlock(World world, Subject subject) {

@@ -226,7 +226,7 @@ class MembersTest {
   }
 
   /** Two disks are lost, and the third goes back to before the write. */
-  private static void overrideFromBackup(World world, List<Member> group, Runnable write) {
+  static void overrideFromBackup(World world, List<Member> group, Runnable write) {
     Member survivor = group.getFirst();
     world.runFor(ofSeconds(1));
     survivor.backUp();

@@ -35,6 +35,7 @@ import latchkey.feed.View;
 import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
+import latchkey.model.Inviter;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -103,9 +104,21 @@ final class ChangeEndpoints implements AutoCloseable {
 
   /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
   private int marksLimit(Call call) {
-    return call.mayExceed(Bodies.SMALL_BYTES)
-        ? admit(call, Need.MARK, ADMINS_MARKS_BYTES)
+    if (call.exceeds(Bodies.SMALL_BYTES)) {
+      return admit(call, Need.MARK, ADMINS_MARKS_BYTES);
+    }
+    return call.mayExceed(Bodies.SMALL_BYTES) && mayMark(call)
+        ? ADMINS_MARKS_BYTES
         : Bodies.SMALL_BYTES;
+  }
+
+  private boolean mayMark(Call call) {
+    try {
+      broker.signIns().authenticate(call.bearer(), Need.MARK);
+      return true;
+    } catch (Refused _) {
+      return false;
+    }
   }
 
   /** Its witness judges the author, whose sign-in may have expired past the ceiling. */
@@ -147,14 +160,19 @@ final class ChangeEndpoints implements AutoCloseable {
             view -> {
               var plan =
                   new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC));
+              var authority = Authority.of(view.estate(), by.principal());
               if (request.dryRun()) {
                 // The directory checks these of a real change, once it knows it to be no retry.
-                Authority.of(view.estate(), by.principal())
-                    .checkMayEdit(plan.edits().stream(), view.marks());
+                authority.checkMayEdit(plan.edits().stream(), view.marks());
                 ChangeRules.checkAnAdminRemains(
                     new View(view.index() + 1, view.level(), plan.after(), view.marks(), Map.of()));
+                Inviter.checkNoneGains(view.estate(), plan.after());
               }
-              return new Planned(plan.edits(), plan.diff(view.marks()), plan.auditRecords());
+              Diff diff =
+                  authority.meets(Need.READ)
+                      ? plan.diff(view.marks())
+                      : plan.diffWithoutPolicy(view.marks());
+              return new Planned(plan.edits(), diff, plan.auditRecords());
             }));
   }
 
@@ -270,16 +288,20 @@ final class ChangeEndpoints implements AutoCloseable {
     return broker
         .signIns()
         .judge(call.bearer(), Need.READ_LOCKS)
-        .thenApply(_ -> subjectIn(call.query()))
-        .thenCompose(
-            subject ->
-                broker
-                    .changes()
-                    .locksOn(subject)
-                    .thenCombineAsync(
-                        broker.localLocking().everywhere(),
-                        (locks, local) -> reply(subject, locks, local),
-                        markWorker));
+        .thenCompose(by -> locks(by, subjectIn(call.query())));
+  }
+
+  private CompletableFuture<Reply> locks(SignIn by, Subject subject) {
+    boolean seesAll =
+        Authority.of(broker.view().estate(), by.principal()).seesCodeLockOn(subject.principal());
+    return broker
+        .changes()
+        .locksOn(subject)
+        .thenApply(locks -> seesAll ? locks : new Locks(locks.byOperator(), 0))
+        .thenCombineAsync(
+            broker.localLocking().everywhere(),
+            (locks, local) -> reply(subject, locks, local),
+            markWorker);
   }
 
   private static Subject subjectIn(Map<String, List<String>> query) {

@@ -19,6 +19,7 @@ import latchkey.api.DeviceSpec;
 import latchkey.api.Diff;
 import latchkey.api.RecordKind;
 import latchkey.api.Removals;
+import latchkey.model.Account;
 import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -110,6 +111,18 @@ final class ChangePlan {
 
   /** The marks tell which of the keys that are given will never work again. */
   Diff diff(Marks marks) {
+    return diff(
+        marks,
+        PolicyWarnings.in(
+            before, after, names(RecordKind.ROLE).keySet(), names(RecordKind.GRANT).keySet()));
+  }
+
+  /** For a caller who may not read roles and grants. */
+  Diff diffWithoutPolicy(Marks marks) {
+    return diff(marks, List.of());
+  }
+
+  private Diff diff(Marks marks, List<String> policyWarnings) {
     var given = new ArrayList<Subject>();
     for (Edit edit : edits) {
       if (edit instanceof Edit.PutKeys(String job, List<JobKey.Stored> keys)) {
@@ -119,9 +132,7 @@ final class ChangePlan {
     List<String> dead = given.stream().filter(marks::isRevokedForGood).map(Subject::id).toList();
     var all = new ArrayList<>(warnings.in(after, dead));
     all.addAll(NameWarnings.in(after, edits));
-    all.addAll(
-        PolicyWarnings.in(
-            before, after, names(RecordKind.ROLE).keySet(), names(RecordKind.GRANT).keySet()));
+    all.addAll(policyWarnings);
     all.addAll(pruneWarnings);
     return differences.diff(all);
   }
@@ -155,7 +166,9 @@ final class ChangePlan {
         "/principals",
         request.principals(),
         (spec, at) -> {
-          edits.addAll(specs.principal(spec));
+          List<Edit> asked = specs.principal(spec);
+          asked.forEach(this::checkKeys);
+          edits.addAll(asked);
           claim(RecordKind.PRINCIPAL, Names.fold(spec.name()), at);
         });
     Set<String> given =
@@ -183,6 +196,21 @@ final class ChangePlan {
     flaws.each("/grants", request.grants(), (spec, at) -> put(Specs.grant(spec), at));
   }
 
+  /** A stored key that is left out is revoked by its id, which would kill its replacement too. */
+  private void checkKeys(Edit edit) {
+    if (!(edit instanceof Edit.PutKeys(String job, List<JobKey.Stored> keys))) {
+      return;
+    }
+    Account account = before.accounts().get(job);
+    for (JobKey.Stored old : account == null ? List.<JobKey.Stored>of() : account.keys()) {
+      if (!keys.contains(old) && keys.stream().anyMatch(key -> key.serial() == old.serial())) {
+        throw Refused.invalid(
+            "The hash of %s cannot change. Make a new key, and leave this one out."
+                .formatted(Subject.key(job, old.serial()).id()));
+      }
+    }
+  }
+
   /** A new name at the address of a device that the request no longer names is a rename. */
   private List<Bytes> storedSecrets(DeviceSpec spec, Set<String> given) {
     Device stored = before.devices().get(Names.fold(Specs.required(spec.name(), "name")));
@@ -191,9 +219,18 @@ final class ChangePlan {
     }
     Prefix prefix = Specs.prefix(Specs.required(spec.address(), "address"));
     Device there = before.deviceAt(prefix);
-    return there != null && there.addresses().contains(prefix) && !given.contains(there.name())
-        ? there.sealedSecrets()
-        : List.of();
+    if (there == null || !there.addresses().contains(prefix)) {
+      return List.of();
+    }
+    if (!given.contains(there.name())) {
+      return there.sealedSecrets();
+    }
+    if (spec.secret() == null) {
+      throw Refused.invalid(
+          "This is the address of %s, which may have been renamed or may have moved. Give this device its 'secret', or make the two changes one after the other."
+              .formatted(there.name()));
+    }
+    return List.of();
   }
 
   /** A stored role is taken as it is, though an earlier release may have had looser limits. */

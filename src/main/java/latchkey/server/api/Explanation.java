@@ -9,6 +9,7 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Grant;
 import latchkey.model.LineKind;
+import latchkey.model.LocalLocks;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 import latchkey.model.Rights;
@@ -17,7 +18,7 @@ import latchkey.model.Subject;
 import latchkey.server.device.junos.JunosPatterns;
 
 /** Traces a ruling, by the code that rules on real commands, back to its rule and grants. */
-record Explanation(View view, Principal principal, Device device) {
+record Explanation(View view, LocalLocks local, Principal principal, Device device) {
   ExplainReply of(String command) {
     Policy policy = view.estate().policy();
     Rights rights = policy.rights(principal, device);
@@ -70,6 +71,11 @@ record Explanation(View view, Principal principal, Device device) {
     }
     if (view.marks().lockOn(Subject.device(device.name())) != 0) {
       notes.add("The device is locked, and nobody can run anything there until an unlock.");
+    }
+    if (local.against(principal.name(), device.name()) != null) {
+      notes.add(
+          "The %s is under a local lock, and this region's servers deny every command until an unlock."
+              .formatted(local.holds(principal.name()) ? "user" : "device"));
     }
     if (device.platform().lineKind() == LineKind.UNASKED) {
       notes.add(

@@ -3,6 +3,7 @@ package latchkey.server.api;
 import java.util.List;
 import latchkey.api.ExplainRequest;
 import latchkey.feed.View;
+import latchkey.model.LocalLocks;
 import latchkey.model.Need;
 import latchkey.model.Principal;
 import latchkey.server.Broker;
@@ -32,9 +33,10 @@ record PolicyEndpoints(Broker broker) {
 
   private Reply explain(Call call) {
     ExplainRequest request = Bodies.read(call.body(), ExplainRequest.class);
+    LocalLocks local = broker.localLocking().here();
     View view = broker.view();
     Principal user = Specs.knownPrincipal(view, Specs.required(request.user(), "user"));
-    var explanation = new Explanation(view, user, Specs.knownDevice(view, request.device()));
+    var explanation = new Explanation(view, local, user, Specs.knownDevice(view, request.device()));
     return Bodies.reply(explanation.of(Specs.required(request.command(), "command")));
   }
 }

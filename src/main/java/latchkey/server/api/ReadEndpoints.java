@@ -25,6 +25,7 @@ import latchkey.directory.CodeLocks;
 import latchkey.feed.View;
 import latchkey.linux.Priority;
 import latchkey.model.AdminRight;
+import latchkey.model.Authority;
 import latchkey.model.Estate;
 import latchkey.model.LocalLocks;
 import latchkey.model.Names;
@@ -149,9 +150,7 @@ final class ReadEndpoints implements AutoCloseable {
               int most = paging.limit() + 1;
               Map<String, Object> about = reader.about();
               var local = broker.localLocking().everywhere();
-              return broker
-                  .changes()
-                  .codeLocksAfter(paging.after(), most)
+              return codeLocksFor(reader, paging.after(), most)
                   .exceptionally(
                       failure -> {
                         Refused refused = Refused.in(failure);
@@ -182,6 +181,28 @@ final class ReadEndpoints implements AutoCloseable {
                                           most),
                                       about)));
             });
+  }
+
+  /** The first that the reader may see. */
+  private CompletableFuture<CodeLocks> codeLocksFor(Reader reader, String after, int most) {
+    Estate estate = reader.view().estate();
+    var authority = Authority.of(estate, reader.by().principal());
+    long hidden =
+        estate
+            .accounts()
+            .values()
+            .filter(it -> !authority.seesCodeLockOn(it.principal().name()))
+            .count();
+    return broker
+        .changes()
+        .codeLocksAfter(after, most + (int) hidden)
+        .thenApply(
+            all ->
+                new CodeLocks(
+                    all.locks().stream()
+                        .filter(it -> authority.seesCodeLockOn(it.principal()))
+                        .limit(most)
+                        .toList()));
   }
 
   private static void noteUnanswered(LocalLocking.Listing listing, Map<String, Object> about) {
@@ -254,7 +275,9 @@ final class ReadEndpoints implements AutoCloseable {
                     it ->
                         new GrantSpec(
                             it.name(), it.principalGroups(), it.deviceGroups(), it.role()))
-                .toList()));
+                .toList(),
+            reader.view().index(),
+            reader.state()));
   }
 
   private CompletableFuture<Reader> judge(Call call, Need need) {

@@ -32,6 +32,7 @@ import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.LocalLocks;
 import latchkey.model.Marks;
 import latchkey.model.Passwords;
 import latchkey.model.Prefix;
@@ -41,6 +42,7 @@ import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.JacksonException;
 
 class ChangePlanTest {
   private static final Layout LAYOUT =
@@ -170,6 +172,7 @@ class ChangePlanTest {
     var explanation =
         new Explanation(
             new View(1, level, estate, Marks.NONE, Map.of()),
+            LocalLocks.NONE,
             estate.accounts().get("j").principal(),
             estate.devices().get("r1"));
 
@@ -491,6 +494,57 @@ class ChangePlanTest {
       }
     }
     return record;
+  }
+
+  @Test
+  void aValueOfAnotherTypeOrHalfACharacterIsRefused() {
+    for (String fields :
+        List.of(
+            "'dry_run': ''",
+            "'dry_run': ' '",
+            "'dry_run': 0",
+            "'dry_run': 'false'",
+            "'principals': [{'name': 'j', 'kind': 'job', 'admin': -1}]",
+            "'principals': [{'name': 'j', 'kind': 'job', 'admin': 'null'}]",
+            "'principals': [{'name': 'j', 'kind': 'job', 'groups': ''}]",
+            "'roles': [{'name': 'r', 'privilege': '', 'rules': []}]",
+            "'roles': [{'name': 'r', 'privilege': 1, 'rules': [{'permit': '\\ud83d'}]}]",
+            "'prune': ['\\ud83d']")) {
+      assertThatThrownBy(() -> apply("%s", fields)).as(fields).isInstanceOf(JacksonException.class);
+    }
+    apply("'roles': [{'name': 'r', 'privilege': 1, 'rules': [{'permit': '\\ud83d\\ude00'}]}]");
+  }
+
+  @Test
+  void aKeysHashCannotChangeSinceThatWouldRevokeItsId() {
+    String job =
+        "'principals': [{'name': 'j', 'kind': 'job', 'keys': [{'id': 'key:0000000000000001:j', 'hash': '%s'}]}]";
+    apply(job, "0".repeat(64));
+
+    assertThatThrownBy(() -> apply(job, "1".repeat(64))).hasMessageContaining("cannot change");
+  }
+
+  @Test
+  void aBoxWhoseOldNameGoesToAnotherIsGivenNoOtherSecret() {
+    apply("'devices': [%s]", R1);
+    String renamed = device("old", "192.0.2.1");
+    String change = "'new_device_secret': 'other', 'devices': [%s, %s]";
+
+    assertThatThrownBy(
+            () -> apply(change, renamed.replace(", 'secret': 's'", ""), device("r1", "192.0.2.9")))
+        .hasMessageContaining("may have been renamed");
+    assertThat(apply(change, renamed, device("r1", "192.0.2.9")).added()).isOne();
+  }
+
+  @Test
+  void aCodeSecretWithAZeroByteMoreIsTheSameSecret() {
+    String secret = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
+
+    assertThatThrownBy(
+            () ->
+                apply(
+                    "'principals': [%s, %s]", engineer("a", secret), engineer("b", secret + "AA")))
+        .hasMessageContaining("Another engineer has this code secret");
   }
 
   private static String engineer(String name, String codeSecret) {

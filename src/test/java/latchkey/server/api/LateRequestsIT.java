@@ -2,6 +2,7 @@ package latchkey.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -15,6 +16,11 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLSocket;
+import latchkey.api.MarkSpec;
+import latchkey.api.MarksRequest;
+import latchkey.api.SubjectKind;
+import latchkey.client.Client;
+import latchkey.client.HttpsTransport;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -78,6 +84,26 @@ class LateRequestsIT {
     assertThat(call(east, "/v1/locks?principal=job-1", admin, null).body().get("locks")).hasSize(1);
     assertThat(change("'dry_run': true, " + GRANT).at("/diff/added").asInt()).isOne();
     mark(west, "unlock", "job-1");
+  }
+
+  @Test
+  void anUnlockThatFailsOverBringsItsAgeAlong() throws Exception {
+    mark(east, "lock", "job-2");
+    try (var transport = new HttpsTransport(Path.of(lab.file().ca()), 1)) {
+      var client = new Client(transport, List.of(URI.create(west.api()), URI.create(east.api())));
+      var unlock = MarkSpec.of("unlock", SubjectKind.PRINCIPAL, "job-2", null);
+      lab.pause(List.of(west.id()));
+      try {
+        var late = client.mark(admin, new MarksRequest(Client.newRequestId(), List.of(unlock)));
+        mark(east, "unlock", "job-2");
+        mark(east, "lock", "job-2");
+
+        assertThatThrownBy(late::join).hasMessageContaining("may be newer than this unlock");
+      } finally {
+        lab.resume(List.of(west.id()));
+      }
+    }
+    await(() -> call(west, "/v1/cluster", admin, null).status() == 200);
   }
 
   @Test

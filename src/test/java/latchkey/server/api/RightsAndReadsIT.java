@@ -4,16 +4,29 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import latchkey.api.Json;
 import latchkey.api.ListReply;
+import latchkey.api.MarkSpec;
+import latchkey.api.MarksRequest;
 import latchkey.api.RecordKind;
+import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
+import latchkey.api.SubjectKind;
 import latchkey.cli.Launcher;
 import latchkey.client.Client;
 import latchkey.lab.AuditLog;
@@ -22,9 +35,12 @@ import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
 import latchkey.lab.Patience;
 import latchkey.lab.demo.TestFleet;
+import latchkey.link.Pem;
+import latchkey.model.JobKey;
 import latchkey.model.Totp;
 import latchkey.server.api.CallTable.Caller;
 import latchkey.server.api.CallTable.Row;
+import latchkey.server.api.http.Trust;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -189,13 +205,7 @@ class RightsAndReadsIT {
 
   @Test
   void locksOfBothCausesAreListedAndACutRegionSaysWhatItLacks() throws Exception {
-    LabFile.Engineer guessed = lab.file().engineers().get(3);
-    Client west = fleet.client(fleet.device("west-ios-0"));
-    for (int guess = 0; guess < 5; guess++) {
-      String code = Totp.code(Totp.parseSecret(guessed.totpSecret()), guess);
-      var request = new SignInRequest(guessed.name(), guessed.password(), code, null, null);
-      assertThat(west.signIn(request)).failsWithin(TestFleet.PATIENCE);
-    }
+    guessFiveCodes(lab.file().engineers().get(3));
     run(0, "lock", "job-7", "device:many-7");
     assertThat(run(0, "get", "locks"))
         .containsPattern("(?s)device:many-7 +operator.*engineer-3 +wrong-codes.*job-7 +operator");
@@ -213,10 +223,92 @@ class RightsAndReadsIT {
       Launcher.run(dir, "lock", "--here", "job-9", "--region", "east", "--lab", dir.resolve("lab"));
       assertThat(run(0, "get", "principals", "--region", "east"))
           .containsPattern("(?s)job-7 +job +- +locked.*job-8 +job +- +ok.*job-9 +job +- +locked");
+      assertThat(run(0, "whoami", "--region", "east")).contains("is cut, so changes after");
+      assertThat(
+              run(
+                  0,
+                  "policy",
+                  "explain",
+                  "job-9",
+                  "east-ios-0",
+                  "show version",
+                  "--region",
+                  "east"))
+          .contains("under a local lock");
     } finally {
       lab.heal("east");
       run(0, "status", "--wait", 60);
     }
+  }
+
+  @Test
+  void narrowRightsLearnNeitherOfAnAdminsWrongCodesNorOfGrants() throws Exception {
+    Path desk = newJob("guesser", "unlock");
+    Path sync = newJob("syncer", "inventory");
+    LabFile.Engineer boss = lab.file().engineers().get(2);
+    run(
+        0,
+        "apply",
+        file(
+            "boss.yaml",
+            "principals: [{name: %s, kind: engineer, admin: true}]".formatted(boss.name())));
+    guessFiveCodes(boss);
+
+    assertThat(run(0, "get", "locks")).contains(boss.name());
+    assertThat(run(0, "get", "locks", "--key-file", desk)).doesNotContain(boss.name());
+    assertThat(run(0, "get", "locks", boss.name(), "--key-file", desk))
+        .doesNotContain("wrong-codes");
+
+    String box =
+        "devices: [{name: \"0123\", address: \"2001:db8::1\", platform: junos, region: east}]";
+    Path ungrouped = file("box.yaml", box);
+    assertThat(run(0, "apply", "--dry-run", ungrouped)).contains("Grants that match");
+    assertThat(run(0, "apply", "--dry-run", ungrouped, "--key-file", sync))
+        .doesNotContain("Grants that match");
+  }
+
+  @Test
+  void aLogoutMayComeInChunks() throws Exception {
+    Client west = fleet.client(fleet.device("west-ios-0"));
+    SignInReply self = west.signIn(SignInRequest.withKey(lab.file().jobs().get(4).key())).join();
+    byte[] body =
+        Json.write(
+            new MarksRequest(
+                Client.newRequestId(),
+                List.of(MarkSpec.of("logout", SubjectKind.SIGN_IN, self.id(), null))));
+    var request =
+        HttpRequest.newBuilder(URI.create(lab.file().servers().getFirst().api() + "/v1/marks"))
+            .header("Authorization", "Bearer " + self.credential())
+            .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)));
+    SSLContext tls = Trust.only(Pem.readCertificate(Path.of(lab.file().ca())));
+
+    try (var http = HttpClient.newBuilder().sslContext(tls).build()) {
+      assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
+          .contains("saved");
+    }
+  }
+
+  private static void guessFiveCodes(LabFile.Engineer guessed) {
+    Client west = fleet.client(fleet.device("west-ios-0"));
+    for (int guess = 0; guess < 5; guess++) {
+      String code = Totp.code(Totp.parseSecret(guessed.totpSecret()), guess);
+      var request = new SignInRequest(guessed.name(), guessed.password(), code, null, null);
+      assertThat(west.signIn(request)).failsWithin(TestFleet.PATIENCE);
+    }
+  }
+
+  /** Gives the file of its key. */
+  private static Path newJob(String name, String right) throws Exception {
+    var key = JobKey.generate(name, new Random(name.hashCode()));
+    String record =
+        "principals: [{name: %s, kind: job, admin_rights: [%s], keys: [{id: '%s', hash: '%s'}]}]"
+            .formatted(
+                name,
+                right,
+                key.subject().id(),
+                HexFormat.of().formatHex(key.stored().hash().array()));
+    run(0, "apply", file(name + ".yaml", record));
+    return file(name + ".key", key.text());
   }
 
   private static List<String> names(ListReply page) {

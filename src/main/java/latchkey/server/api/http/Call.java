@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import latchkey.api.RequestAge;
 import latchkey.model.Refused;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,16 @@ public final class Call {
   private static final String BEARER = "Bearer ";
   private static final long SLOW_MS = 1000;
 
+  /** A command's sign-in and its handshakes count toward its age, and take less than this. */
+  private static final long OLD_MS = 2000;
+
   private final QueryStringDecoder target;
   private final @Nullable String authorization;
   private final InetSocketAddress peer;
   private final List<byte[]> chunks = new ArrayList<>(1);
   private final long declaredBytes;
   private final long arrivedNanos;
+  private final long ageMs;
   private final Stalls stalls;
   private long bodyBytes;
   private volatile boolean cameSlowly;
@@ -39,10 +44,18 @@ public final class Call {
     this.target = new QueryStringDecoder(head.uri());
     this.authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     this.peer = peer;
+    this.ageMs = ageIn(head.headers().get(RequestAge.HEADER));
     this.declaredBytes =
         !head.decoderResult().isSuccess() || HttpUtil.isTransferEncodingChunked(head)
             ? -1
             : HttpUtil.getContentLength(head, 0L);
+  }
+
+  /** An age that cannot be read may be any. */
+  private static long ageIn(@Nullable String header) {
+    return header == null
+        ? 0
+        : header.matches("[0-9]{1,9}") ? Long.parseLong(header) : Integer.MAX_VALUE;
   }
 
   public String path() {
@@ -54,18 +67,22 @@ public final class Call {
     return peer.getAddress().getHostAddress();
   }
 
-  /** The longest that this request can have been at this machine, read or unread. */
+  /** The longest that this request can have been at this machine, and the age that it came with. */
   public long waitedMs() {
+    return ageMs + hereMs();
+  }
+
+  private long hereMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
   }
 
-  /** Whether it took long to come in whole, or this process has stood still since it began to. */
+  /** Whether it came old or slowly, or this process has stood still since it began to come. */
   public boolean wasHeldUp() {
-    return cameSlowly || stalls.anySince(arrivedNanos);
+    return ageMs > OLD_MS || cameSlowly || stalls.anySince(arrivedNanos);
   }
 
   void complete() {
-    cameSlowly = waitedMs() > SLOW_MS;
+    cameSlowly = hereMs() > SLOW_MS;
   }
 
   /** By the headers. A chunked body may be of any size. */
@@ -73,7 +90,8 @@ public final class Call {
     return declaredBytes < 0 || exceeds(bytes);
   }
 
-  boolean exceeds(int bytes) {
+  /** By the headers. */
+  public boolean exceeds(int bytes) {
     return declaredBytes > bytes;
   }
 

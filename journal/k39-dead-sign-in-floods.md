@@ -1,0 +1,36 @@
+# K39: a dead sign-in fills the audit log
+
+## Who found it
+
+Two model testers: one of the audit log, and one of the API.
+
+## How it showed
+
+A locked job's 3,000 marks got 403 and added 3,000 records, where strangers get 200 in 10 s (`security-dead-credential-floods-the-audit-log.py`).
+Repeating its own old mark, it also wrote `mark` records with any text that it liked (`security-dead-sign-in-writes-audit-records.py`).
+
+## The cause
+
+A caller counted as a stranger only if the refusal was a 401, so any check that came before the sign-in was judged gave a dead one the standing of a live one. A retry is answered from the directory's memory with no check, and was recorded as new.
+
+## The fix
+
+The audit of a refusal now judges the sign-in itself, whatever the refusal was. That holds for marks, changes, mints, invitations and admin reads.
+
+A repeat by a dead sign-in still gets its answer, but its records are rationed as a stranger's and carry no reason. A principal under a local lock may end only the sign-in that it sends, since marks on made-up tokens of its own were another way to write records.
+
+## What it costs
+
+The records of such a repeat are not waited for.
+
+## Tests
+
+`MarkingTest.aDeadSignInWritesOnlyRationedRecordsAndNoTextOfItsOwn`.
+
+## What was tried and dropped
+
+Hashing the reason into the request's content makes a changed reason a conflict, but unchanged repeats would still flood. And a retry that spans an upgrade would get a false conflict.
+
+## What remains
+
+A live principal can still write records without bound, by marking tokens of its own that never existed. A lock ends that.

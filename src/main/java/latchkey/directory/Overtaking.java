@@ -1,0 +1,106 @@
+package latchkey.directory;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import latchkey.feed.View;
+import latchkey.model.Authority;
+import latchkey.model.CodeSecrets;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Marks;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+import latchkey.wire.Feature;
+
+/**
+ * What was saved since the index that a plan or an enrolment was made at, and would be undone by it
+ * or clash with it. The notes are kept among the answers, under ids that no request has.
+ */
+record Overtaking(Answers notes) {
+  private static final Digest LAST_PLAN = Digest.of("plan");
+  private static final Digest LAST_PLAN_WITH_SECRETS = Digest.of("secrets");
+  private static final Digest LAST_ENROLMENT = Digest.of("enrolment");
+
+  long lastPlanAtMs() {
+    return notes.decidedAtMs(LAST_PLAN);
+  }
+
+  void checkPlan(long basis, List<List<Edit>> chunks, View view) {
+    if (notes.savedAt(LAST_PLAN) > basis
+        || (notes.savedAt(LAST_ENROLMENT) > basis
+            && editsIn(chunks).anyMatch(Overtaking::isOfAnEngineer))) {
+      throw new Refused(
+          Refusal.CONFLICT, "Other changes were saved while this one was planned. Apply it again.");
+    }
+    if (Feature.GUARDED_CHANGES.isOnAt(view.level())) {
+      checkLocks(basis, chunks, view);
+    }
+  }
+
+  void notePlan(List<List<Edit>> chunks, Saved saved, View view, long nowMs) {
+    notes.note(LAST_PLAN, saved, nowMs);
+    if (Feature.GUARDED_CHANGES.isOnAt(view.level())
+        && editsIn(chunks).anyMatch(Edit.PutEnrolment.class::isInstance)) {
+      notes.note(LAST_PLAN_WITH_SECRETS, saved, nowMs);
+    }
+  }
+
+  /** Only a server can open code secrets, so it has compared those up to the basis. */
+  void checkEnrolment(Proposal.Enrol enrol) {
+    if (notes.savedAt(enrol.secret()) > enrol.basis()) {
+      throw CodeSecrets.refusal();
+    }
+    if (notes.savedAt(LAST_PLAN_WITH_SECRETS) > enrol.basis()) {
+      throw new Refused(
+          Refusal.CONFLICT, "Code secrets were changed while this one was checked. Try again.");
+    }
+  }
+
+  void noteEnrolment(Proposal.Enrol enrol, Saved saved, long nowMs) {
+    notes.note(LAST_ENROLMENT, saved, nowMs);
+    notes.note(enrol.secret(), saved, nowMs);
+  }
+
+  /** A lock is on a name, so a rename lifts it. */
+  private static void checkLocks(long basis, List<List<Edit>> chunks, View view) {
+    Set<Subject> locked =
+        view.marks()
+            .locks()
+            .filter(lock -> lock.index() > basis)
+            .map(Marks.Lock::subject)
+            .collect(toSet());
+    if (locked.isEmpty()) {
+      return;
+    }
+    editsIn(chunks)
+        .flatMap(
+            edit ->
+                edit instanceof Edit.RemovePrincipal(String name)
+                    ? Stream.of(Subject.principal(name))
+                    : Authority.displacedBy(edit, view.estate())
+                        .map(it -> Subject.device(it.name())))
+        .filter(locked::contains)
+        .findFirst()
+        .ifPresent(
+            subject -> {
+              throw new Refused(
+                  Refusal.CONFLICT,
+                  "The lock on %s is newer than this change. Look at it, and apply again."
+                      .formatted(subject.id()));
+            });
+  }
+
+  private static boolean isOfAnEngineer(Edit edit) {
+    return edit instanceof Edit.PutEnrolment
+        || edit instanceof Edit.PutPrincipal
+        || edit instanceof Edit.RemovePrincipal;
+  }
+
+  private static Stream<Edit> editsIn(List<List<Edit>> chunks) {
+    return chunks.stream().flatMap(List::stream);
+  }
+}

@@ -1,0 +1,46 @@
+package latchkey.simulation.world;
+
+import java.util.Collections;
+import java.util.List;
+import latchkey.directory.Saved;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.model.Target;
+import latchkey.server.Audit;
+import latchkey.server.Marking;
+
+/** Requests as the API passes them on: with groups and reasons, or with the basis of a plan. */
+public record Desk(Server server, String credential, Audit audit) {
+  public Desk(Server server) {
+    this(server, Population.ADMIN_CREDENTIAL, server.audit());
+  }
+
+  public Attempt<Marking.Marked> mark(String requestId, Mark.Kind kind, Target target) {
+    var asked = List.of(new Marking.Asked(kind, target, 0, "a reason"));
+    return server.askDated(
+        (broker, arrival) ->
+            broker
+                .auditedTo(audit)
+                .marking(Runnable::run)
+                .mark(credential, requestId, asked, "desk", arrival),
+        _ -> Outcome.SAVED);
+  }
+
+  public Attempt<Saved> apply(long basis, Edit... edits) {
+    String requestId = "plan-" + server.world.history().nextNumber();
+    return server.ask(
+        broker ->
+            broker
+                .changes()
+                .apply(
+                    credential,
+                    requestId,
+                    Digest.of(requestId),
+                    basis,
+                    List.of(edits),
+                    Collections.emptyIterator(),
+                    "desk"),
+        _ -> Outcome.SAVED);
+  }
+}
