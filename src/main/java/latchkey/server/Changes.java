@@ -128,7 +128,11 @@ public final class Changes {
                   .thenCompose(_ -> localLocking.unlockedBy(marks, arrival))
                   .thenAccept(lifted::addAll)
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
-                  .thenApply(named -> proposalOf(origin, named, lifted));
+                  .thenApply(named -> proposalOf(origin, named, lifted))
+                  .thenCompose(
+                      proposal ->
+                          announce(by, isDead ? List.of() : marks, reasons, requestId)
+                              .thenApply(_ -> proposal));
             },
             _ -> completedFuture(true));
     String[] fields = fieldsOf(by, requestId, "marks", marks.size(), source);
@@ -151,6 +155,15 @@ public final class Changes {
                   .thenCombine(CompletableFuture.allOf(marksKept, liftsKept), (it, _) -> it);
             })
         .thenCompose(told -> told);
+  }
+
+  private CompletableFuture<?> announce(
+      Optional<SignIn> by, List<Mark> marks, List<String> reasons, String requestId) {
+    var records = new ArrayList<String[]>();
+    for (int i = 0; i < marks.size(); i++) {
+      records.add(recordOf(by, marks.get(i), reasons.get(i), requestId).fields(0, 0));
+    }
+    return Intent.write(core, "mark", records);
   }
 
   /** False for a member who has joined its group since an earlier attempt was saved. */

@@ -93,16 +93,19 @@ public final class Enrolments {
    */
   public CompletableFuture<Saved> enrol(String text, Choice choice, String source) {
     Optional<SignIn> invitee = Invitation.verify(text, core.keyring).map(Invitation::invitee);
+    String[] fields = {
+      "invitation",
+      invitee.map(known -> known.subject().id()).orElse(""),
+      "user",
+      invitee.map(SignIn::principal).orElse(""),
+      "source",
+      source
+    };
     return core.audited(
-        core.loop.call(() -> enrol(verified(text), choice)),
+        core.loop.call(() -> enrol(verified(text), choice, fields)),
         "enrol",
         saved -> List.of("index", Long.toString(saved.index())),
-        "invitation",
-        invitee.map(known -> known.subject().id()).orElse(""),
-        "user",
-        invitee.map(SignIn::principal).orElse(""),
-        "source",
-        source);
+        fields);
   }
 
   private Invitation invite(SignIn by, String name, Present now, Arrival arrival) {
@@ -127,7 +130,7 @@ public final class Enrolments {
     return new Invitation(invitee, account.enrolmentVersion(), by);
   }
 
-  private CompletableFuture<Saved> enrol(Invitation invitation, Choice choice) {
+  private CompletableFuture<Saved> enrol(Invitation invitation, Choice choice, String[] fields) {
     core.requireRoom();
     Passwords.checkNew(choice.password());
     byte[] secret = Totp.parseSecret(choice.codeSecret());
@@ -155,8 +158,19 @@ public final class Enrolments {
                                 CodeSteps.matches(secret, choice.code(), majority.timeMs()),
                                 Totp.fingerprint(secret),
                                 view.index())))
+        .thenCompose(proposal -> announce(invitation, fields).thenApply(_ -> proposal))
         .thenCompose(proposal -> core.directory.propose(proposal, Saved.class))
         .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved));
+  }
+
+  private CompletableFuture<?> announce(Invitation invitation, String[] fields) {
+    try {
+      invitation.checkOpen(core.view().estate(), core.view().marks(), core.lease.timeMs());
+    } catch (Refused closed) {
+      // The directory refuses it, or has it already.
+      return CompletableFuture.completedFuture(null);
+    }
+    return Intent.write(core, "enrol", fields);
   }
 
   /**

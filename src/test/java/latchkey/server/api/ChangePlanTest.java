@@ -540,10 +540,9 @@ class ChangePlanTest {
   void aCodeSecretWithAZeroByteMoreIsTheSameSecret() {
     String secret = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
 
-    assertThatThrownBy(
-            () ->
-                apply(
-                    "'principals': [%s, %s]", engineer("a", secret), engineer("b", secret + "AA")))
+    apply("'principals': [%s]", engineer("a", secret));
+
+    assertThatThrownBy(() -> apply("'principals': [%s]", engineer("b", secret + "AA")))
         .hasMessageContaining("Another engineer has this code secret");
   }
 
