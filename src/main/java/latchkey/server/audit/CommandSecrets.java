@@ -31,6 +31,8 @@ final class CommandSecrets {
           " spi ",
           "rmon",
           "communit",
+          "trap-g",
+          "d-transc",
           "://",
           "$",
           " -",
@@ -50,7 +52,7 @@ final class CommandSecrets {
   private static final Pattern INSIDE_A_WORD =
       Pattern.compile(
           "://[^\\s:/]*+:([^\\s]{1,256})@"
-              + "|(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld])"
+              + "|(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])"
               + "(\"[^\"]*+\"|'[^']*+'|(?:[^\\s\"&;]|;(?=\\S))++)"
               + "|(\\$(?:[0-9][a-z]?|y|sha1)\\$[^\\s\"']++)");
 
@@ -75,10 +77,16 @@ final class CommandSecrets {
           case "details" -> CommandWords.ofArguments(value, grammar);
           default -> CommandWords.ofAttributes(value, grammar);
         };
-    hideIn(commands, ProgramSecrets.feedsPasswords(Names.fold(value)), hidden);
-    for (Matcher found = INSIDE_A_WORD.matcher(value); found.find(); ) {
-      int group = found.start(1) >= 0 ? 1 : found.start(2) >= 0 ? 2 : 3;
-      hidden.set(found.start(group), found.end(group));
+    var wordEnds = new BitSet();
+    hideIn(commands, ProgramSecrets.feedsPasswords(Names.fold(value)), hidden, wordEnds);
+    Matcher found = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
+    for (int from = 0, to; from < value.length(); from = to) {
+      int wordEnd = wordEnds.nextSetBit(from + 1);
+      to = wordEnd < 0 ? value.length() : wordEnd;
+      for (found.region(from, to); found.find(); ) {
+        int group = found.start(1) >= 0 ? 1 : found.start(2) >= 0 ? 2 : 3;
+        hidden.set(found.start(group), found.end(group));
+      }
     }
     return without(hidden, value);
   }
@@ -86,14 +94,21 @@ final class CommandSecrets {
   /**
    * Where a sign is only text, a secret before it goes on after it. What follows any sign is read
    * as a command too, since people paste one platform's lines into another.
+   *
+   * @param wordEnds is given the places that no secret inside a word runs past
    */
-  private static void hideIn(List<Command> commands, boolean feedsPasswords, BitSet hidden) {
+  private static void hideIn(
+      List<Command> commands, boolean feedsPasswords, BitSet hidden, BitSet wordEnds) {
     int secretEnd = -1;
     boolean oneWord = false;
     boolean filtered = false;
     for (Command each : commands) {
       boolean signsAreText = each.signsAreText && !filtered;
       var command = new MaskedCommand(each.words, signsAreText, hidden);
+      if (!signsAreText) {
+        each.words.forEach(word -> wordEnds.set(word.end()));
+      }
+      each.scripts.forEach(script -> hideIn(script, feedsPasswords, hidden, wordEnds));
       boolean program = ProgramSecrets.hideIn(command, feedsPasswords);
       if (!program) {
         ConfigurationSecrets.hideIn(command);

@@ -24,6 +24,13 @@ final class CommandWords {
     String sign = "";
 
     int signEnd;
+
+    /** The lines that it holds in quotes, for a shell or another program to run. */
+    final List<List<Command>> scripts = new ArrayList<>();
+
+    private boolean namesAShell;
+    private boolean runsALine;
+    private boolean endsInAScriptOption;
   }
 
   private static final Set<String> SEPARATORS =
@@ -49,6 +56,17 @@ final class CommandWords {
   private static final Set<String> SHELLS =
       MaskedCommand.setOf("sh bash dash rbash zsh su ssh watch show");
 
+  /** These need no option before a line. */
+  private static final Set<String> RUNNING_A_LINE = Set.of("ssh", "watch", "eval");
+
+  private static final Pattern BEFORE_A_SCRIPT = Pattern.compile("-[a-z]*c|--command");
+  private static final Pattern MASK_BEFORE_A_SIGN = Pattern.compile(" \\[secret][;&|>`]");
+  private static final int MAX_NESTING = 3;
+
+  private static final Grammar OF_A_SHELL =
+      new Grammar(
+          List.of(Grammar.Trait.CHAINS, Grammar.Trait.UNIX_PIPES), List.of(), List.of(), List.of());
+
   private static final Pattern NAMED = Pattern.compile("[\\w-]{1,32}[=*]");
 
   private final String value;
@@ -59,6 +77,11 @@ final class CommandWords {
 
   private boolean inProgram;
   private boolean inScript;
+
+  /** A shell reads all that follows, so each of its signs ends a word. */
+  private boolean inShell;
+
+  private int nesting;
 
   private CommandWords(String value, Grammar grammar) {
     this.value = value;
@@ -132,11 +155,10 @@ final class CommandWords {
   /** A secret that was masked before ends where it did then, whatever the platform is by now. */
   private Pattern nextWord(int at) {
     boolean unix = grammar.hasUnixSigns() && !inProgram;
-    return shellWords
+    boolean masked = MASK_BEFORE_A_SIGN.matcher(value).region(at, value.length()).lookingAt();
+    return shellWords || inShell || masked || (isAfterMask(at) && !value.startsWith(" ", at))
         ? SHELL_WORD
-        : unix || value.startsWith(" " + MaskedCommand.MASK + ";", at) || isAfterMask(at)
-            ? UNIX_WORD
-            : WORD;
+        : unix || isAfterMask(at) ? UNIX_WORD : WORD;
   }
 
   private boolean isAfterMask(int at) {
@@ -165,6 +187,29 @@ final class CommandWords {
       inScript = true;
     }
     command.signsAreText = !shellWords && (inProgram || !grammar.chainsCommands());
+    if ((command.endsInAScriptOption || command.runsALine) && nesting < MAX_NESTING) {
+      addScript(command, start, end);
+    }
+    String name = text.substring(text.lastIndexOf('/') + 1);
+    command.endsInAScriptOption = BEFORE_A_SCRIPT.matcher(text).matches();
+    command.runsALine |= RUNNING_A_LINE.contains(name);
+    command.namesAShell |= SHELLS.contains(name) || command.runsALine;
+    inShell |=
+        grammar.hasUnixSigns()
+            && (grammar.sendsArgumentLists()
+                ? command.namesAShell && command.endsInAScriptOption
+                : command.words.isEmpty() && text.equals("bash"));
     command.words.add(new Word(start, end, text, typed));
+  }
+
+  private void addScript(Command command, int start, int end) {
+    char quote = value.charAt(start);
+    if ((quote == '"' || quote == '\'') && end - start > 1) {
+      var inner = new CommandWords(value, command.namesAShell ? OF_A_SHELL : Grammar.NONE);
+      inner.inShell = command.namesAShell;
+      inner.nesting = nesting + 1;
+      inner.addWords(start + 1, value.charAt(end - 1) == quote ? end - 1 : end);
+      command.scripts.add(inner.commands);
+    }
   }
 }

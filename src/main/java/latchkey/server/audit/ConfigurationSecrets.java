@@ -31,6 +31,9 @@ final class ConfigurationSecrets {
               + " access-list access-group access-class extended service-policy peer-group chain"
               + " key-chain keychain username");
 
+  private static final Set<String> BEFORE_SOMEBODY =
+      setOf("neighbor peer username user local-user");
+
   /** What commands go on with after a secret. */
   private static final Set<String> AFTER_SECRET =
       setOf(
@@ -51,6 +54,15 @@ final class ConfigurationSecrets {
   /** On VRP one of these is followed by a method, and then by its key. */
   private static final Set<String> MODES =
       setOf("authentication-mode area-authentication-mode domain-authentication-mode privacy-mode");
+
+  private static final Set<String> PASSPHRASE_TIMES = setOf("lifetime warntime gracetime");
+
+  private static final Set<String> AFTER_A_COMMUNITY =
+      setOf("authorization clients client-list-name view routing-instance logical-system");
+
+  private static final Pattern BGP_COMMUNITY =
+      Pattern.compile(
+          "\\(.*|[0-9]++(?::[0-9]++)*+|none|internet|local-as|gshut|no-(?:export|advertise)");
 
   private static final Set<String> FIRST_HOP = setOf("standby vrrp hsrp glbp nhrp");
 
@@ -85,15 +97,29 @@ final class ConfigurationSecrets {
 
   /** On Junos a description is one word, and the statement may go on. */
   private boolean startsFreeText(int at) {
-    return at <= 2 && FREE_TEXT.contains(command.word(at)) && !command.word(0).equals("set");
+    return at <= 2
+        && FREE_TEXT.contains(command.word(at))
+        && !command.word(0).equals("set")
+        && !namesSomebody(at);
+  }
+
+  /** A user or a group of peers may be called anything, even {@code peer-group}. */
+  private boolean namesSomebody(int at) {
+    return BEFORE_SOMEBODY.contains(command.word(at - 1))
+        && !BEFORE_SOMEBODY.contains(command.word(at - 2));
   }
 
   /** Hides what this word announces, and gives the place of the next word to look at. */
   private int hideAfter(int at) {
     String word = command.word(at);
     String next = command.word(at + 1);
-    if (word.equals("session-key")) {
+    if (word.equals("session-key")
+        || (word.equals("passphrase") && PASSPHRASE_TIMES.contains(next))) {
       return at + 1;
+    } else if (word.equals("unsupported-transceiver")) {
+      return command.hide(at + 2);
+    } else if (at == 1 && isOfEditedSnmp()) {
+      return command.hide(2);
     } else if (command.isKeyword(at) && !NO_SECRET.contains(next) && !isName(at)) {
       return hideAfterKeyword(at);
     } else if (snmp && word.equals("host") && command.word(at - 1).startsWith("snmp")) {
@@ -114,16 +140,25 @@ final class ConfigurationSecrets {
       return command.hide(pastQualifiers(at + 1));
     } else if (word.equals("authentication")
         && (next.equals("text")
-            || (firstHop && !next.endsWith("md5") && !next.startsWith("key")))) {
+            || (firstHop && !next.matches("(?:[a-z]+-)?md5|key(?:-?chain|-string)?")))) {
       return command.hide(pastQualifiers(at + 1));
     }
     return at + 1;
   }
 
+  /** After {@code edit snmp} on Junos, no word of a statement says that it is about SNMP. */
+  private boolean isOfEditedSnmp() {
+    return command.word(0).matches("set|delete|edit")
+        && (command.word(1).equals("trap-group")
+            || (command.word(1).equals("community")
+                && !BGP_COMMUNITY.matcher(command.word(2)).matches()
+                && (command.size() == 3 || AFTER_A_COMMUNITY.contains(command.word(3)))));
+  }
+
   /** Devices send their own keywords in lower case, so {@code TOP-SECRET} is none. */
   private boolean isName(int at) {
     String word = command.word(at);
-    return BEFORE_A_NAME.contains(command.word(at - 1))
+    return (BEFORE_A_NAME.contains(command.word(at - 1)) && !namesSomebody(at - 1))
         || (at > 0
             && (word.contains("-") || word.contains("_") || word.equals("pass"))
             && !command.asTyped(at).equals(word)

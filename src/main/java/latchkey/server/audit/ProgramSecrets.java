@@ -31,6 +31,10 @@ final class ProgramSecrets {
           entry("radius", setOf("-k")),
           entry("snmp", setOf("-c --comm -A -X")));
 
+  /** In those programs these options take no value, so another may follow in the same word. */
+  private static final String FLAGS = "sSkLvfiIgGOJNmrM46";
+
+  private static final Set<String> SCHEMES = setOf("bearer basic token digest negotiate apikey");
   private static final Set<String> TAKING_PORTS = setOf("ssh scp sftp");
 
   /** These go on with another program's name. */
@@ -96,10 +100,14 @@ final class ProgramSecrets {
     var options = new HashSet<String>();
     for (int at = 0; at < command.size(); at++) {
       String word = command.asTyped(at);
-      if (options.contains(word)) {
-        at = command.hide(at + 1) - 1;
-      } else if (word.length() > 2 && options.contains(word.substring(0, 2))) {
-        command.hidden().set(command.words().get(at).start() + 2, command.words().get(at).end());
+      int length = optionIn(word, options);
+      if (length == word.length()) {
+        at = pastHeader(command, command.hide(at + 1) - 1);
+      } else if (length > 0) {
+        command
+            .hidden()
+            .set(command.words().get(at).start() + length, command.words().get(at).end());
+        at = pastHeader(command, at);
       } else if (TAKING_PORTS.contains(nameAt(command, at))) {
         options.clear();
       } else {
@@ -107,6 +115,38 @@ final class ProgramSecrets {
         options.addAll(OPTIONS.getOrDefault(name.startsWith("snmp") ? "snmp" : name, Set.of()));
       }
     }
+  }
+
+  /** The length of the word's start that gives one of these options, or 0. */
+  private static int optionIn(String word, Set<String> options) {
+    if (word.startsWith("--")) {
+      int equals = word.indexOf('=');
+      String name = equals < 0 ? word : word.substring(0, equals);
+      return !options.contains(name) ? 0 : equals < 0 ? word.length() : equals + 1;
+    }
+    for (int at = 1; word.startsWith("-") && at < word.length(); at++) {
+      if (options.contains("-" + word.charAt(at))) {
+        return at + 1;
+      }
+      if (FLAGS.indexOf(word.charAt(at)) < 0) {
+        break;
+      }
+    }
+    return 0;
+  }
+
+  /** An HTTP header was one argument, but its words were joined with the others. Gives its last. */
+  private static int pastHeader(MaskedCommand command, int first) {
+    int at = first;
+    while (at + 1 < command.size()
+        && !command.isRedirect(at + 1)
+        && (at == first
+            ? command.word(at).endsWith(":") && !command.word(at + 1).contains("://")
+            : SCHEMES.contains(command.word(at)))) {
+      at++;
+      command.hidden().set(command.words().get(at - 1).end(), command.words().get(at).end());
+    }
+    return at;
   }
 
   private static int programAt(MaskedCommand command) {

@@ -17,6 +17,26 @@ class CommandSecretsTest {
   static Stream<String> commands() {
     return """
         username x secret {Canary} <cr>
+        /usr/bin/curl -H {Authorization: Bearer Canary} https://h/
+        /usr/bin/curl -H {X-Auth-Token: Canary} -o out https://h/
+        /usr/bin/wget --header={Authorization: Basic Canary} https://h/
+        /usr/bin/curl -su {bob:Canary} https://h/
+        /usr/bin/curl -sSku{bob:Canary} https://h/
+        /usr/bin/curl --user={bob:Canary} https://h/
+        bash sh -c "sshpass -p {Canary} ssh core-1"
+        bash sudo sh -lc 'sync; sshpass -p {Canary}&&reboot'
+        /usr/bin/ssh core-1 "username x secret {Canary}"
+        /usr/bin/vtysh -c "neighbor 192.0.2.1 password {Canary}" -c "write memory"
+        neighbor PEER-GROUP password {Canary}
+        neighbor description password {Canary}
+        username term secret {Canary}
+        standby 1 authentication {keyCanary}
+        ip nhrp authentication {Canarymd5}
+        service unsupported-transceiver Kestrel {0123abcd}
+        set community {Canary} authorization read-only
+        set community 64496:1
+        set community CUSTOMERS members 64496:1
+        username bob passphrase lifetime 99999 warntime 14 gracetime 3
         username x privilege 15 secret 9 {$9$abc$def}
         username x password 0 {Canary} role network-admin
         username x role network-admin secret sha512 {Canary}
@@ -170,6 +190,10 @@ class CommandSecretsTest {
           linux           # /usr/local/bin/config tacacs passkey {abc; def | g}
           linux           # /usr/bin/sshpass -p {abc; def} ssh core-1 sshpass -p {x}; reboot
           linux           # /usr/bin/sudo /bin/sh -c config tacacs passkey {abc}; /sbin/reboot
+          eos             # username x secret 5 {$1$ab$cdef};Canary
+          eos             # bash PGPASSWORD={abc};Canary;token={def}|tee x
+          linux           # /bin/sh -c export token={abc}>/etc/Canary
+          linux           # /bin/sh -c sshpass -p {abc}&&Canary
           linux           # true; /usr/local/bin/config tacacs passkey {abc}; reboot
           """)
   void aSignEndsASecretOnlyWhereItStartsAnotherCommand(String platforms, String example) {
