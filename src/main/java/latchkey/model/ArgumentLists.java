@@ -37,7 +37,8 @@ public final class ArgumentLists {
                 word ->
                     QUOTED
                         .matcher(word.group())
-                        .replaceAll(it -> Matcher.quoteReplacement(it.group(it.start(1) < 0 ? 2 : 1))))
+                        .replaceAll(
+                            it -> Matcher.quoteReplacement(it.group(it.start(1) < 0 ? 2 : 1))))
             .toList());
   }
 
@@ -47,7 +48,10 @@ public final class ArgumentLists {
   }
 
   static List<String> read(String spelt) {
-    return Stream.of(spelt.split(" ")).filter(it -> !it.isEmpty()).map(ArgumentLists::plain).toList();
+    return Stream.of(spelt.split(" "))
+        .filter(it -> !it.isEmpty())
+        .map(ArgumentLists::plain)
+        .toList();
   }
 
   /** All their words, with single spaces. */

@@ -29,6 +29,9 @@ final class CommandLine {
 
   private static final Pattern FILE = Pattern.compile("/|[A-Za-z][\\w-]{0,30}(?::|\\.[a-z])");
 
+  private static final Pattern GLOB =
+      Pattern.compile("(?:'[^']*+'|\"[^\"]*+\"|\\\\.|[^*?\\[])*+[*?\\[]");
+
   /** Each writes or runs something on some platform, and a record may name the wrong platform. */
   private static final Set<String> SUSPECT =
       Set.of("redirect", "append", "tee", "save", "file", "email", "sh", "bash", "tclsh", "python");
@@ -58,6 +61,10 @@ final class CommandLine {
   /** A dollar is a sign only before a parenthesis. */
   static boolean isSign(char c) {
     return c == '|' || c == ';' || c == '&' || c == '>' || c == '<' || c == '`' || c == '$';
+  }
+
+  static boolean hasSigns(String text) {
+    return new CommandLine(text, Grammar.NONE).nextSign(0) < text.length();
   }
 
   /** Past any {@code do} or {@code do-exec}, with which a command runs in configuration mode. */
@@ -94,7 +101,7 @@ final class CommandLine {
     for (String word : BEFORE_PATTERN) {
       int found = text.indexOf(word, start, end);
       if (found >= 0) {
-        return add("", start, endOfPattern(found + word.length(), false));
+        return add("", start, endOfPattern(found + word.length(), grammar.sendsArgumentLists()));
       }
     }
     return add("", start, end);
@@ -114,8 +121,16 @@ final class CommandLine {
           ? add("", pastDo(text, start), nextSign(start))
           : add(writer, start + first.length(), nextSign(start));
     }
-    int end = endOfPattern(rest, filter.arguments().isPresent() && grammar.has(UNIX_PIPES));
-    return filter.takes(text.substring(rest, end).stripTrailing()) ? end : add("", start, end);
+    // The device itself reads only its searches. Any other word goes to the shell.
+    boolean inShell =
+        grammar.has(UNIX_PIPES)
+            && (filter.arguments().isPresent()
+                || !filter.shortens()
+                || grammar.sendsArgumentLists());
+    int end = endOfPattern(rest, inShell);
+    String arguments = text.substring(rest, end).stripTrailing();
+    boolean mayNameFiles = inShell && GLOB.matcher(arguments).lookingAt();
+    return filter.takes(arguments) && !mayNameFiles ? end : add("", start, end);
   }
 
   /** If a shell reads it, only quotes make a sign part of the pattern. */

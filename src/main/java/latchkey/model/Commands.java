@@ -1,7 +1,8 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
-import java.util.function.Function;
 
 /** Reduces a command line to the commands that it would run, in the form that rules match. */
 final class Commands {
@@ -14,25 +15,21 @@ final class Commands {
     static Part of(String text) {
       return new Part(text, List.of());
     }
-
-    /** The first of a role's rules that applies to the text or to an alias. */
-    Rights.Ruling ruling(Function<String, Rights.Ruling> role) {
-      Rights.Ruling first = role.apply(text);
-      for (Alias alias : aliases) {
-        Rights.Ruling other = role.apply(alias.text());
-        boolean applies = other.rule() != 0 && (alias.same() || !other.permit());
-        first = applies && (first.rule() == 0 || other.rule() < first.rule()) ? other : first;
-      }
-      return first;
-    }
   }
 
-  /**
-   * Other words for a part, which a deny rule applies to as well.
-   *
-   * @param same whether they mean just what the part does, so that a permit rule applies too
-   */
-  record Alias(String text, boolean same) {}
+  /** Other words for a part, which a deny rule applies to as well. */
+  record Alias(String text, Kind kind) {
+    enum Kind {
+      /** They mean just what the part does, so a permit rule applies too. */
+      SAME,
+      /** A command that the part would run. */
+      RUN,
+      /** The start of such a command, whose rest is not known. */
+      START,
+      /** Such a command with its program's directory, for a rule that has a slash. */
+      PATH
+    }
+  }
 
   private Commands() {}
 
@@ -45,6 +42,7 @@ final class Commands {
       return List.of();
     }
     int end = endOf(line);
+    boolean lists = grammar.has(Grammar.Trait.ARGUMENT_LISTS);
     boolean signs = false;
     boolean looseSpaces = false;
     boolean capitals = false;
@@ -52,7 +50,9 @@ final class Commands {
     for (int at = 0; at < end; at++) {
       char c = line.charAt(at);
       if (c < 'a' || c > 'z') {
-        if (Character.isISOControl(c) || c == 0x2028 || c == 0x2029) {
+        if ((Character.isISOControl(c) && !(lists && c == ArgumentLists.INNER_SPACE))
+            || c == 0x2028
+            || c == 0x2029) {
           return List.of();
         }
         signs |= CommandLine.isSign(c);
@@ -62,7 +62,7 @@ final class Commands {
       before = c;
     }
     String text = looseSpaces ? withSingleSpaces(line, end) : line.substring(0, end);
-    if (grammar.has(Grammar.Trait.ARGUMENT_LISTS)) {
+    if (lists) {
       return Programs.parts(text, grammar);
     }
     if (signs) {
@@ -72,6 +72,18 @@ final class Commands {
     return command.isEmpty()
         ? List.of()
         : List.of(Part.of(capitals ? Names.fold(command) : command));
+  }
+
+  /**
+   * For a rule that names a sign or a {@code do}, which no part holds: the line as it was sent, and
+   * a pipeline's parts with their full names and without its filters.
+   */
+  static List<String> spellings(String line, List<Part> parts) {
+    String plain = ArgumentLists.plain(line);
+    String sent = Names.fold(withSingleSpaces(plain, endOf(plain)));
+    return parts.size() > 1 && sent.contains("|")
+        ? List.of(sent, parts.stream().map(Part::text).collect(joining(" | ")))
+        : List.of(sent);
   }
 
   private static int endOf(String line) {

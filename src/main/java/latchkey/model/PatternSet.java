@@ -7,9 +7,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import latchkey.model.Re2Program.Kind;
 import latchkey.model.Re2Program.Step;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,10 @@ final class PatternSet {
   private static final int KEPT_WORDS_PER_STEP = 16;
 
   private final Step[] steps;
+
+  /** The number of the pattern that each step belongs to, by the index of its first step. */
+  private final NavigableMap<Integer, Integer> numbers = new TreeMap<>();
+
   private final Position start;
   private volatile States states;
 
@@ -53,6 +61,7 @@ final class PatternSet {
     patterns.forEach(
         (number, pattern) -> {
           int base = all.size();
+          numbers.put(base, number);
           starts.set(base + pattern.program().start());
           for (Step step : pattern.program().steps()) {
             int argument =
@@ -71,6 +80,23 @@ final class PatternSet {
 
   /** The lowest number of a pattern that matches the whole text, or one of the two constants. */
   int firstMatch(String text, Budget budget) {
+    return run(text, budget, state -> state.firstMatch);
+  }
+
+  /** The same for the patterns among these that this start of a text does not rule out. */
+  int firstThatMayMatch(String start, IntPredicate among, Budget budget) {
+    return run(
+        start,
+        budget,
+        state ->
+            Arrays.stream(state.position.steps)
+                .map(step -> numbers.floorEntry(step).getValue())
+                .filter(among)
+                .min()
+                .orElse(NONE));
+  }
+
+  private int run(String text, Budget budget, ToIntFunction<State> atTheEnd) {
     State state = states.first;
     for (int at = 0; state.position.steps.length > 0; ) {
       budget.left -= state.work;
@@ -78,7 +104,7 @@ final class PatternSet {
         return TOO_COSTLY;
       }
       if (at == text.length()) {
-        return state.firstMatch;
+        return atTheEnd.applyAsInt(state);
       }
       int letter = text.codePointAt(at);
       at += Character.charCount(letter);

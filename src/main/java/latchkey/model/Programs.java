@@ -1,15 +1,17 @@
 package latchkey.model;
 
+import static latchkey.model.ArgumentLists.flat;
+
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import latchkey.model.Commands.Alias;
 import latchkey.model.Commands.Part;
 
-/** Reads a Linux command: a program's path and its arguments, which a shell has split already. */
+/**
+ * Reads a Linux command: a program's path and its arguments, which a shell has split already. They
+ * come as {@link ArgumentLists} spells them.
+ */
 final class Programs {
   private static final Set<String> SYSTEM_DIRECTORIES =
       Set.of(
@@ -19,146 +21,85 @@ final class Programs {
   private static final Set<String> ALTERNATIVES =
       Set.of(".db", ".basic", ".tiny", ".nox", ".openbsd", ".traditional", ".debianutils");
 
-  /** The programs that run another, each with the letters of its options that take a value. */
-  private static final Map<String, String> WRAPPERS =
-      Map.ofEntries(
-          Map.entry("sudo", "CDghpRrTtUu"),
-          Map.entry("doas", "Cu"),
-          Map.entry("env", "Cu"),
-          Map.entry("timeout", "ks"),
-          Map.entry("xargs", "adEI"),
-          Map.entry("stdbuf", "eio"),
-          Map.entry("time", "fo"),
-          Map.entry("nice", ""),
-          Map.entry("ionice", ""),
-          Map.entry("nohup", ""),
-          Map.entry("setsid", ""),
-          Map.entry("watch", ""),
-          Map.entry("exec", ""),
-          Map.entry("busybox", ""));
-
-  private static final Set<String> LONG_OPTIONS_WITH_VALUE =
-      Set.of("--user", "--group", "--host", "--prompt", "--chdir", "--unset", "--signal");
-
-  /** These run the text after their option {@code -c}. */
-  private static final Set<String> SHELLS = Set.of("sh", "bash", "dash", "rbash", "zsh", "su");
-
-  /** SONiC's {@code show} builds shell commands from its arguments, in some releases as root. */
-  private static final Pattern SHELL_TEXT_FOR_SHOW =
-      Pattern.compile("[^ ]*/show(?= ).*(?:[;&`]|\\$\\(| [|>])", Pattern.CASE_INSENSITIVE);
-
-  /** A command that nests deeper is denied. */
-  private static final int MAX_DEPTH = 6;
-
-  private final List<Alias> aliases = new ArrayList<>();
-  private boolean tooDeep;
+  private static final String BLANK = "''";
+  private static final char OPEN_BOX = '\u2423';
 
   private Programs() {}
 
+  /** No client sends a program without its path, so such a line is also taken as if typed. */
   static List<Part> parts(String text, Grammar grammar) {
-    var parts = new ArrayList<Part>(1);
-    for (String command : isOneProgram(text) ? List.of(text) : CommandLine.split(text, grammar)) {
-      var programs = new Programs();
-      String[] words = command.split(" ", -1);
-      String plain = Names.fold(programs.read(words, 0, false, 0));
-      if (programs.tooDeep) {
+    List<String> words = ArgumentLists.read(text);
+    Runs whole = Runs.of(words);
+    if (whole.isUnreadable()) {
+      return List.of();
+    }
+    if (text.startsWith("/") && !whole.showsShellText()) {
+      return List.of(partOf(words, whole.aliases()));
+    }
+    var parts = new ArrayList<Part>();
+    for (String command : CommandLine.split(flat(words), grammar)) {
+      List<String> typed = ArgumentLists.read(command);
+      Runs runs = Runs.of(typed);
+      if (runs.isUnreadable()) {
         return List.of();
       }
-      programs.alias(withoutDirectory(words[0]) + command.substring(words[0].length()), true);
-      programs.aliases.removeIf(alias -> alias.text().equals(plain));
-      parts.add(new Part(plain, List.copyOf(programs.aliases)));
+      var aliases = new ArrayList<>(runs.aliases());
+      if (parts.isEmpty()) {
+        aliases.addAll(whole.aliasesOfOthers());
+      }
+      parts.add(partOf(typed, aliases));
     }
     return parts;
   }
 
-  /** No client sends a program without its path, so such a line is taken as it would be typed. */
-  private static boolean isOneProgram(String text) {
-    return text.startsWith("/") && !SHELL_TEXT_FOR_SHOW.matcher(text).lookingAt();
+  private static Part partOf(List<String> words, List<Alias> forDenies) {
+    String plain = Names.fold(shown(words, true));
+    var aliases = new ArrayList<>(forDenies);
+    var withPaths = new ArrayList<>(words);
+    withPaths.set(0, withoutDirectory(words.getFirst()));
+    aliases.add(new Alias(Names.fold(shown(withPaths, false)), Alias.Kind.SAME));
+    aliases.removeIf(alias -> alias.text().equals(plain) && alias.kind() != Alias.Kind.START);
+    return new Part(plain, List.copyOf(aliases));
   }
 
-  /** Gives the command from this word on with its programs' plain names, and notes all it runs. */
-  private String read(String[] words, int at, boolean underSudo, int depth) {
-    if (depth > MAX_DEPTH) {
-      tooDeep = true;
-      return "";
-    }
-    String name = nameOf(words[at]);
-    int inner = WRAPPERS.containsKey(name) ? pastOptions(words, at + 1, WRAPPERS.get(name)) : 0;
-    boolean sudo = underSudo || name.equals("sudo");
-    String arguments;
-    if (inner > 0 && inner < words.length) {
-      arguments = joined(words, at + 1, inner) + " " + read(words, inner, sudo, depth + 1);
+  /**
+   * The command as a permit must match it. Up to the last program's name each argument is one word,
+   * so that none can pass for a program. After it, an argument is its words, and a blank one shows.
+   */
+  private static String shown(List<String> words, boolean withPlainNames) {
+    String path = words.getFirst();
+    String name = nameOf(path);
+    Wrapper wrapper = Wrapper.named(name);
+    List<Integer> inner = wrapper == null ? List.of() : wrapper.programsIn(words);
+    int own = inner.isEmpty() ? 1 : inner.getFirst();
+    var shown = new ArrayList<String>();
+    shown.add(oneWord(withPlainNames && isOfTheSystem(path) ? name : path));
+    words.subList(1, own).forEach(it -> shown.add(oneWord(it)));
+    List<String> rest = words.subList(own, words.size());
+    if (inner.isEmpty() || Runs.takesAScript(name, rest.getFirst())) {
+      rest.forEach(it -> shown.add(it.isBlank() ? BLANK : flat(List.of(it))));
     } else {
-      arguments = joined(words, at + 1, words.length);
-      if (SHELLS.contains(name)) {
-        readScript(words, at + 1, sudo, depth + 1);
-      }
+      shown.add(shown(rest, withPlainNames));
     }
-    alias(name + arguments, false);
-    if (underSudo) {
-      alias("sudo " + name + arguments, false);
-    }
-    return (withoutDirectory(words[at]).contains("/") ? words[at] : name) + arguments;
+    return String.join(" ", shown);
   }
 
-  private void readScript(String[] words, int from, boolean underSudo, int depth) {
-    int option = from;
-    while (option < words.length && !words[option].matches("-[a-z]*c|--command")) {
-      option++;
-    }
-    String script = joined(words, option + 1, words.length).replaceAll("[\"'(){}]", " ");
-    for (String command : script.split("[;&|`$]", -1)) {
-      if (!command.isBlank()) {
-        read(command.strip().split(" +", -1), 0, underSudo, depth);
-      }
-    }
+  private static String oneWord(String argument) {
+    return argument.isBlank() ? BLANK : argument.replace(' ', OPEN_BOX);
   }
 
-  private void alias(String text, boolean same) {
-    aliases.add(new Alias(Names.fold(text), same));
-  }
-
-  /** Also past assignments and numbers, as in {@code env A=b x} and {@code timeout 5 x}. */
-  private static int pastOptions(String[] words, int from, String lettersWithValue) {
-    int at = from;
-    while (at < words.length) {
-      String word = words[at];
-      if (word.startsWith("-")) {
-        at += takesNextWord(word, lettersWithValue) ? 2 : 1;
-      } else if (word.contains("=") || Character.isDigit(word.charAt(0))) {
-        at++;
-      } else {
-        break;
-      }
-    }
-    return at;
-  }
-
-  private static boolean takesNextWord(String option, String lettersWithValue) {
-    if (option.startsWith("--")) {
-      return LONG_OPTIONS_WITH_VALUE.contains(option);
-    }
-    int at = 1;
-    while (at < option.length() && lettersWithValue.indexOf(option.charAt(at)) < 0) {
-      at++;
-    }
-    return at == option.length() - 1;
-  }
-
-  private static String nameOf(String path) {
+  static String nameOf(String path) {
     String name = path.substring(path.lastIndexOf('/') + 1);
     int dot = name.lastIndexOf('.');
     return dot > 0 && ALTERNATIVES.contains(name.substring(dot)) ? name.substring(0, dot) : name;
   }
 
   /** A program in any other directory may be the user's own, whatever it is called. */
-  private static String withoutDirectory(String path) {
-    int nameAt = path.lastIndexOf('/') + 1;
-    return SYSTEM_DIRECTORIES.contains(path.substring(0, nameAt)) ? path.substring(nameAt) : path;
+  static boolean isOfTheSystem(String path) {
+    return SYSTEM_DIRECTORIES.contains(path.substring(0, path.lastIndexOf('/') + 1));
   }
 
-  /** Each word has a space before it. */
-  private static String joined(String[] words, int from, int to) {
-    return from >= to ? "" : " " + String.join(" ", Arrays.asList(words).subList(from, to));
+  private static String withoutDirectory(String path) {
+    return isOfTheSystem(path) ? path.substring(path.lastIndexOf('/') + 1) : path;
   }
 }

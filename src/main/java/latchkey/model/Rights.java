@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** What some roles allow together: a command is permitted if one role permits every part of it. */
@@ -26,15 +27,18 @@ public final class Rights {
    *
    * @param firstDeny the index of the first deny rule, or {@link PatternSet#NONE}
    * @param firstFlawedDeny the same among the rules whose patterns cannot be tried
+   * @param firstSignedDeny the same among those that name a sign
    */
-  record Compiled(Role role, PatternSet patterns, int firstDeny, int firstFlawedDeny) {
+  record Compiled(
+      Role role, PatternSet patterns, int firstDeny, int firstFlawedDeny, int firstSignedDeny) {
     static Compiled of(Role role) {
       SortedMap<Integer, CommandPattern> patterns = patternsOf(role, _ -> {});
       return new Compiled(
           role,
           new PatternSet(patterns),
           firstDeny(role, _ -> true),
-          firstDeny(role, index -> !patterns.containsKey(index)));
+          firstDeny(role, index -> !patterns.containsKey(index)),
+          firstDeny(role, index -> namesASign(role.rules().get(index))));
     }
 
     private static int firstDeny(Role role, IntPredicate among) {
@@ -44,14 +48,80 @@ public final class Rights {
           .orElse(PatternSet.NONE);
     }
 
-    private Ruling rule(String part, PatternSet.Budget budget) {
-      int match = patterns.firstMatch(part, budget);
-      int index = match == PatternSet.TOO_COSTLY ? firstDeny : Math.min(match, firstFlawedDeny);
+    private static boolean namesASign(Role.Rule rule) {
+      return SIGN.matcher(rule.patternToMatch()).find();
+    }
+
+    /** The ruling on the first part that is denied, or else on the last. */
+    private Ruling rule(String line, List<Commands.Part> parts, PatternSet.Budget budget) {
+      Ruling ruling = ruling(PatternSet.NONE, "");
+      int lastPermit = 0;
+      for (Commands.Part part : parts) {
+        ruling = rule(part, budget);
+        if (!ruling.permit()) {
+          return ruling;
+        }
+        lastPermit = Math.max(lastPermit, ruling.rule() - 1);
+      }
+      if (firstSignedDeny < lastPermit) {
+        for (String spelling : Commands.spellings(line, parts)) {
+          int index = firstMatch(spelling, budget);
+          if (index < lastPermit && denies(index) && namesASign(role.rules().get(index))) {
+            return ruling(index, spelling);
+          }
+        }
+      }
+      return ruling;
+    }
+
+    /** The first rule that applies to the part's text or to an alias. */
+    private Ruling rule(Commands.Part part, PatternSet.Budget budget) {
+      int first = firstMatch(part.text(), budget);
+      String text = part.text();
+      for (Commands.Alias alias : part.aliases()) {
+        int index = firstFor(alias, budget);
+        if (index < first) {
+          first = index;
+          text = alias.kind() == Commands.Alias.Kind.START ? alias.text() + "..." : alias.text();
+        }
+      }
+      return ruling(first, text);
+    }
+
+    private int firstFor(Commands.Alias alias, PatternSet.Budget budget) {
+      if (alias.kind() == Commands.Alias.Kind.START) {
+        return closed(patterns.firstThatMayMatch(alias.text(), this::denies, budget));
+      }
+      int index = firstMatch(alias.text(), budget);
+      boolean applies =
+          switch (alias.kind()) {
+            case SAME -> true;
+            case PATH -> denies(index) && role.rules().get(index).pattern().contains("/");
+            default -> denies(index);
+          };
+      return applies ? index : PatternSet.NONE;
+    }
+
+    private int firstMatch(String text, PatternSet.Budget budget) {
+      return closed(patterns.firstMatch(text, budget));
+    }
+
+    private int closed(int match) {
+      return match == PatternSet.TOO_COSTLY ? firstDeny : Math.min(match, firstFlawedDeny);
+    }
+
+    private boolean denies(int index) {
+      return index != PatternSet.NONE && !role.rules().get(index).permit();
+    }
+
+    private Ruling ruling(int index, String part) {
       return index == PatternSet.NONE
           ? new Ruling(false, role.name(), 0, part)
-          : new Ruling(role.rules().get(index).permit(), role.name(), index + 1, part);
+          : new Ruling(!denies(index), role.name(), index + 1, part);
     }
   }
+
+  private static final Pattern SIGN = Pattern.compile("(?i)\\\\\\||\\[\\|]|[;&>]|^[(^]*do[ -]");
 
   /** Room for the most rules, each of the greatest length. */
   private static final int MAX_ROLE_STEPS = 1_000_000;
@@ -106,7 +176,7 @@ public final class Rights {
         if (steps > MAX_ROLE_STEPS) {
           throw Refused.invalid("With the rules before it, it is too large. Use smaller counts.");
         }
-        patterns.put(index, CommandPattern.of(rule.pattern()));
+        patterns.put(index, CommandPattern.of(rule.patternToMatch()));
       } catch (Refused flaw) {
         onFlaw.accept(
             "Role %s has a bad pattern in rule %d. %s"
@@ -173,13 +243,7 @@ public final class Rights {
     var budget = new PatternSet.Budget(MAX_COMMAND_WORK);
     for (Compiled role : roles) {
       budget.raiseTo(MIN_ROLE_WORK);
-      Ruling ruling = new Ruling(false, role.role().name(), 0, "");
-      for (Commands.Part part : parts) {
-        ruling = part.ruling(text -> role.rule(text, budget));
-        if (!ruling.permit()) {
-          break;
-        }
-      }
+      Ruling ruling = role.rule(command, parts, budget);
       if (ruling.permit()) {
         return ruling;
       }

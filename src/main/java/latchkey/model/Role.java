@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import latchkey.wire.Since;
 
 /** A privilege level and ordered command rules. A command that no rule matches is denied. */
@@ -11,6 +12,7 @@ public record Role(
   public static final int MAX_RULES = 500;
   public static final int MAX_PATTERN_LENGTH = 500;
   private static final int MAX_ADDITIONS = 32;
+  private static final Pattern LINE_END = Pattern.compile("(?i)[\\r\\n]| ?\\\\?<cr\\\\?>");
 
   /** An RE2 pattern, matched against a whole command without regard to case. */
   public record Rule(boolean permit, String pattern) {
@@ -18,6 +20,11 @@ public record Role(
       if (pattern.length() > MAX_PATTERN_LENGTH) {
         throw Refused.invalid("A pattern is at most " + MAX_PATTERN_LENGTH + " characters.");
       }
+    }
+
+    /** No command is matched with a line break or its {@code <cr>}, so a deny does without them. */
+    public String patternToMatch() {
+      return permit ? pattern : LINE_END.matcher(pattern).replaceAll("");
     }
   }
 

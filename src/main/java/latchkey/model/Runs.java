@@ -36,7 +36,8 @@ final class Runs {
       Pattern.compile("(?:[-+][A-Zabd-z]*+c|--(?:session-)?c[a-z]*+=?)(.*)");
 
   private static final Pattern SPLIT_OPTION = Pattern.compile("(?:-[iv]*+S|--sp[a-z-]*+=?)(.*)");
-  private static final Pattern REPLACE_OPTION = Pattern.compile("(?:-[0oprtx]*+[Ii]|--r[a-z]*+=?)(.*)");
+  private static final Pattern REPLACE_OPTION =
+      Pattern.compile("(?:-[0oprtx]*+[Ii]|--r[a-z]*+=?)(.*)");
   private static final Set<String> FINDS_ACTIONS = Set.of("-exec", "-execdir", "-ok", "-okdir");
 
   /** A command that nests deeper, or comes to more text in all, is denied. */
@@ -81,7 +82,8 @@ final class Runs {
 
   /** Whether this argument of a wrapper is a line of words, where it seems to be a program. */
   static boolean takesAScript(String wrapper, String argument) {
-    return argument.contains(" ") && (wrapper.equals("watch") || OTHERS_WITH_A_SCRIPT.contains(wrapper));
+    return argument.contains(" ")
+        && (wrapper.equals("watch") || OTHERS_WITH_A_SCRIPT.contains(wrapper));
   }
 
   private void read(List<String> words, Via via) {
@@ -142,7 +144,9 @@ final class Runs {
       if (replace.matches()) {
         boolean inNextWord = options.get(at).endsWith("I") && at + 1 < options.size();
         String text = inNextWord ? options.get(at + 1) : replace.group(1);
-        return command.stream().map(it -> it.replace(text.isEmpty() ? "{}" : text, ANYTHING)).toList();
+        return command.stream()
+            .map(it -> it.replace(text.isEmpty() ? "{}" : text, ANYTHING))
+            .toList();
       }
     }
     var longer = new ArrayList<>(command);
@@ -158,7 +162,8 @@ final class Runs {
             || arguments.stream().allMatch(it -> it.startsWith("-") || it.startsWith("/dev/"));
     boolean hasAScript = readScriptsAfter(SCRIPT_OPTION, arguments, via);
     if (!hasAScript
-        && (flat(arguments).contains(ANYTHING) || (via.script() && SHELLS.contains(name) && runsItsInput))) {
+        && (flat(arguments).contains(ANYTHING)
+            || (via.script() && SHELLS.contains(name) && runsItsInput))) {
       read(List.of(ANYTHING), via);
     }
   }
@@ -181,7 +186,8 @@ final class Runs {
   }
 
   private void readScript(String script, Via via) {
-    for (List<String> command : unreadable ? List.<List<String>>of() : ShellScript.commandsIn(script)) {
+    for (List<String> command :
+        unreadable ? List.<List<String>>of() : ShellScript.commandsIn(script)) {
       read(command, new Via(via.depth(), via.sudo(), true));
     }
   }

@@ -174,7 +174,8 @@ final class ShellScript {
     if (KEYWORDS.contains(done) && words.equals(List.of("time"))) {
       words.clear();
     }
-    boolean beforeProgram = words.isEmpty() && (KEYWORDS.contains(done) || ASSIGNMENT.matcher(done).lookingAt());
+    boolean beforeProgram =
+        words.isEmpty() && (KEYWORDS.contains(done) || ASSIGNMENT.matcher(done).lookingAt());
     if (!redirected && !beforeProgram) {
       words.add(done);
     }

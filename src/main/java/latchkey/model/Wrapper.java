@@ -58,9 +58,7 @@ record Wrapper(String withValue, String flags, int operands) {
     return KNOWN.get(program);
   }
 
-  /**
-   * The places in this command at which the other program may be named.
-   */
+  /** The places in this command at which the other program may be named. */
   List<Integer> programsIn(List<String> words) {
     var places = new ArrayList<Integer>();
     int sure = 0;

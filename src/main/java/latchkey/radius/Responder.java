@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,11 @@ import java.util.function.Consumer;
 /** The server's side of one port: a datagram in, at most one datagram out. It holds no socket. */
 public final class Responder {
   static final int MAX_OPEN_PER_KIND = 16_384;
+
+  private static final int FRAMED_PROTOCOL = 7;
+
+  /** Framed, and Callback Framed (RFC 2865 §5.6). */
+  private static final Set<Long> FRAMED_SERVICES = Set.of(2L, 4L);
 
   /** What a port is for. Status-Server is answered as RFC 5997 §3 asks for that kind of port. */
   public enum Port {
@@ -88,15 +94,26 @@ public final class Responder {
       return completedFuture(alive);
     }
     String password = secret.password(request);
-    if (password != null && looksTyped(password)) {
+    boolean framed = asksForAFramedService(request);
+    if (!framed && password != null && looksTyped(password)) {
       return client.logIn(request, password);
     }
     String reason =
-        password == null
-            ? "Only PAP can work, because only hashes of tokens are kept."
-            : "The password is not text, or the shared secret is wrong.";
+        framed
+            ? "Only shells are authorized."
+            : password == null
+                ? "Only PAP can work, because only hashes of tokens are kept."
+                : "The password is not text, or the shared secret is wrong.";
     client.refusedMethod(request, reason);
     return completedFuture(Reply.reject(reason));
+  }
+
+  /** Such as PPP. Some devices name a Framed-Protocol beside the Service-Type of a shell. */
+  private static boolean asksForAFramedService(Packet request) {
+    OptionalLong service = request.integer(Attribute.SERVICE_TYPE);
+    return service.isPresent()
+        ? FRAMED_SERVICES.contains(service.getAsLong())
+        : request.first(FRAMED_PROTOCOL) != null;
   }
 
   private Secret secretOf(Packet request, Client client) throws MalformedPacketException {

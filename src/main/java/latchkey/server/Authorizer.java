@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import latchkey.feed.View;
+import latchkey.model.ArgumentLists;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
@@ -50,7 +51,7 @@ public final class Authorizer {
         : authorize(asker, null);
   }
 
-  /** The command is its words, joined by spaces. */
+  /** The command is its words, joined by spaces, or on Linux as {@link ArgumentLists} spells it. */
   public CompletableFuture<Authorization> command(Asker asker, String command) {
     return authorize(asker, command);
   }
@@ -242,7 +243,7 @@ public final class Authorizer {
               outcome,
               core.loggable(asker.user()),
               "command",
-              command == null ? "" : command));
+              command == null ? "" : ArgumentLists.plain(command)));
     }
     return answer;
   }

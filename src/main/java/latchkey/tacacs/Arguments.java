@@ -2,6 +2,7 @@ package latchkey.tacacs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Arguments in their order, each {@code name=value} or, if optional, {@code name*value} (§6.1). */
 public record Arguments(List<String> all) {
@@ -46,6 +47,32 @@ public record Arguments(List<String> all) {
       }
     }
     return line.toString();
+  }
+
+  /** The same words, each as it was sent, with the empty arguments too. */
+  public List<String> words() {
+    var words = new ArrayList<String>(all.size());
+    boolean named = false;
+    for (String argument : all) {
+      if (!named && isName(argument)) {
+        named = true;
+        words.addFirst(argument.substring(wordStart(argument)));
+      } else if (isName(argument) || isNamed(argument, "cmd-arg")) {
+        words.add(argument.substring(wordStart(argument)));
+      }
+    }
+    return words;
+  }
+
+  /** Whether each argument with this name has such a value. So it is if there is none. */
+  public boolean allOf(String name, Predicate<String> value) {
+    for (int i = 0; i < all.size(); i++) {
+      String argument = all.get(i);
+      if (isNamed(argument, name) && !value.test(argument.substring(name.length() + 1))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public List<String> withoutCommand() {

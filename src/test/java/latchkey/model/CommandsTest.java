@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each platform's grammar, as seen through the roles that it must not let anything slip past. */
@@ -75,10 +76,9 @@ class CommandsTest {
         nxos show log | grep ignore-case next 2 up|down | last 5
         eos show running-config | include ^ip route|^ipv6 route
         eos show interfaces counters | nz | grep -Ei "et1|et2" | wc -l
-        eos show log | grep -A 2 Eth.*up | tail -5
+        eos show log | grep -A 2 'Eth.*up' | tail -5
         eos show version | json
         junos show configuration | display set | match "a|b;" | no-more
-        linux /usr/local/bin/show logging a|b
         sros show router bgp summary | match "a|b" | count
         vrp show interface brief | include up|down | count
         asa show conn | grep -v 192.0.2.1
@@ -122,6 +122,13 @@ class CommandsTest {
         junos show version | s x
         linux /usr/local/bin/show interfaces status Ethernet0;reboot
         linux /usr/local/bin/show version > x
+        linux /usr/local/bin/show logging a|reboot
+        linux /usr/local/bin/show logging a>/etc/x
+        linux /usr/local/bin/show ip bgp regexp a|reboot
+        eos show version | match x|reboot
+        eos show version | grep -v /etc/cron.*/../../mnt/flash/startup-config
+        eos show version | grep -v startup-config.*
+        eos show version | sort -t *
         """
         .lines();
   }
@@ -251,6 +258,40 @@ class CommandsTest {
     assertThat(permits("ios show run | red flash:x", role("-redirect .*", "+.*"))).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " :: ",
+      value = {
+        "write erase <cr> :: ios write erase",
+        "(reload|write erase)( .*)? <cr> :: ios reload in 5 <cr>",
+        "show .* \\| redirect .* :: ios show run | redirect tftp://192.0.2.1/a",
+        "show .* \\| redirect .* :: ios show run | red flash:a",
+        "show .*\\| include .*secret.* :: ios show run | include secret",
+        "show .* > .* :: nxos show run > bootflash:a",
+        "do reload :: ios do reload",
+        "/sbin/reboot( .*)? :: linux /sbin/reboot",
+        "/sbin/reboot( .*)? :: linux /usr/bin/sudo /usr/sbin/reboot now",
+        ".*/reboot :: linux /usr/sbin/reboot"
+      })
+  void aDenyInTheFormThatTheDeviceSendsHolds(String pattern, String example) {
+    Role role = role("-" + pattern, "+.*");
+
+    assertThat(permits(example, role)).isFalse();
+    assertThat(permits(example.split(" ")[0] + " show version | include up", role)).isTrue();
+  }
+
+  @Test
+  void aStoredDenyThatEndsInALineBreakHolds() {
+    assertThat(permits("ios reload", role("-reload( .*)?\n", "+.*"))).isFalse();
+  }
+
+  @Test
+  void aDenyThatNamesNoSignOrPathIsNotTriedOnAFilterOrADirectory() {
+    assertThat(permits("ios show log | include reload", role("-.*reload.*", "-.*;.*", "+.*")))
+        .isTrue();
+    assertThat(permits("linux /usr/bin/ls", role("-.*bin.*", "+.*"))).isTrue();
+  }
+
   @Test
   void aLinuxProgramsArgumentsAreNotSplitAgain() {
     assertThat(permits("linux /usr/bin/grep -E Ethernet0|Ethernet4", role("+grep .*"))).isTrue();
@@ -302,7 +343,7 @@ class CommandsTest {
     return Rights.of(role, Shipped.named(platform));
   }
 
-  private static Role role(String... rules) {
+  static Role role(String... rules) {
     return new Role(
         "role",
         1,

@@ -135,14 +135,18 @@ class LinuxCommandsTest {
   void noArgumentPassesForAPermittedProgram() {
     Rights rights = rights("+sudo (-p [^ ]+ )?show .*");
 
-    assertThat(rights.permits(ArgumentLists.spellTyped("/usr/bin/sudo -p 'a b' show version"))).isTrue();
-    assertThat(Stream.of("/usr/bin/sudo 'show /x'", "/usr/bin/sudo -p 'a show' x", "/usr/bin/sudo show a;x"))
+    assertThat(rights.permits(ArgumentLists.spellTyped("/usr/bin/sudo -p 'a b' show version")))
+        .isTrue();
+    assertThat(
+            Stream.of(
+                "/usr/bin/sudo 'show /x'", "/usr/bin/sudo -p 'a show' x", "/usr/bin/sudo show a;x"))
         .noneMatch(typed -> rights.permits(ArgumentLists.spellTyped(typed)));
   }
 
   @Test
   void theCharacterThatMarksASpaceIsDeniedWhereItIsSent() {
-    assertThat(rights("+.*").permits(ArgumentLists.spell(List.of("/bin/ls", "a\u001fb")))).isFalse();
+    assertThat(rights("+.*").permits(ArgumentLists.spell(List.of("/bin/ls", "a\u001fb"))))
+        .isFalse();
   }
 
   @Test
@@ -150,8 +154,36 @@ class LinuxCommandsTest {
     var random = new Random(22);
     List<String> pieces =
         List.of(
-            " ", " ", "'", "\"", "\\", "$", "$(", "${", "`", "(", ")", "{", "}", "[", ";", "&", ">", "#",
-            "sh -c ", "sudo ", "eval ", "xargs ", "env ", "-I", "-S", "find ", "-exec ", "ip a exec ", "/", "a=");
+            " ",
+            " ",
+            "'",
+            "\"",
+            "\\",
+            "$",
+            "$(",
+            "${",
+            "`",
+            "(",
+            ")",
+            "{",
+            "}",
+            "[",
+            ";",
+            "&",
+            ">",
+            "#",
+            "sh -c ",
+            "sudo ",
+            "eval ",
+            "xargs ",
+            "env ",
+            "-I",
+            "-S",
+            "find ",
+            "-exec ",
+            "ip a exec ",
+            "/",
+            "a=");
     for (int run = 0; run < 20_000; run++) {
       var script = new StringBuilder();
       random.ints(random.nextInt(12), 0, pieces.size()).forEach(i -> script.append(pieces.get(i)));
@@ -166,7 +198,8 @@ class LinuxCommandsTest {
     for (String piece : List.of("sudo ", "sudo --a ", "eval ", "sh -c ", "$(")) {
       String script = piece.repeat(8000 / piece.length());
 
-      assertThat(NO_REBOOT.permits(ArgumentLists.spell(List.of("/bin/sh", "-c", script)))).isFalse();
+      assertThat(NO_REBOOT.permits(ArgumentLists.spell(List.of("/bin/sh", "-c", script))))
+          .isFalse();
     }
   }
 

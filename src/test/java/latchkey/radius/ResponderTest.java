@@ -119,6 +119,17 @@ class ResponderTest {
   }
 
   @Test
+  void aLoginForPppIsRejectedButAShellsMayNameAProtocol() throws Exception {
+    Attribute ppp = Attribute.integer(7, 1);
+    Attribute framed = Attribute.integer(Attribute.SERVICE_TYPE, 2);
+    Attribute administrative = Attribute.integer(Attribute.SERVICE_TYPE, 6);
+
+    assertThat(ask(DEVICE, login(framed, ppp)).code()).isEqualTo(Code.ACCESS_REJECT);
+    assertThat(ask(DEVICE, login(ppp)).code()).isEqualTo(Code.ACCESS_REJECT);
+    assertThat(ask(DEVICE, login(administrative, ppp)).code()).isEqualTo(Code.ACCESS_ACCEPT);
+  }
+
+  @Test
   void noDamagedDatagramIsAnswered() {
     var random = new Random(2865);
     var samples =

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import latchkey.api.ExplainReply;
 import latchkey.feed.View;
+import latchkey.model.ArgumentLists;
 import latchkey.model.Device;
 import latchkey.model.Grant;
 import latchkey.model.LineKind;
@@ -26,7 +27,11 @@ record Explanation(View view, LocalLocks local, Principal principal, Device devi
     if (rights == null) {
       return new ExplainReply(false, null, List.of(), null, null, null, notes, null);
     }
-    Rights.Ruling ruling = rights.explain(command);
+    Rights.Ruling ruling =
+        rights.explain(
+            rights.profile().grammar().sendsArgumentLists()
+                ? ArgumentLists.spellTyped(command)
+                : command);
     if (!ruling.permit() && rights.roles().size() > 1) {
       List<String> others = rights.roles().stream().skip(1).map(Role::name).toList();
       notes.addFirst("The user's other roles deny it too: " + String.join(", ", others) + ".");

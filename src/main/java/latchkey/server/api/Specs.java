@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import latchkey.api.DeviceSpec;
 import latchkey.api.GrantSpec;
@@ -49,6 +50,8 @@ import org.jspecify.annotations.Nullable;
  * field, so nothing here trusts one to be present. What is not valid throws {@link Refused}.
  */
 final class Specs {
+  private static final Pattern LOOSE_SPACE = Pattern.compile("(?:^| ) (?![*?{])| $");
+
   private static final int MAX_REQUEST_ID_LENGTH = 200;
   private static final int MAX_REASON_LENGTH = 1000;
 
@@ -250,11 +253,20 @@ final class Specs {
         Flaws.items("attributes", spec.attributes(), platforms::addition));
   }
 
-  private static Role.Rule rule(RoleSpec.Rule spec) {
+  static Role.Rule rule(RoleSpec.Rule spec) {
     if ((spec.permit() == null) == (spec.deny() == null)) {
       throw Refused.invalid("A rule has either 'permit' or 'deny'.");
     }
-    return new Role.Rule(spec.permit() != null, requireNonNullElse(spec.permit(), spec.deny()));
+    String pattern = requireNonNullElse(spec.permit(), spec.deny());
+    if (pattern.chars().anyMatch(Character::isISOControl)) {
+      throw Refused.invalid(
+          "A pattern holds a line break or another control character, which no command does. In YAML, write it on one line, and not as a block after > or |.");
+    }
+    if (LOOSE_SPACE.matcher(pattern).find()) {
+      throw Refused.invalid(
+          "A pattern starts or ends with a space, or has two in a row, which no command does.");
+    }
+    return new Role.Rule(spec.permit() != null, pattern);
   }
 
   static Grant grant(GrantSpec spec) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.model.ArgumentLists;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.PlatformProfile;
@@ -102,10 +103,16 @@ final class TacacsDevice extends KnownDevice implements Client {
   @Override
   public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request) {
     Asker asker = asker(request.caller());
-    if (!wording.authorizes(request.arguments().first("service"))) {
+    Arguments arguments = request.arguments();
+    if (!wording.authorizes(arguments.first("service"))
+        || !arguments.allOf("service", wording::authorizes)) {
       return unsupported(asker, request, "Only shells and their commands are authorized.");
     }
-    String command = request.arguments().command();
+    String joined = arguments.command();
+    String command =
+        joined.isEmpty() || !profile.grammar().sendsArgumentLists()
+            ? joined
+            : ArgumentLists.spell(arguments.words());
     if (!command.isEmpty() && !device.platform().mayAskAboutCommands()) {
       return unsupported(
           asker,

@@ -9,7 +9,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PatternSpecsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"reload\n", "reload|\nwrite erase", "write\terase", "reload ", " reload", "write  erase"})
+  @ValueSource(
+      strings = {
+        "reload\n",
+        "reload|\nwrite erase",
+        "write\terase",
+        "reload ",
+        " reload",
+        "write  erase"
+      })
   void aPatternThatNeedsWhatNoCommandHoldsIsRefused(String pattern) {
     assertThatThrownBy(() -> Specs.rule(new RoleSpec.Rule(null, pattern)))
         .hasMessageContaining("which no command does");

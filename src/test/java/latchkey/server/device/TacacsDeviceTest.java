@@ -41,7 +41,8 @@ class TacacsDeviceTest {
     for (String prompt : new String[] {"cmd-arg=", "cmd-arg=a b"}) {
       assertThat(ask(host, "service=shell", "cmd=/bin/sudo", "cmd-arg=-p", prompt, "cmd-arg=ls"))
           .isEqualTo(Status.PASS_ADD);
-      assertThat(ask(host, "service=shell", "cmd=/bin/sudo", "cmd-arg=-p", prompt, "cmd-arg=reload"))
+      assertThat(
+              ask(host, "service=shell", "cmd=/bin/sudo", "cmd-arg=-p", prompt, "cmd-arg=reload"))
           .isEqualTo(Status.FAIL);
     }
   }

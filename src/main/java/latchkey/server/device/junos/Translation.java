@@ -116,7 +116,7 @@ final class Translation {
       return false;
     }
     Term term =
-        Rights.flaws(alone).isEmpty() ? TermReader.read(rule.pattern()) : new Term.Unknown();
+        Rights.flaws(alone).isEmpty() ? TermReader.read(rule.patternToMatch()) : new Term.Unknown();
     List<Numbered> branches =
         Branch.allOf(term).stream().map(it -> new Numbered(number, term, it)).toList();
     // A deny that starts with a wildcard forks again when its paths are worked out.
