@@ -1,0 +1,33 @@
+# K33: a member with a wrong clock deleted fresh copies
+
+**Found by** a model tester of the audit log, with `loss-member-with-a-wrong-clock-deletes-its-copies.py`.
+
+## How it showed
+
+With a retention of 30 days, one member's clock was 40 days ahead. It deleted its copies, the other holder sent them back to it without end, and `copies_owed` was 0. The loss of that holder's disk
+then lost records that were a minute old.
+
+## The cause
+
+There were two. The retention was judged by each process's own clock. And repair took a send for a repair, so it never tried the third member and never counted the records as owed.
+
+## The fix
+
+- The retention uses group time, which one clock cannot move: a member's own group's, and a server's from its lease. While that is unknown it is an earlier time, so nothing is deleted early.
+- The other half of the comparison is the record's time. A server whose clock was 40 days behind would have had its records deleted everywhere at once. A record now takes the group time if
+  the server's clock is over 5 s from it. The export's lag uses the same clock.
+- `Repair` remembers for a minute what it sent to whom. Records that a member lacks after two sends count as owed, and that member is passed over. This also covers a member with a
+  shorter `audit_retention`, and a job that moves its files away.
+
+## What was weighed
+
+- **Passing a member over after one send** would also move the refill of a replaced member to the third, which is usually the leader.
+- **Keeping a file until its own time of modification is past the retention** needs no clock on the server, but would keep an old file that was moved in for a whole further period.
+
+## The cost
+
+A group that cannot tell the time deletes nothing newer than its log allows. A record's `time` is no longer always its server's clock. A server that has yet to get its first lease still stamps by its own.
+
+## The tests
+
+`SureCopiesTest.oneWrongClockExpiresNothingAndMisdatesNoRecord` and `aMemberThatKeepsNothingIsPassedOverAndUntilThenTheCopiesAreOwed`.
