@@ -110,14 +110,19 @@ public final class LocalLocks {
     return without(marks::settles);
   }
 
-  /**
-   * With those on a list of the witness's from no later than these marks, and without those that
-   * were settled unseen. The horizon drops the note of a lock only with its author's sign-in.
-   */
+  /** The same as {@link #withoutForgotten}, and with those that are listed. */
   public LocalLocks following(List<LocalLock> listed, Marks marks) {
+    return with(listed, marks).withoutForgotten(listed, marks);
+  }
+
+  /**
+   * Without those that were settled unseen, as shown by a list of the witness's from no later than
+   * these marks. The horizon drops the note of a lock only together with its author's sign-in.
+   */
+  public LocalLocks withoutForgotten(List<LocalLock> listed, Marks marks) {
     Set<Long> standing = listed.stream().map(LocalLock::number).collect(toSet());
-    return with(listed, marks)
-        .without(lock -> lock.by().epoch() < marks.horizon() && !standing.contains(lock.number()));
+    return without(
+        lock -> lock.by().epoch() < marks.horizon() && !standing.contains(lock.number()));
   }
 
   private LocalLocks without(Predicate<LocalLock> ended) {

@@ -18,6 +18,7 @@ import latchkey.model.Layout;
 import latchkey.model.LocalLock;
 import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -72,7 +73,10 @@ public final class LocalLocking {
 
   /** Whether a large request is worth reading. Throws {@link Refused} for a stranger. */
   public boolean mayLock(String credential) {
-    SignIn by = authorOf(credential);
+    return mayLock(authorOf(credential));
+  }
+
+  private boolean mayLock(SignIn by) {
     return core.view().marks().against(by) == null
         && Authority.of(core.view().estate(), by.principal()).meets(Need.REVOKE);
   }
@@ -98,12 +102,12 @@ public final class LocalLocking {
         .thenApply(standing -> admit(credential, standing, requestId, targets, source))
         .thenComposeAsync(
             by ->
-                core.audited(
-                    commit(by, requestId, targets, reasons),
-                    _ -> Stake.RESCUE,
-                    "lock_here",
-                    _ -> List.of(),
-                    fields(by.subject().id(), requestId, targets, source)),
+                announce(
+                        by,
+                        requestId,
+                        core.againstUse(by) == null && mayLock(by) ? targets : List.of(),
+                        reasons)
+                    .thenCompose(_ -> commit(by, requestId, targets, reasons, source)),
             core.loop);
   }
 
@@ -183,17 +187,66 @@ public final class LocalLocking {
     }
   }
 
-  private CompletableFuture<TakenLocks> commit(
+  private CompletableFuture<?> announce(
       SignIn by, String requestId, List<Target> targets, List<String> reasons) {
-    return core.witness
-        .lockHere(by, requestId, targets)
-        .exceptionallyCompose(failure -> inDoubt(failure, by, requestId, targets, reasons))
+    var records = new ArrayList<String[]>();
+    for (int i = 0; i < targets.size(); i++) {
+      records.add(
+          new String[] {
+            "subject",
+            targets.get(i).id(),
+            "reason",
+            reasons.get(i),
+            "sign_in",
+            by.subject().id(),
+            "request_id",
+            requestId
+          });
+    }
+    return Intent.write(core, "lock_here", records);
+  }
+
+  /** The witness answers a retry whoever sends it, so that of a dead sign-in is rationed here. */
+  private CompletableFuture<TakenLocks> commit(
+      SignIn by, String requestId, List<Target> targets, List<String> reasons, String source) {
+    String[] fields = fields(by.subject().id(), requestId, targets, source);
+    LocalLocks known = here();
+    Marks marks = core.view().marks();
+    boolean dead = core.againstUse(by) != null;
+    CompletableFuture<TakenLocks> asked = core.witness.lockHere(by, requestId, targets);
+    return asked
+        .handle(
+            (taken, failure) ->
+                failure == null && dead && known.newAmong(taken.locks(), marks).isEmpty())
         .thenCompose(
-            taken -> {
-              var due = new CompletableFuture<TakenLocks>();
-              core.loop.schedule(ANSWER_DELAY_MS, () -> due.complete(taken));
-              return audit(taken, requestId, reasons).thenCompose(_ -> due);
+            rationed -> {
+              if (rationed) {
+                core.audit.noteStranger(
+                    source, "lock_here", Core.withOutcome("ok", fields, List.of()));
+                return onceEnforced(asked.resultNow());
+              }
+              var recorded =
+                  asked
+                      .exceptionallyCompose(
+                          failure -> inDoubt(failure, by, requestId, targets, reasons))
+                      .thenCompose(
+                          taken ->
+                              audit(taken, requestId, reasons)
+                                  .thenCombine(onceEnforced(taken), (_, it) -> it));
+              return core.audited(
+                  Optional.of(by),
+                  recorded,
+                  _ -> Stake.RESCUE,
+                  "lock_here",
+                  _ -> List.of(),
+                  fields);
             });
+  }
+
+  private CompletableFuture<TakenLocks> onceEnforced(TakenLocks taken) {
+    var due = new CompletableFuture<TakenLocks>();
+    core.loop.schedule(ANSWER_DELAY_MS, () -> due.complete(taken));
+    return due;
   }
 
   /** The locks may stand, so the subjects that were named are recorded all the same. */

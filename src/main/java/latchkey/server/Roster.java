@@ -100,34 +100,39 @@ public final class Roster {
   public CompletableFuture<Done> close(
       String credential, Closing closing, Arrival arrival, String source) {
     Line line = closing.line();
+    String[] fields = {
+      "sign_in",
+      signInId(credential),
+      "device",
+      line.device(),
+      "user",
+      line.user(),
+      "login_name",
+      line.number() == 0 ? "" : core.spell(line.loginName(), closing.place().platform()),
+      "port",
+      line.devicePort(),
+      "remote_address",
+      line.remoteAddress(),
+      "protocol",
+      closing.scope() != Scope.LINE ? "any" : line.isOverRadius() ? "radius" : "tacacs",
+      "reason",
+      closing.reason(),
+      "source",
+      source
+    };
     return asAdmin(
         credential,
         Need.ADMIN,
         Stake.CHANGE,
         "close_line",
-        () ->
-            close(
-                core.around.layout().homeOf(closing.place()),
-                new StoreCommand.Close(
-                    line, closing.scope(), closing.seen().orElseGet(() -> seenOn(arrival)))),
-        "sign_in",
-        signInId(credential),
-        "device",
-        line.device(),
-        "user",
-        line.user(),
-        "login_name",
-        line.number() == 0 ? "" : core.spell(line.loginName(), closing.place().platform()),
-        "port",
-        line.devicePort(),
-        "remote_address",
-        line.remoteAddress(),
-        "protocol",
-        closing.scope() != Scope.LINE ? "any" : line.isOverRadius() ? "radius" : "tacacs",
-        "reason",
-        closing.reason(),
-        "source",
-        source);
+        () -> {
+          var close =
+              new StoreCommand.Close(
+                  line, closing.scope(), closing.seen().orElseGet(() -> seenOn(arrival)));
+          return Intent.write(core, "close_line", fields)
+              .thenCompose(_ -> close(core.around.layout().homeOf(closing.place()), close));
+        },
+        fields);
   }
 
   /** One shard's page, for this server's own use. */

@@ -50,6 +50,7 @@ final class LocalLockCheck {
   void look(Server server) {
     long nowMs = world.scheduler().nowMs();
     for (LockHere lock : history.localLocks) {
+      lock.findHeirsAt(server);
       Supplier<String> evidence =
           () -> "%s is %s at %d ms, with %s".formatted(server, server.status(), nowMs, lock);
       if (server.holds(lock)) {
@@ -72,6 +73,7 @@ final class LocalLockCheck {
     for (LockHere lock : history.localLocks) {
       lock.attempts.forEach(attempt -> check(attempt, lock, judge));
       checkOutcome(lock);
+      lock.heirs.forEach(heir -> checkHeir(lock, heir));
       if (lock.takenMs() != Shell.NEVER) {
         checkRequests(lock, judge);
       }
@@ -90,6 +92,17 @@ final class LocalLockCheck {
           };
       judge.hasCause(attempt, cause, lock);
     }
+  }
+
+  /** Only a move that the lock's region had yet to hear of may pass it on, and only with a box. */
+  private void checkHeir(LockHere lock, LockHere heir) {
+    boolean moved =
+        history.moves.stream()
+            .filter(it -> it.change.saved() == null || it.change.index() > lock.author.epoch())
+            .flatMap(move -> move.boxes.stream())
+            .filter(box -> box.names().contains(heir.subject.device()))
+            .anyMatch(box -> box.sources().contains(lock.subject.device()));
+    tally.check(EVERY_REFUSAL_HAS_A_CAUSE, moved, () -> heir + " comes of " + lock);
   }
 
   private void checkOutcome(LockHere lock) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
@@ -36,7 +37,10 @@ final class Revocations {
 
   /** Each change must be saved or refused by now. */
   Revocations(History history) {
-    localLocks = history.localLocks;
+    localLocks =
+        history.localLocks.stream()
+            .flatMap(lock -> Stream.concat(Stream.of(lock), lock.heirs.stream()))
+            .toList();
     for (LockHere lock : localLocks) {
       if (!lock.settledAt.isEmpty() && LocalLockCheck.liftOf(lock, history) == null) {
         marks.add(

@@ -23,6 +23,9 @@ public final class LockHere {
   /** Each index at which any server's view has said that it was saved or lifted. */
   public final SortedSet<Long> settledAt = new TreeSet<>();
 
+  /** The locks that servers were seen to hold for it on the later records of its device's boxes. */
+  public final List<LockHere> heirs = new ArrayList<>();
+
   private final String requestId;
   private final LocalLock lock;
 
@@ -33,6 +36,29 @@ public final class LockHere {
     requestId = "here-" + serial;
     lock = LocalLock.of(requestId, subject, author, 0);
     number = lock.number();
+  }
+
+  private LockHere(LockHere first, LocalLock passed) {
+    subject = passed.subject();
+    author = first.author;
+    region = first.region;
+    requestId = first.requestId + "-passed";
+    lock = passed;
+    number = passed.number();
+    attempts.add(first.attempts.getFirst());
+  }
+
+  /** Notes those that the server holds. In a random run each lock has an author of its own. */
+  public void findHeirsAt(Server server) {
+    for (LocalLock held : server.broker().localLocking().here().all()) {
+      if (held.by().equals(author)
+          && subject.kind() == Subject.Kind.DEVICE
+          && server.world.history().localLocks.stream().noneMatch(it -> it.number == held.number())
+          && heirs.stream().noneMatch(heir -> heir.number == held.number())) {
+        heirs.add(new LockHere(this, held));
+        server.world.servers().forEach(any -> heirs.getLast().see(any.view()));
+      }
+    }
   }
 
   public Attempt<TakenLocks> sendTo(Server server) {
@@ -75,6 +101,7 @@ public final class LockHere {
     if (view.marks().settles(lock)) {
       settledAt.add(view.marks().settledAt(lock));
     }
+    heirs.forEach(heir -> heir.see(view));
   }
 
   @Override
