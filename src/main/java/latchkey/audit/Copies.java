@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -46,6 +47,7 @@ public final class Copies {
   private final Channel watching;
   private final boolean searched;
   private final Claims claims;
+  private final Writers writers = new Writers();
   private final Coverage coverage;
   private final Stragglers stragglers;
   private final Members members;
@@ -91,7 +93,7 @@ public final class Copies {
     keeper = new Keeper(keeping, disk, members);
     repair = new Repair(watching, own, members, this::oldestKeptMs, this::unexported, searched);
     coverage = new Coverage(members);
-    stragglers = new Stragglers(loop, members);
+    stragglers = new Stragglers(loop, members, writers);
     backlog = new Backlog(self.id(), loop, own, members, regionsMembers);
     disclosure = new Disclosure(self.id(), own, members);
     if (searched) {
@@ -152,6 +154,10 @@ public final class Copies {
   /** What a member has heard of its servers' exporters. */
   public Claims claims() {
     return claims;
+  }
+
+  public Writers writers() {
+    return writers;
   }
 
   Holding holding(Stock stock) {
@@ -283,8 +289,11 @@ public final class Copies {
   /** What a store member learns from the others. */
   private final class Hearing implements Members.Listener {
     @Override
-    public void recall(Claims.Claim claim) {
-      claims.recall(claim);
+    public void remembers(Member member, Report.Base base) {
+      base.claims().forEach(claims::recall);
+      if (watching.has(Feature.SURE_COPIES)) {
+        stragglers.remembers(member, Set.copyOf(base.heard()));
+      }
     }
 
     @Override

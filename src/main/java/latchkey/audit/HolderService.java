@@ -106,7 +106,9 @@ public final class HolderService implements Service {
     var whole =
         knownBaseId == baseId
             ? Optional.<Report.Base>empty()
-            : Optional.of(new Report.Base(base, copies.claims().all()));
+            : Optional.of(
+                new Report.Base(
+                    base, copies.claims().all(), List.copyOf(copies.writers().heard())));
     return new Report(
         stock.with(added),
         gone,

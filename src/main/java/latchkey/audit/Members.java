@@ -38,7 +38,8 @@ final class Members {
 
   /** Is told what members say. */
   interface Listener {
-    default void recall(Claims.Claim claim) {}
+    /** Called when either of the two has started, and now and then besides. */
+    default void remembers(Member member, Report.Base base) {}
 
     /** Called before the member's new stock replaces its last. */
     default void answered(Member member, Stock stock) {}
@@ -193,7 +194,7 @@ final class Members {
       if (report.base().isPresent()) {
         base = report.base().get().held();
         baseId = report.baseId();
-        report.base().get().claims().forEach(listener::recall);
+        listener.remembers(this, report.base().get());
       }
       machine = report.machine();
       spread = machines() >= MACHINES_OF_A_SHARD;

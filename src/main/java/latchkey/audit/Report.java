@@ -2,6 +2,7 @@ package latchkey.audit;
 
 import java.util.List;
 import java.util.Optional;
+import latchkey.wire.Since;
 
 /**
  * A member's stock, as the difference from a base that seldom changes. Its size therefore does not
@@ -23,8 +24,12 @@ record Report(
     long owed,
     List<Tail> tails,
     String machine) {
-  /** The claims come with it, so that they outlive the members that a server told. */
-  record Base(Ranges held, List<Claims.Claim> claims) {}
+  /**
+   * The claims come with it, so that they outlive the members that a server told.
+   *
+   * @param heard as in {@link Writers}
+   */
+  record Base(Ranges held, List<Claims.Claim> claims, @Since(4) List<String> heard) {}
 
   Stock stock(Ranges baseHeld) {
     return news.with(baseHeld.minus(gone).plus(news.held()));

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import latchkey.audit.Members.Member;
 import latchkey.runtime.Loop;
 import org.slf4j.Logger;
@@ -33,18 +34,23 @@ final class Stragglers {
 
   private final Loop loop;
   private final Members members;
+  private final Writers writers;
+  private final long startedMs;
   private final Map<String, Deque<Heard>> servers = new HashMap<>();
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
   private final Set<Loss> logged = new HashSet<>();
   private volatile boolean awaitsAServer;
   private Ranges held = Ranges.NONE;
 
-  Stragglers(Loop loop, Members members) {
+  Stragglers(Loop loop, Members members, Writers writers) {
+    this.writers = writers;
+    startedMs = loop.monotonicMs();
     this.loop = loop;
     this.members = members;
   }
 
   void hear(String server, Unshared unshared) {
+    writers.heard().add(server);
     Deque<Heard> heard = servers.computeIfAbsent(server, _ -> new ArrayDeque<>());
     heard.add(new Heard(loop.monotonicMs(), unshared));
     if (heard.size() > MOST_KEPT) {
@@ -55,6 +61,14 @@ final class Stragglers {
   void holds(Ranges held) {
     this.held = held;
     settleLosses();
+    servers.forEach(
+        (server, heard) -> {
+          if (members.all.stream().allMatch(it -> isFinishedAt(it, server, heard.getLast()))) {
+            writers.unfinished().remove(server);
+          } else {
+            writers.unfinished().add(server);
+          }
+        });
   }
 
   /** For any thread. Whether a server may have acknowledged records that no member has now. */
@@ -65,14 +79,36 @@ final class Stragglers {
   /** See {@link Members.Listener#answered}. */
   void answered(Member member, Stock stock) {
     if (member.stock != null && hasLostItsNewest(member, stock.held())) {
-      servers.forEach(
-          (server, heard) -> {
-            if (!sawAllOf(member, heard.getLast())) {
-              lostAtMs.put(new Loss(server, member.holder.id()), loop.monotonicMs());
-            }
-          });
-      awaitsAServer = !lostAtMs.isEmpty();
+      mayHaveLost(member, _ -> true);
     }
+  }
+
+  /** This shows a lost disk even if this member has restarted too, and never saw it full. */
+  void remembers(Member member, Set<String> heard) {
+    mayHaveLost(member, server -> !heard.contains(server));
+  }
+
+  private void mayHaveLost(Member member, Predicate<String> ofServer) {
+    recall();
+    servers.forEach(
+        (server, heard) -> {
+          if (ofServer.test(server) && !sawAllOf(member, heard.getLast())) {
+            lostAtMs.put(new Loss(server, member.holder.id()), loop.monotonicMs());
+          }
+        });
+    awaitsAServer = !lostAtMs.isEmpty();
+  }
+
+  /** Those that were writing when this member stopped may have gone on until it started. */
+  private void recall() {
+    var last = new Heard(startedMs - GONE_MS, new Unshared(Ranges.NONE, List.of()));
+    writers
+        .unfinished()
+        .forEach(it -> servers.computeIfAbsent(it, _ -> new ArrayDeque<>(List.of(last))));
+  }
+
+  private boolean isFinishedAt(Member member, String server, Heard last) {
+    return sawAllOf(member, last) && !lostAtMs.containsKey(new Loss(server, member.holder.id()));
   }
 
   /** The retention takes a server's oldest records first, so it does not look like this. */
@@ -84,6 +120,7 @@ final class Stragglers {
   }
 
   private void settleLosses() {
+    recall();
     lostAtMs.entrySet().removeIf(it -> isMadeGood(it.getKey(), it.getValue()));
     awaitsAServer = !lostAtMs.isEmpty();
     logged.retainAll(lostAtMs.keySet());
@@ -91,7 +128,7 @@ final class Stragglers {
         (loss, atMs) -> {
           if (loop.monotonicMs() - atMs > GONE_MS && logged.add(loss)) {
             LOG.warn(
-                "{} has lost audit records, and may have had the last of {}. Searches name this region until that server, or a replacement with its id, has reported",
+                "{} may have lost the last audit records of {}. Searches name this region until that server, or a replacement with its id, has reported",
                 loss.member(),
                 loss.server());
           }

@@ -16,6 +16,7 @@ import latchkey.audit.Extent;
 import latchkey.audit.Health;
 import latchkey.audit.HolderService;
 import latchkey.audit.disk.Holds;
+import latchkey.audit.disk.NameSet;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
@@ -84,6 +85,8 @@ final class MemberAudit {
     Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space.sampled()));
     Copies copies = AuditLane.copies(node, () -> timeMs, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
+    var heard = new NameSet(dir, ".heard-", copies.writers().heard());
+    var unfinished = new NameSet(dir, ".unfinished-", copies.writers().unfinished());
     released = file -> copies.isExpired(file) && holds.releases(file.ranges());
     shelf.start(
         new Keeping(lane) {
@@ -98,8 +101,22 @@ final class MemberAudit {
           }
 
           @Override
+          public void load() throws IOException {
+            heard.load();
+            unfinished.load();
+          }
+
+          @Override
           public void prepare() throws IOException {
-            holds.save(lane.loop().monotonicMs(), lane.has(Feature.SURE_COPIES));
+            boolean sure = lane.has(Feature.SURE_COPIES);
+            try {
+              holds.save(lane.loop().monotonicMs(), sure);
+            } finally {
+              if (sure) {
+                heard.save();
+                unfinished.save();
+              }
+            }
           }
         });
     copies.start();

@@ -145,6 +145,7 @@ final class SimulatedRegion {
     private long destroyedAtMs = Long.MIN_VALUE;
     private Ranges held = Ranges.NONE;
     private Service service;
+    private Writers written;
 
     Host(String id, Identity.Kind kind) {
       this.id = id;
@@ -168,6 +169,11 @@ final class SimulatedRegion {
               channel,
               this,
               member);
+      if (written != null) {
+        copies.writers().heard().addAll(written.heard());
+        copies.writers().unfinished().addAll(written.unfinished());
+      }
+      written = copies.writers();
       service = new HolderService("west", this, copies, () -> leads, scheduler.nowMs() * 1000 + 1);
       copies.start();
     }
@@ -175,6 +181,7 @@ final class SimulatedRegion {
     void destroy() {
       machine.process().kill();
       destroyedAtMs = scheduler.nowMs();
+      written = null;
       wipe();
     }
 

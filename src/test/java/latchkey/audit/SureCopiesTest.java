@@ -143,6 +143,44 @@ class SureCopiesTest {
     assertThat(settle(cluster(searcher).holders()).values()).noneMatch(Holding::refilling);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItIsThoughTheOtherMembersRestartThenOrLater(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.load(region.scheduler.between(6000, 7000));
+    region.server.machine.process().kill();
+    region.members.getFirst().destroy();
+    if (region.scheduler.oneIn(2)) {
+      region.members.getFirst().start();
+      region.scheduler.runFor(10_000);
+    }
+    region.members.forEach(SureCopiesTest::restart);
+    region.scheduler.runFor(30_000);
+    region.refusesAtOnce = true;
+    assertThat(unanswered(searcher)).contains("west");
+
+    region.server.start();
+    region.scheduler.runFor(3000);
+
+    assertWhole(searcher);
+  }
+
+  @Test
+  void aServerThatHasLongBeenDeadCausesNoDoubtWhenDisksAreLostOrThePowerFails() {
+    Host searcher = region.addServer();
+    region.load(6000);
+    region.hosts().stream().filter(it -> it != searcher).forEach(it -> it.machine.process().kill());
+    region.members.forEach(Host::start);
+    region.scheduler.runFor(10_000);
+    region.members.getFirst().destroy();
+    region.members.forEach(SureCopiesTest::restart);
+    region.scheduler.runFor(10_000);
+    region.refusesAtOnce = true;
+
+    assertWhole(searcher);
+  }
+
   @Test
   void noRegionIsNamedForADeadServerIfTheMemberKeptItsDisk() {
     Host searcher = region.addServer();

@@ -19,6 +19,9 @@ public interface Retention {
     return false;
   }
 
+  /** Called until it succeeds, before the shelf answers for what it holds. */
+  default void load() throws IOException {}
+
   /** Called before each pass through the files. */
   default void prepare() throws IOException {}
 

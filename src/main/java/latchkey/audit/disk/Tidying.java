@@ -120,6 +120,7 @@ final class Tidying implements Runnable {
       liveIsLoaded = true;
     }
     catalogue.refresh();
+    retention.load();
     loaded = true;
   }
 

@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import latchkey.audit.Batch;
@@ -299,6 +301,21 @@ class ShelfTest {
       assertThat(holds.releases(batch(2).ranges())).isFalse();
       assertThat(holds.releases(Ranges.of("other", "a", 1, 9))).isTrue();
     }
+  }
+
+  @Test
+  void aSetOfNamesOutlastsARestart() throws IOException {
+    var names = new HashSet<>(Set.of("a", "b"));
+    var before = new NameSet(dir, ".heard-", names);
+    before.save();
+    names.remove("a");
+    names.add("c");
+    before.save();
+
+    var after = new HashSet<String>();
+    new NameSet(dir, ".heard-", after).load();
+
+    assertThat(after).containsExactlyInAnyOrder("b", "c");
   }
 
   private void putIn(String name, Batch batch) throws IOException {
