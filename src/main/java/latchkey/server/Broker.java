@@ -393,6 +393,11 @@ public final class Broker {
     }
 
     @Override
+    public void listed(List<LocalLock> locks) {
+      core.enforce(core.localLocks().withoutForgotten(locks, core.view().marks()));
+    }
+
+    @Override
     public void diverged() {
       wellness.diverged();
     }

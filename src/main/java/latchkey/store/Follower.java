@@ -28,6 +28,9 @@ public final class Follower {
     /** These stand in the region. They come before any renewal that rests on them. */
     default void heardOf(List<LocalLock> locks) {}
 
+    /** These were all that stood at an index which the mirror has reached. Before each renewal. */
+    void listed(List<LocalLock> locks);
+
     /** The mirror holds changes that the witness never had, or lacks some below its own index. */
     void diverged();
 
@@ -44,7 +47,7 @@ public final class Follower {
   /** With more lease than this left, a follower can wait for the next round. */
   public static final long COMFORTABLE_LEASE_MS = 1000;
 
-  private record Answered(Renewal renewal, long sentAtMs) {}
+  private record Answered(Renewal renewal, long sentAtMs, List<LocalLock> locks) {}
 
   private static final long RETRY_MS = 50;
   private static final long RETRY_WHEN_DIVERGED_MS = 1000;
@@ -60,6 +63,7 @@ public final class Follower {
 
   private long sentAtMs;
   private boolean caughtUp;
+  private List<LocalLock> locks = List.of();
   private long locksHeard = LocalLocks.NONE.fingerprint();
 
   public Follower(Surroundings around, StoreClient witness, Mirror mirror, Owner owner) {
@@ -95,7 +99,7 @@ public final class Follower {
                 around.loop().schedule(RETRY_WHEN_DIVERGED_MS, this::poll);
                 return;
               }
-              keep(new Answered(renewal, sentAtMs));
+              keep(new Answered(renewal, sentAtMs, locks));
               renewAsFarAsMet();
               if (mirror.index() < renewal.markIndex() && renewal.news().deltas().isEmpty()) {
                 // An image is large: spread those of a restart storm over the members.
@@ -134,6 +138,7 @@ public final class Follower {
     while (!unmet.isEmpty() && unmet.element().renewal().markIndex() <= mirror.index()) {
       Answered met = unmet.remove();
       caughtUp |= met.renewal().leaseMs() > 0;
+      owner.listed(met.locks());
       owner.renewed(met.renewal(), met.sentAtMs());
     }
   }
@@ -143,7 +148,8 @@ public final class Follower {
         .localLocks()
         .ifPresent(
             list -> {
-              owner.heardOf(list.locks());
+              locks = list.locks();
+              owner.heardOf(locks);
               locksHeard = LocalLocks.fingerprintOf(list.locks());
             });
     return renewal.news().deltas().isEmpty()

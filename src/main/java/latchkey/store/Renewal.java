@@ -17,7 +17,7 @@ import latchkey.wire.Since;
  * @param timeMs the witness's time when it replied
  * @param backlogMs how late the region's work is
  * @param overShare whether the follower answers well over its share of the region's commands
- * @param localLocks for a server that has not heard this very list
+ * @param localLocks for a follower that has not heard this very list
  */
 public record Renewal(
     long markIndex,

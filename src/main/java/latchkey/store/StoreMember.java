@@ -24,12 +24,15 @@ import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
 import latchkey.store.shells.Bequest;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** One of a shard's three members. Everything here runs on the loop. */
@@ -386,6 +389,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       divergence.well();
       ceiling.renewed(renewal, sentAtMs);
       heardBacklogMs = renewal.backlogMs();
+    }
+
+    @Override
+    public void listed(List<LocalLock> locks) {
+      LocalLocks held = state.localLocks();
+      if (Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(state.level())
+          && !held.following(locks, state.mirror.view().marks()).equals(held)) {
+        var _ = replica.submit(new StoreCommand.HoldLocks(locks)); // Or else at the next renewal.
+      }
     }
 
     @Override

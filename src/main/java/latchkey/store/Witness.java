@@ -110,12 +110,7 @@ final class Witness {
             ? completedFuture(Done.DONE)
             : replica.barrier();
     return news.await(
-            () ->
-                !replica.isLeader()
-                    || behind
-                    || eager
-                    || newsCount() != seen
-                    || lacksLocks(caller, poll),
+            () -> !replica.isLeader() || behind || eager || newsCount() != seen || lacksLocks(poll),
             MAX_HOLD_MS)
         .thenCompose(_ -> complete)
         .thenCompose(_ -> backLease())
@@ -130,7 +125,7 @@ final class Witness {
                     replica.nowMs(),
                     backlogMs(),
                     strain.isOverShare(caller, loop.monotonicMs()),
-                    lacksLocks(caller, poll)
+                    lacksLocks(poll)
                         ? Optional.of(new LockList(state.localLocks().all()))
                         : Optional.empty()));
   }
@@ -157,10 +152,8 @@ final class Witness {
         : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
   }
 
-  private boolean lacksLocks(Identity caller, StoreRequest.Poll poll) {
-    return caller.kind() == Identity.Kind.SERVER
-        && poll.locksHeard() != 0
-        && poll.locksHeard() != state.localLocks().fingerprint();
+  private boolean lacksLocks(StoreRequest.Poll poll) {
+    return poll.locksHeard() != 0 && poll.locksHeard() != state.localLocks().fingerprint();
   }
 
   long backlogMs() {
