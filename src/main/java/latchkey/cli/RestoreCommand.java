@@ -79,6 +79,7 @@ final class RestoreCommand implements Callable<Integer> {
       Restoring.Findings found = restoring.gather(snapshots, audit);
       List<String> lines = describe(found);
       if (dryRun) {
+        restoring.requireSecretsOpen();
         lines.add("This was a dry run, so nothing was written.");
         output.report(new Report(found, null, null), String.join("\n", lines));
         return 0;
@@ -106,8 +107,16 @@ final class RestoreCommand implements Callable<Integer> {
         found.completeUntil().toEpochMilli() == 0
             ? "Unknown: whatever was saved after index %d. No source says when that was."
                 .formatted(found.index())
-            : "Unknown: the period from %s until the directory was lost. Every change that was saved before it is restored."
-                .formatted(found.completeUntil().truncatedTo(ChronoUnit.SECONDS)));
+            : "Unknown: the period from %s until the directory was lost. %s"
+                .formatted(
+                    found.completeUntil().truncatedTo(ChronoUnit.SECONDS),
+                    found.hadEarlierLoss()
+                        ? "Every change from the last restore or override until then is restored."
+                        : "Every change that was saved before it is restored."));
+    if (found.hadEarlierLoss()) {
+      lines.add(
+          "Also unknown: whatever an earlier restore or override lost. Of that, only what these sources deny is taken.");
+    }
     List<String> notes = found.notes();
     notes.stream()
         .limit(MOST_NOTES_SHOWN)

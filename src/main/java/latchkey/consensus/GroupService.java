@@ -77,22 +77,15 @@ public final class GroupService<Q> implements Service {
     }
     long askedAtMs = loop.monotonicMs();
     for (String peer : peers) {
-      readClock(peer).thenAccept(reading -> clock.heard(peer, reading, askedAtMs));
+      GroupTime.readClock(peer, around)
+          .thenAccept(reading -> clock.heard(peer, reading, askedAtMs));
     }
     if (clock.waitingFor() != null) {
       for (String referee : referees) {
-        readClock(referee).thenAccept(reading -> clock.heardReferee(reading, askedAtMs));
+        GroupTime.readClock(referee, around)
+            .thenAccept(reading -> clock.heardReferee(reading, askedAtMs));
       }
     }
-  }
-
-  private CompletableFuture<GroupClock.Reading> readClock(String member) {
-    int level = around.level().get();
-    byte[] call = Call.CODEC.encode(new Call.ReadClock(), level);
-    return around
-        .link()
-        .call(member, Lane.LIVE, call, GroupClock.MAX_ROUND_TRIP_MS)
-        .thenApply(reply -> Reply.open(reply, GroupClock.Reading.class, level));
   }
 
   @Override

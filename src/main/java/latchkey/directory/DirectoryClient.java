@@ -185,10 +185,14 @@ public final class DirectoryClient {
   }
 
   private CompletableFuture<Long> deny(LateDenials late) {
-    var request = new DirectoryRequest.Deny(late);
-    return group
-        .call(() -> request, Saved.class, Lane.BULK, DENIALS_TIMEOUT_MS)
-        .thenApply(Saved::index);
+    CompletableFuture<Saved> saved = completedFuture(new Saved(0));
+    for (LateDenials piece : late.pieces()) {
+      var request = new DirectoryRequest.Deny(piece);
+      saved =
+          saved.thenCompose(
+              _ -> group.call(() -> request, Saved.class, Lane.BULK, DENIALS_TIMEOUT_MS));
+    }
+    return saved.thenApply(Saved::index);
   }
 
   private <T> CompletableFuture<T> read(DirectoryRequest request, Class<T> reply) {

@@ -5,18 +5,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
-import latchkey.model.Edit;
-import latchkey.model.Mark;
-import latchkey.model.Names;
+import latchkey.feed.View;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
-/** The directory's newest restore, if it had one, and how far late witnesses have added to it. */
+/**
+ * The directory's newest restore or override, if any, and how far late witnesses have added to it.
+ */
 final class LastRestore {
   /**
    * What one witness's denials changed.
@@ -40,6 +38,13 @@ final class LastRestore {
     state = new State(Optional.of(restore), new long[] {restore.basis()});
   }
 
+  /** An override loses changes as a restore does. A restored view has no index until now. */
+  void enterEra(long era, View before) {
+    if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {
+      begin(Restore.of(era, before.index(), before));
+    }
+  }
+
   /** The restore, if a witness at this index may deny more than the directory does. */
   Optional<Restore> lacking(long index) {
     boolean isHeard =
@@ -52,25 +57,15 @@ final class LastRestore {
     if (lacking(late.index()).isEmpty()) {
       return new Taken(mirror.index(), List.of());
     }
-    state =
-        new State(
-            state.restore(),
-            LongStream.concat(LongStream.of(state.heard()), LongStream.of(late.index())).toArray());
-    List<Edit> removals = late.removalsFrom(mirror.view().estate());
-    if (!removals.isEmpty()) {
-      mirror.step(new Delta.Edited(removals));
+    if (!late.more()) {
+      state =
+          new State(
+              state.restore(),
+              LongStream.concat(LongStream.of(state.heard()), LongStream.of(late.index()))
+                  .toArray());
     }
-    List<Mark> marks = late.marksNewTo(mirror.view());
-    for (int from = 0; from < marks.size(); from += Mark.MAX_PER_CHANGE) {
-      int to = Math.min(marks.size(), from + Mark.MAX_PER_CHANGE);
-      mirror.step(new Delta.Marked(marks.subList(from, to)));
-    }
-    return new Taken(
-        mirror.index(),
-        Stream.concat(
-                removals.stream().map(LastRestore::describe),
-                marks.stream().map(it -> Names.fold(it.kind().name()) + ' ' + it.subject().id()))
-            .toList());
+    List<String> lines = late.applyTo(mirror);
+    return new Taken(mirror.index(), lines);
   }
 
   FrozenPart freeze() {
@@ -84,11 +79,5 @@ final class LastRestore {
 
   void restore(DataInputStream in, int level) throws IOException {
     state = Feature.BACKUPS.isOnAt(level) ? STATES.readAll(in).getFirst() : NONE;
-  }
-
-  private static String describe(Edit removal) {
-    return removal instanceof Edit.RemoveGrant(String name)
-        ? "remove grant:" + name
-        : "remove principal:" + ((Edit.RemovePrincipal) removal).name();
   }
 }

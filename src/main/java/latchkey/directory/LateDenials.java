@@ -1,13 +1,22 @@
 package latchkey.directory;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import latchkey.directory.Restore.Known;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Mark;
+import latchkey.model.Names;
+import latchkey.model.Prefix;
 import latchkey.model.Subject;
+import latchkey.wire.Feature;
+import latchkey.wire.Since;
 
 /**
  * What a witness knows that a {@link Restore} did not. It can only deny, so it needs no admin, and
@@ -20,6 +29,10 @@ import latchkey.model.Subject;
  * @param removedAccounts those among them that are known to have been removed. They are removed
  * @param devices those that were removed, renamed or moved. They are locked
  * @param grants as the witness has them, where they or their roles differ. They are removed
+ * @param edited devices as the witness has them, where they or their platforms differ. They are
+ *     locked
+ * @param movedBoxes the addresses of those that were removed, renamed or moved
+ * @param more another piece follows
  */
 record LateDenials(
     long index,
@@ -27,14 +40,75 @@ record LateDenials(
     List<Known> accounts,
     List<String> removedAccounts,
     List<String> devices,
-    List<Known> grants) {
+    List<Known> grants,
+    @Since(4) List<DevicePrints.Print> edited,
+    @Since(4) List<Prefix> movedBoxes,
+    @Since(4) boolean more) {
+  private static final int DEVICES_PER_PIECE = 10_000;
+
   LateDenials {
     if (!marks.stream().allMatch(mark -> mark.kind().revokes())) {
       throw new IllegalArgumentException("a witness can only deny");
     }
   }
 
-  List<Edit> removalsFrom(Estate estate) {
+  /** The same in pieces that each fit a message, since a lost import can be huge. */
+  List<LateDenials> pieces() {
+    var pieces = new ArrayList<LateDenials>();
+    for (var some : edited.stream().gather(Gatherers.windowFixed(DEVICES_PER_PIECE)).toList()) {
+      pieces.add(
+          new LateDenials(
+              index, List.of(), List.of(), List.of(), List.of(), List.of(), some, List.of(), true));
+    }
+    pieces.add(
+        new LateDenials(
+            index,
+            marks,
+            accounts,
+            removedAccounts,
+            devices,
+            grants,
+            List.of(),
+            movedBoxes,
+            false));
+    return pieces;
+  }
+
+  /** Gives one line for each removal and mark, in words for an operator. */
+  List<String> applyTo(Mirror mirror) {
+    List<Edit> removals = removalsFrom(mirror.view().estate());
+    if (!removals.isEmpty()) {
+      mirror.step(new Delta.Edited(removals));
+    }
+    var prints = new DevicePrints(mirror.view().estate());
+    List<Mark> written = marksNewTo(mirror.view(), prints);
+    written.stream()
+        .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))
+        .forEach(some -> mirror.step(new Delta.Marked(some)));
+    if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      mirror.step(new Delta.Lost(lostAddresses(prints), more ? new long[0] : new long[] {index}));
+    }
+    return Stream.concat(
+            removals.stream().map(LateDenials::describe),
+            written.stream().map(it -> Names.fold(it.kind().name()) + ' ' + it.subject().id()))
+        .toList();
+  }
+
+  private List<Prefix> lostAddresses(DevicePrints now) {
+    Stream<Prefix> elsewhere =
+        edited.stream()
+            .filter(late -> now.of(late.name()).filter(it -> it.place() == late.place()).isEmpty())
+            .flatMap(late -> late.addresses().stream());
+    return Stream.concat(movedBoxes.stream(), elsewhere).toList();
+  }
+
+  private static String describe(Edit removal) {
+    return removal instanceof Edit.RemoveGrant(String name)
+        ? "remove grant:" + name
+        : "remove principal:" + ((Edit.RemovePrincipal) removal).name();
+  }
+
+  private List<Edit> removalsFrom(Estate estate) {
     return Stream.<Edit>concat(
             removedAccounts.stream().map(Edit.RemovePrincipal::new),
             grants.stream()
@@ -45,13 +119,17 @@ record LateDenials(
   }
 
   /** For the view that the removals have led to. */
-  List<Mark> marksNewTo(View view) {
+  private List<Mark> marksNewTo(View view, DevicePrints now) {
+    Stream<String> differing =
+        edited.stream()
+            .filter(late -> !now.of(late.name()).equals(Optional.of(late)))
+            .map(DevicePrints.Print::name);
     Stream<Mark> locks =
         Stream.concat(
                 accounts.stream()
                     .filter(late -> !late.equals(Known.account(late.name(), view.estate())))
                     .map(late -> Subject.principal(late.name())),
-                devices.stream().map(Subject::device))
+                Stream.concat(devices.stream(), differing).map(Subject::device))
             .filter(subject -> view.estate().mayHave(subject))
             .map(subject -> new Mark(Mark.Kind.LOCK, subject, 0));
     return Stream.concat(marks.stream(), locks)

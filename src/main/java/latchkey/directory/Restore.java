@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import latchkey.feed.Eras;
+import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Digest;
@@ -20,17 +21,24 @@ import latchkey.model.Principal;
 import latchkey.model.Role;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
+import latchkey.wire.Since;
 
 /**
- * What a restored directory remembers of its restore. A witness that the restore could not reach
- * may hold later changes, and works out from this what they took away.
+ * What a directory remembers of a restore or an override. A witness may hold later changes, and
+ * works out from this what they took away.
  *
  * @param era the one that the restore began
  * @param basis the restore has every change up to this index of the lost directory
  * @param accounts those that it restored
  * @param grants those that it restored
+ * @param devices the {@link DevicePrints} of those that it restored
  */
-public record Restore(long era, long basis, List<Known> accounts, List<Known> grants) {
+public record Restore(
+    long era,
+    long basis,
+    List<Known> accounts,
+    List<Known> grants,
+    @Since(4) Optional<long[]> devices) {
   /** An account or a grant, with a hash of all that it allows. One that is gone has none. */
   public record Known(String name, Optional<Digest> hash) {
     /** The hash leaves out keys, since one that is taken away leaves a mark for good. */
@@ -64,7 +72,8 @@ public record Restore(long era, long basis, List<Known> accounts, List<Known> gr
 
   private static final Codec<Hashed> HASHED = Codec.of(Hashed.class);
 
-  public static Restore of(long era, long basis, Estate estate) {
+  public static Restore of(long era, long basis, View restored) {
+    Estate estate = restored.estate();
     return new Restore(
         era,
         basis,
@@ -74,7 +83,31 @@ public record Restore(long era, long basis, List<Known> accounts, List<Known> gr
             .map(account -> Known.account(account.principal().name(), estate))
             .sorted(Comparator.comparing(Known::name))
             .toList(),
-        estate.policy().grants().keySet().stream().map(name -> Known.grant(name, estate)).toList());
+        estate.policy().grants().keySet().stream().map(name -> Known.grant(name, estate)).toList(),
+        Feature.CAUTIOUS_RESTORES.isOnAt(restored.level())
+            ? Optional.of(new DevicePrints(estate).all())
+            : Optional.empty());
+  }
+
+  /**
+   * Has the mirror deny all that a view of an earlier era does, and says what that took.
+   *
+   * @param since the mirror's history kept that era's changes up to this index, which may be 0
+   */
+  public static List<String> addDenials(View earlier, long since, Mirror mirror) {
+    Restore now = of(Eras.of(mirror.index()), since, mirror.view());
+    Marks marks = earlier.marks();
+    // A principal that was removed has left a mark, unless the horizon has passed it.
+    List<Known> notAddedSince =
+        now.accounts.stream()
+            .filter(
+                known ->
+                    earlier.estate().accounts().get(known.name()) != null
+                        || Math.max(marks.horizon(), marks.newestOnSignIns(known.name())) > since)
+            .toList();
+    return new Restore(now.era, since, notAddedSince, now.grants, now.devices)
+        .denialsIn(earlier)
+        .applyTo(mirror);
   }
 
   /** What another view of the lost directory denies, and the restored one may allow. */
@@ -88,6 +121,7 @@ public record Restore(long era, long basis, List<Known> accounts, List<Known> gr
             .filter(known -> !known.equals(Known.account(known.name(), estate)))
             .map(known -> Known.account(known.name(), estate))
             .toList();
+    List<Lineage.Origin> moves = movesIn(estate.lineages(), since).toList();
     return new LateDenials(
         late.index(),
         lastingMarks(marks, since).toList(),
@@ -96,11 +130,14 @@ public record Restore(long era, long basis, List<Known> accounts, List<Known> gr
             .filter(it -> it.hash().isEmpty() && marks.newestOnSignIns(it.name()) > since)
             .map(Known::name)
             .toList(),
-        movedDevices(estate.lineages(), since).toList(),
+        moves.stream().map(origin -> origin.from().place().name()).distinct().toList(),
         grants.stream()
             .filter(known -> !known.equals(Known.grant(known.name(), estate)))
             .map(known -> Known.grant(known.name(), estate))
-            .toList());
+            .toList(),
+        devices.stream().flatMap(new DevicePrints(estate)::notAmong).toList(),
+        moves.stream().map(Lineage.Origin::boxes).distinct().toList(),
+        false);
   }
 
   /** Other revocations end only credentials, and the restore has ended all of those. */
@@ -117,13 +154,11 @@ public record Restore(long era, long basis, List<Known> accounts, List<Known> gr
    * Removed ones too. The old record of a box that has moved knows nothing of the shells that were
    * opened since, so a login under it could revive a revoked one.
    */
-  private static Stream<String> movedDevices(Lineages late, long since) {
+  private static Stream<Lineage.Origin> movesIn(Lineages late, long since) {
     Stream<Lineage.Origin> inherited =
         Stream.concat(late.byName().values(), late.former().values())
             .flatMap(lineage -> lineage.origins().stream());
     return Stream.concat(late.vacated().values(), inherited)
-        .filter(origin -> origin.leftAt() > since)
-        .map(origin -> origin.from().place().name())
-        .distinct();
+        .filter(origin -> origin.leftAt() > since);
   }
 }

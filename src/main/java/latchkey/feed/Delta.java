@@ -3,7 +3,9 @@ package latchkey.feed;
 import java.util.List;
 import latchkey.model.Edit;
 import latchkey.model.Growth;
+import latchkey.model.LostHistory;
 import latchkey.model.Mark;
+import latchkey.model.Prefix;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 
@@ -34,4 +36,8 @@ public sealed interface Delta {
   /** A region has more shards, or more of its devices have moved to them. */
   @Since(3)
   record Grown(Growth growth) implements Delta {}
+
+  /** Adds to the view's {@link LostHistory}. */
+  @Since(4)
+  record Lost(List<Prefix> addresses, long... kept) implements Delta {}
 }

@@ -17,7 +17,9 @@ import latchkey.model.Growth;
 import latchkey.model.Growths;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
+import latchkey.model.LostHistory;
 import latchkey.model.Marks;
+import latchkey.model.Prefix;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 
@@ -52,6 +54,12 @@ public final class Image {
 
     @Since(3)
     record Former(List<Lineage> lineages) implements Content {}
+
+    @Since(4)
+    record Kept(long[] indexes) implements Content {}
+
+    @Since(4)
+    record LostAddresses(List<Prefix> addresses) implements Content {}
   }
 
   private static final Codec<Content> CODEC = Codec.labelled(Content.class);
@@ -85,6 +93,10 @@ public final class Image {
     addAll(estate.lineages().byName().buckets(), Content.Inheritors::new);
     addAll(estate.lineages().vacated().buckets(), Content.Vacated::new);
     addAll(estate.lineages().former().buckets(), Content.Former::new);
+    if (view.lost().kept().length > 0) {
+      parts.add(() -> new Content.Kept(view.lost().kept()));
+    }
+    cut(view.lost().addresses(), _ -> 1, RECORDS_PER_PART, Content.LostAddresses::new);
     cut(
         view.marks().credentials().buckets(),
         bucket -> bucket.length,
@@ -130,6 +142,8 @@ public final class Image {
     private final List<Lineage> lineages = new ArrayList<>();
     private final List<Lineage.Origin> vacated = new ArrayList<>();
     private final List<Lineage> former = new ArrayList<>();
+    private long[] kept = {};
+    private final List<Prefix> lostAddresses = new ArrayList<>();
     private Content.Horizon head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
     private int added;
 
@@ -152,6 +166,8 @@ public final class Image {
         case Content.Inheritors content -> lineages.addAll(content.lineages());
         case Content.Vacated content -> vacated.addAll(content.origins());
         case Content.Former content -> former.addAll(content.lineages());
+        case Content.Kept content -> kept = content.indexes();
+        case Content.LostAddresses content -> lostAddresses.addAll(content.addresses());
         case Content.Chunk(long bulk, List<Edit> edits) ->
             staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
       }
@@ -167,7 +183,8 @@ public final class Image {
           marks,
           staged,
           head.chain(),
-          new Growths(head.growths()));
+          new Growths(head.growths()),
+          LostHistory.NONE.with(lostAddresses, kept));
     }
   }
 

@@ -5,16 +5,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import latchkey.model.Account;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Growth;
 import latchkey.model.Growths;
 import latchkey.model.Lineages;
+import latchkey.model.LostHistory;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.Policy;
+import latchkey.model.Principal;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
@@ -36,7 +39,8 @@ public record View(
     Marks marks,
     Map<Long, List<List<Edit>>> staged,
     long chain,
-    Growths growths) {
+    Growths growths,
+    LostHistory lost) {
   public static final View EMPTY = new View(0, Level.FIRST, Estate.EMPTY, Marks.NONE, Map.of());
 
   /** A next view, and the marks that came with it, whether written or implied by an edit. */
@@ -44,21 +48,29 @@ public record View(
 
   public View(
       long index, int level, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
-    this(index, level, estate, marks, staged, Chain.UNKNOWN, Growths.NONE);
+    this(index, level, estate, marks, staged, Chain.UNKNOWN, Growths.NONE, LostHistory.NONE);
   }
 
   /**
    * Why this sign-in cannot be used now, or null. One from a later era seems newer than every mark
-   * here. But its directory may have lost those marks, and so have taken a password that was
-   * replaced. Nothing is decided about such a sign-in until this view has entered that era.
+   * here. But its directory may have lost those marks, or have taken a password that was replaced.
+   * Nothing is decided about such a sign-in until this view has entered that era.
    */
   public @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
     Refusal refusal = marks.againstUse(signIn, nowMs);
     boolean inDoubt =
         Eras.of(signIn.epoch()) > Eras.of(index)
             && signIn.keySerial() == 0
-            && marks.standings().get(Subject.principal(signIn.principal()).id()) != null;
+            && (marks.standings().get(Subject.principal(signIn.principal()).id()) != null
+                || hasAnotherPassword(signIn));
     return refusal == null && inDoubt ? Refusal.NO_LEASE : refusal;
+  }
+
+  private boolean hasAnotherPassword(SignIn signIn) {
+    Account account = estate.accounts().get(signIn.principal());
+    return account != null
+        && account.principal().kind() == Principal.Kind.ENGINEER
+        && account.enrolment().filter(signIn::wasMadeWith).isEmpty();
   }
 
   /**
@@ -66,25 +78,33 @@ public record View(
    * to this index are forgotten, so every credential from before it is dead.
    */
   public View renumbered(long newIndex) {
-    return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of()).with(growths);
+    boolean endsAnEra = 0 < index && index < newIndex && Feature.CAUTIOUS_RESTORES.isOnAt(level);
+    return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of())
+        .with(growths, endsAnEra ? lost.with(List.of(), index) : lost);
   }
 
   View withChain(long newChain) {
-    return new View(index, level, estate, marks, staged, newChain, growths);
+    return new View(index, level, estate, marks, staged, newChain, growths, lost);
   }
 
   /** This view, with these growths too. */
   View with(Growths more) {
-    return new View(index, level, estate, marks, staged, chain, more.with(growths));
+    return with(more, lost);
+  }
+
+  private View with(Growths more, LostHistory nextLost) {
+    return new View(index, level, estate, marks, staged, chain, more.with(growths), nextLost);
   }
 
   Step after(Delta delta, Drafts drafts) {
-    Step step = apartFromGrowths(delta, drafts);
+    Step step = ofEstateAndMarks(delta, drafts);
     Growths next = delta instanceof Delta.Grown(Growth growth) ? growths.with(growth) : growths;
-    return new Step(step.view().with(next), step.marks());
+    LostHistory nextLost =
+        delta instanceof Delta.Lost more ? lost.with(more.addresses(), more.kept()) : lost;
+    return new Step(step.view().with(next, nextLost), step.marks());
   }
 
-  private Step apartFromGrowths(Delta delta, Drafts drafts) {
+  private Step ofEstateAndMarks(Delta delta, Drafts drafts) {
     return switch (delta) {
       case Delta.Marked(List<Mark> written) -> step(estate, written, staged);
       case Delta.Edited(List<Edit> edits) -> {
@@ -94,7 +114,7 @@ public record View(
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
       case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
-      case Delta.Grown _ -> step(estate, List.of(), staged);
+      case Delta.Grown _, Delta.Lost _ -> step(estate, List.of(), staged);
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->
           new Step(
@@ -105,7 +125,9 @@ public record View(
 
   /** This view, at no lower a level than this one. */
   View atLeast(int least) {
-    return least <= level ? this : new View(index, least, estate, marks, staged, chain, growths);
+    return least <= level
+        ? this
+        : new View(index, least, estate, marks, staged, chain, growths, lost);
   }
 
   /**

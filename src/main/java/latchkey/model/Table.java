@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,17 @@ public final class Table<K, V> {
   /** Every value, in groups that are the same for equal tables. Nobody may change them. */
   public List<Collection<V>> buckets() {
     return buckets.stream().filter(bucket -> !bucket.isEmpty()).map(Map::values).toList();
+  }
+
+  /** The values that the other has not, at the cost of the buckets that the two do not share. */
+  @SuppressWarnings("ReferenceEquality")
+  public Stream<V> notIn(Table<K, V> other) {
+    return IntStream.range(0, buckets.size())
+        .filter(bucket -> buckets.get(bucket) != other.buckets.get(bucket))
+        .mapToObj(bucket -> buckets.get(bucket).entrySet())
+        .flatMap(Collection::stream)
+        .filter(entry -> !entry.getValue().equals(other.get(entry.getKey())))
+        .map(Map.Entry::getValue);
   }
 
   Editor edit() {

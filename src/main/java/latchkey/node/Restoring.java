@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import latchkey.audit.Channel;
 import latchkey.audit.ClusterSearch;
@@ -23,12 +26,16 @@ import latchkey.consensus.Surroundings;
 import latchkey.consensus.disk.DataDirectory;
 import latchkey.directory.RestoredLog;
 import latchkey.feed.Backup;
+import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.linux.DurableFile;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.Refused;
+import latchkey.model.Resealing;
 import latchkey.restore.AuditSources;
+import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
 import latchkey.restore.Rebuilt;
 import latchkey.restore.Replay;
@@ -54,16 +61,24 @@ public final class Restoring implements AutoCloseable {
    * @param index the restore has every change of the lost directory up to this one
    * @param replayed how many later changes the audit log told of
    * @param completeUntil changes that were saved after this may be missing
+   * @param hadEarlierLoss an earlier restore or override may have lost changes from before that
    * @param notes what an operator must see to
    */
   public record Findings(
-      List<Source> sources, long index, int replayed, Instant completeUntil, List<String> notes) {}
+      List<Source> sources,
+      long index,
+      int replayed,
+      Instant completeUntil,
+      boolean hadEarlierLoss,
+      List<String> notes) {}
 
   /** In a restored member's data directory, until the member has put it in the audit log. */
   static final String NOTE_FILE = "restored";
 
   /** Covers a long change, whose records are written first, and clocks that disagree. */
   private static final Duration AUDIT_MARGIN = Duration.ofHours(1);
+
+  private static final int STAND_IN_SECRET_BYTES = 32;
 
   private final ServerConfig server;
   private final ProcessConfig config;
@@ -73,6 +88,8 @@ public final class Restoring implements AutoCloseable {
   private final Mirror mirror = new Mirror();
   private final List<Source> sources = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
+  private final Map<String, View> views = new LinkedHashMap<>();
+  private View backupView = View.EMPTY;
   private long backupTimeMs;
   private long completeUntilMs;
 
@@ -95,9 +112,21 @@ public final class Restoring implements AutoCloseable {
         throw new IOException(file + " cannot be restored: " + e.getMessage(), e);
       }
       take("backup " + file, backup.view());
+      backupView = backup.view();
       backupTimeMs = backup.heading().timeMs();
       completeUntilMs = backupTimeMs;
     }
+  }
+
+  /** Throws unless the keyring opens every secret of the backup, and of the result. */
+  public void requireSecretsOpen() {
+    droppedKeyIn(backupView)
+        .map(why -> "the backup would not serve: " + why)
+        .or(() -> droppedKeyIn(mirror.view()).map(why -> "the result would not serve: " + why))
+        .ifPresent(
+            why -> {
+              throw new IllegalStateException(why);
+            });
   }
 
   /** Throws if a directory member still has its data, which is newer than any other. */
@@ -125,11 +154,18 @@ public final class Restoring implements AutoCloseable {
     if (!Feature.BACKUPS.isOnAt(mirror.level())) {
       throw new IllegalStateException("a restore needs a cluster at feature level 3");
     }
-    long index = mirror.index();
-    var replay = new Replay(mirror, new RecordedEdits(keyring, config.layout()));
-    int replayed = replay.run(readAudit(auditFiles));
+    droppedKeyIn(mirror.view())
+        .ifPresent(why -> notes.addFirst("The result does not serve as it is: " + why + "."));
+    var basis = new Basis(mirror.view());
+    views.forEach((source, view) -> addDenials(source, view, basis));
+    var standIn = new byte[STAND_IN_SECRET_BYTES];
+    around.random().nextBytes(standIn);
+    var planner = new RecordedEdits(keyring, config.layout(), HexFormat.of().formatHex(standIn));
+    var replay = new Replay(mirror, planner);
+    int replayed = replay.run(readAudit(basis, auditFiles));
     notes.addAll(replay.notes());
-    return new Findings(sources, index, replayed, Instant.ofEpochMilli(completeUntilMs), notes);
+    Instant until = Instant.ofEpochMilli(completeUntilMs);
+    return new Findings(sources, basis.index(), replayed, until, Eras.of(basis.index()) > 0, notes);
   }
 
   /** Throws unless {@link #write} would replace nothing. */
@@ -170,8 +206,26 @@ public final class Restoring implements AutoCloseable {
 
   private void take(String source, View view) {
     sources.add(new Source(source, view.index()));
+    views.put(source, view);
     if (view.index() > mirror.index()) {
       mirror.jumpTo(view);
+    }
+  }
+
+  private void addDenials(String source, View view, Basis basis) {
+    for (String step : basis.addDenials(view, mirror)) {
+      notes.add("From before an earlier restore or override, %s adds: %s".formatted(source, step));
+    }
+  }
+
+  private Optional<String> droppedKeyIn(View view) {
+    try {
+      Resealing.of(view.estate(), keyring);
+      return Optional.empty();
+    } catch (Refused refused) {
+      return Optional.of(
+          "its secrets need a sealing key that has been dropped. %s Put that key back in the keyring"
+              .formatted(refused.getMessage()));
     }
   }
 
@@ -201,9 +255,9 @@ public final class Restoring implements AutoCloseable {
     }
   }
 
-  private LaterRecords readAudit(List<Path> files) throws IOException {
+  private LaterRecords readAudit(Basis basis, List<Path> files) throws IOException {
     long sinceMs = Math.max(0, completeUntilMs - AUDIT_MARGIN.toMillis());
-    var audit = new AuditSources(new LaterRecords(mirror.index(), sinceMs));
+    var audit = new AuditSources(new LaterRecords(basis, sinceMs));
     for (Path path : files) {
       audit.read(path).forEach(file -> notes.add("Part of " + file + " could not be read."));
     }
@@ -211,6 +265,10 @@ public final class Restoring implements AutoCloseable {
     Set<String> unanswered = audit.search(new ClusterSearch(around.layouts(), channel));
     if (!unanswered.isEmpty()) {
       notes.add("Audit records of " + String.join(", ", unanswered) + " may be missing.");
+    }
+    if (basis.hasUnplacedRecords()) {
+      notes.add(
+          "Some audit records from before an earlier restore or override were not used, since nothing says which of them it lost. Give a backup or snapshots from before it.");
     }
     return audit.records();
   }

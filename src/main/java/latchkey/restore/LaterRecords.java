@@ -16,13 +16,14 @@ import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Gathers the audit records of the changes that were saved after some index. They may come in any
- * order, and any number of times each.
+ * Gathers the audit records of the changes that a {@link Basis} lacks. They may come in any order,
+ * and any number of times each.
  */
 public final class LaterRecords {
   /** One saved change, as far as its records have survived. Each is a map of its fields. */
   record Change(
       long index,
+      boolean isFromAnEarlierEra,
       List<Map<String, String>> marks,
       List<Map<String, String>> edits,
       List<Map<String, String>> enrolments,
@@ -33,7 +34,7 @@ public final class LaterRecords {
 
   private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
 
-  private final long afterIndex;
+  private final Basis basis;
   private final long sinceMs;
   private final Map<Long, NavigableMap<Place, Map<String, String>>> byIndex = new TreeMap<>();
   private final Map<String, NavigableMap<Place, Map<String, String>>> editsByRequest =
@@ -41,10 +42,11 @@ public final class LaterRecords {
 
   /**
    * @param sinceMs an {@code edit} is written before its change has an index, so those from this
-   *     time on are kept until it is known whether they matter
+   *     time on are kept until it is known whether they matter. So is one of any time that was
+   *     planned on all that the basis has
    */
-  public LaterRecords(long afterIndex, long sinceMs) {
-    this.afterIndex = afterIndex;
+  public LaterRecords(Basis basis, long sinceMs) {
+    this.basis = basis;
     this.sinceMs = sinceMs;
   }
 
@@ -60,13 +62,13 @@ public final class LaterRecords {
     }
     try {
       if (record.field("event").equals("edit")) {
-        if (record.timeMs() >= sinceMs) {
+        if (record.timeMs() >= sinceMs || basis.lacks(number(record.field("basis")) + 1)) {
           Map<String, String> fields = JsonMapper.shared().readValue(line, FIELDS);
           editsByRequest
               .computeIfAbsent(requestOf(fields), _ -> new TreeMap<>())
               .put(record.place(), fields);
         }
-      } else if (number(record.field("index")) > afterIndex) {
+      } else if (basis.lacks(number(record.field("index")))) {
         byIndex
             .computeIfAbsent(number(record.field("index")), _ -> new TreeMap<>())
             .put(record.place(), JsonMapper.shared().readValue(line, FIELDS));
@@ -96,17 +98,18 @@ public final class LaterRecords {
         isWhole = !edits.isEmpty() || number(field(change, "edits")) == 0;
       }
     }
-    return new Change(index, marks, edits, ofEvent("enrol", records), isWhole);
+    return new Change(
+        index, basis.isInAnEarlierEra(index), marks, edits, ofEvent("enrol", records), isWhole);
   }
 
   /** A request may be planned more than once. The last plan before its index took effect. */
   private List<Map<String, String>> editsOf(Map<String, String> change, long index) {
     var all = editsByRequest.getOrDefault(requestOf(change), new TreeMap<>()).values();
-    long basis =
+    long plannedOn =
         all.stream().mapToLong(LaterRecords::basisOf).filter(it -> it < index).max().orElse(-1);
     var byPart = new TreeMap<String, Map<Long, Map<String, String>>>();
     for (Map<String, String> edit : all) {
-      if (basisOf(edit) == basis) {
+      if (basisOf(edit) == plannedOn) {
         byPart
             .computeIfAbsent(Replay.nameOf(edit), _ -> new HashMap<>())
             .put(number(field(edit, "part").split("/", 2)[0]), edit);

@@ -12,6 +12,7 @@ import latchkey.feed.Mirror;
 import latchkey.model.Account;
 import latchkey.model.JobKey;
 import latchkey.model.Principal;
+import latchkey.wire.Feature;
 
 /**
  * A directory that is ready to be written to its members' disks.
@@ -29,7 +30,10 @@ public record Rebuilt(RestoredLog log, long era, JobKey adminKey) {
   public static Rebuilt from(Mirror mirror, long basis, long groupTimeMs, Surroundings around) {
     long wallMs = around.loop().wallMs();
     long era = FloorOverride.eraAfter(Eras.of(basis), wallMs);
-    var restore = Restore.of(era, basis, mirror.view().estate());
+    var restore = Restore.of(era, basis, mirror.view());
+    if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      mirror.step(new Delta.Lost(List.of(), basis));
+    }
     var key = JobKey.generate("restore-" + era, around.random());
     var admin = new Principal(key.subject().principal(), Principal.Kind.JOB, List.of(), true);
     mirror.step(

@@ -14,18 +14,22 @@ import latchkey.api.RecordKind;
 import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.model.Account;
+import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.Mark;
+import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.server.api.RecordedEdits;
 import latchkey.server.api.RecordedEdits.Recorded;
+import latchkey.wire.Feature;
 
 /**
  * Makes the changes again that only the audit log knows of. Its records hold no secrets, and some
- * may be lost. So whatever cannot be made exactly is locked, and nothing is ever unlocked.
+ * may be lost. So whatever cannot be made exactly is locked, and nothing is ever unlocked. Nor is
+ * an edit made that an earlier restore or override lost, since later ones may have overtaken it.
  */
 public final class Replay {
   private final Mirror mirror;
@@ -34,6 +38,8 @@ public final class Replay {
 
   /** An import can bring thousands of these, which must not bury the others. */
   private final Set<String> lackingSecrets = new LinkedHashSet<>();
+
+  private final List<Prefix> lostAddresses = new ArrayList<>();
 
   public Replay(Mirror mirror, RecordedEdits planner) {
     this.mirror = mirror;
@@ -44,13 +50,26 @@ public final class Replay {
   public int run(LaterRecords records) {
     List<LaterRecords.Change> changes = records.changes();
     for (LaterRecords.Change change : changes) {
+      if (change.isFromAnEarlierEra()) {
+        notes.add(
+            "The audit log has changes that an earlier restore or override lost. What they denied is denied again.");
+      }
       mark(change.marks());
       change.enrolments().forEach(enrolment -> lockIfEnrolled(field(enrolment, "user")));
       change.edits().forEach(this::allowForSecrets);
-      edit(change.edits().stream().flatMap(edit -> Recorded.of(edit).stream()).toList());
+      List<Recorded> edits =
+          change.edits().stream().flatMap(edit -> Recorded.of(edit).stream()).toList();
+      if (change.isFromAnEarlierEra()) {
+        edits.stream().filter(this::differs).forEach(this::denyInstead);
+      } else {
+        edit(edits);
+      }
       if (!change.isWhole()) {
         notes.add("Some records of the change at index " + change.index() + " were not found.");
       }
+    }
+    if (!lostAddresses.isEmpty() && Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      mirror.step(new Delta.Lost(lostAddresses));
     }
     return changes.size();
   }
@@ -89,6 +108,11 @@ public final class Replay {
     boolean added = field(edit, "action").equals("add");
     if (changed.contains("password_hash") || changed.contains("totp_secret")) {
       lockIfEnrolled(field(edit, "principal"));
+    }
+    boolean isDevice = edit.containsKey(RecordKind.DEVICE.word());
+    if (isDevice && (changed.contains("secret") || changed.contains("second_secret"))) {
+      lockIfKnown(
+          Subject.device(field(edit, RecordKind.DEVICE.word())), "its secret is an old one");
     }
     List<String> kept = words(edit, "keys_after");
     write(
@@ -131,18 +155,42 @@ public final class Replay {
   private void denyInstead(Recorded record) {
     String name = record.name();
     Estate estate = mirror.view().estate();
-    if (record.kind() == RecordKind.DEVICE && estate.devices().get(name) == null) {
-      return; // It is new, and has been noted as lacking its secret.
-    }
     notes.add("The edit of %s %s could not be made.".formatted(record.kind().word(), name));
-    if (record.kind() == RecordKind.PRINCIPAL && estate.accounts().get(name) != null) {
-      lock(Subject.principal(name), "its record is an old one");
+    if (record.kind() == RecordKind.PRINCIPAL) {
+      lockIfKnown(Subject.principal(name), "its record is an old one");
     } else if (record.kind() == RecordKind.DEVICE) {
-      lock(Subject.device(name), "its record is an old one");
+      lockIfKnown(Subject.device(name), "its record is an old one");
+      denyAt(record.addresses(), name);
+    } else if (record.kind() == RecordKind.PLATFORM) {
+      estate
+          .devices()
+          .values()
+          .filter(device -> device.platform().label().equals(name))
+          .forEach(device -> lock(Subject.device(device.name()), "its platform is an old one"));
     } else if (record.kind() == RecordKind.GRANT) {
       removeGrants(grant -> grant.name().equals(name));
     } else if (record.kind() == RecordKind.ROLE) {
       removeGrants(grant -> grant.role().equals(name));
+    }
+  }
+
+  /** The box may now pass for another record's, and may have shells from under the lost one. */
+  private void denyAt(List<Prefix> addresses, String name) {
+    for (Prefix address : addresses) {
+      Device other = mirror.view().estate().deviceAt(address);
+      if (other != null && !other.name().equals(name)) {
+        lock(Subject.device(other.name()), "it has the address of " + name);
+      }
+    }
+    lostAddresses.addAll(addresses);
+  }
+
+  private boolean differs(Recorded record) {
+    try {
+      return planner.plan(List.of(record), mirror.view()).stream()
+          .anyMatch(mirror.view().estate()::differs);
+    } catch (Refused _) {
+      return true;
     }
   }
 
@@ -156,11 +204,39 @@ public final class Replay {
   }
 
   private boolean tryToApply(List<Recorded> records) {
+    Estate before = mirror.view().estate();
     try {
       mirror.step(new Delta.Edited(planner.plan(records, mirror.view())));
-      return true;
     } catch (Refused _) {
       return false;
+    }
+    mirror
+        .view()
+        .estate()
+        .devices()
+        .notIn(before.devices())
+        .filter(device -> before.devices().get(device.name()) == null)
+        .forEach(device -> shutIfKnownBefore(device, before));
+    return true;
+  }
+
+  /**
+   * A box that had another record most likely has that one's secret. It is then told no, where with
+   * a wrong secret it would get no answer, and might let somebody in by itself.
+   */
+  private void shutIfKnownBefore(Device added, Estate before) {
+    Device former = before.deviceAt(added.prefix());
+    if (former != null && planner.hasTheStandIn(added) && !planner.hasTheStandIn(former)) {
+      var reseal =
+          new Edit.ResealDevice(added.name(), added.sealedSecrets(), former.sealedSecrets());
+      mirror.step(new Delta.Edited(List.of(reseal)));
+      lock(Subject.device(added.name()), "it has only the secret of " + former.name());
+    }
+  }
+
+  private void lockIfKnown(Subject subject, String why) {
+    if (mirror.view().estate().mayHave(subject)) {
+      lock(subject, why);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.consensus.GroupTime;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
@@ -100,15 +101,19 @@ public record Survivors(Surroundings around) {
             });
   }
 
+  /** In the witness's own time, which is read first. This machine's clock may be wrong. */
   private CompletableFuture<Long> confirmedAtMs(StoreClient witness, Mirror mirror) {
-    long askedAtMs = around.loop().wallMs();
-    return witness
-        .report()
-        .thenApply(
-            report ->
-                report.markIndex() > mirror.index()
-                    ? 0
-                    : Math.max(0, askedAtMs - report.confirmationAgeMs()))
+    return positive(witness.members(), member -> GroupTime.at(member, around))
+        .thenApply(times -> times.values().stream().min(Comparator.naturalOrder()).orElse(0L))
+        .thenCompose(
+            askedAtMs ->
+                witness
+                    .report()
+                    .thenApply(
+                        report ->
+                            report.markIndex() > mirror.index()
+                                ? 0
+                                : Math.max(0, askedAtMs - report.confirmationAgeMs())))
         .exceptionally(_ -> 0L);
   }
 

@@ -16,6 +16,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Importer {
   private static final long RETRY_MS = 50;
+  private static final long WATCH_PERIOD_MS = 1000;
 
   /** A directory that has lost state moves its horizon, and must then be told again. */
   private record Told(Growth growth, long horizon) {}
@@ -58,6 +60,7 @@ final class Importer {
     transfers = state.transfers;
     directory = new DirectoryClient(around);
     progress = new Gate(loop);
+    loop.every(WATCH_PERIOD_MS, this::watchSenders);
   }
 
   void progressed() {
@@ -138,6 +141,25 @@ final class Importer {
                 transfers.hasAllowedFor(loss)
                     ? completedFuture(true)
                     : replica.submit(new StoreCommand.SenderLost(loss)));
+  }
+
+  /** A sender can be restored from an old backup at any later time. */
+  private void watchSenders() {
+    Growth own = transfers.own();
+    if (own == null || !replica.isLeader() || !Feature.CAUTIOUS_RESTORES.isOnAt(state.level())) {
+      return;
+    }
+    for (int sender = 0; sender < own.from(); sender++) {
+      shards
+          .apply(sender)
+          .loss()
+          .thenAccept(
+              loss -> {
+                if (transfers.mayHaveServedAgain(loss)) {
+                  replica.submit(new StoreCommand.SenderLost(loss));
+                }
+              });
+    }
   }
 
   private void afterwards(CompletableFuture<?> work, Runnable ended) {

@@ -34,6 +34,14 @@ final class Outages {
   private final Deque<Outage> outages = new ArrayDeque<>();
   private long lastEntryMs;
 
+  /** What led up to the newest entry, however short. Only that entry's own step reads it. */
+  private Outage latest = new Outage(0, 0, 0);
+
+  /** The last one after which the shard went on from disks that may have been old. */
+  private Optional<Outage> restart = Optional.empty();
+
+  private boolean inDoubt;
+
   /** The time of the newest entry, or 0. */
   long lastEntryMs() {
     return lastEntryMs;
@@ -41,11 +49,12 @@ final class Outages {
 
   /** {@code markIndex} is the mirror's before the entry. */
   void noteEntry(long timeMs, long markIndex) {
+    latest = new Outage(lastEntryMs, timeMs, lastEntryMs == 0 ? 0 : markIndex);
     if (timeMs - lastEntryMs >= SHORTEST_MS) {
       if (outages.size() == MAX_KEPT) {
         outages.removeFirst();
       }
-      outages.addLast(new Outage(lastEntryMs, timeMs, lastEntryMs == 0 ? 0 : markIndex));
+      outages.addLast(latest);
     }
     lastEntryMs = timeMs;
   }
@@ -57,13 +66,44 @@ final class Outages {
         .findFirst();
   }
 
+  /** Nobody could show that the disks were current when the newest entry was made. */
+  void beginDoubt() {
+    long markIndex = doubt().orElse(latest).markIndex();
+    restart = Optional.of(new Outage(latest.fromMs(), latest.toMs(), markIndex));
+    inDoubt = true;
+  }
+
+  /** The outage that may hide lost entries, until somebody has said whether it does. */
+  Optional<Outage> doubt() {
+    return restart.filter(_ -> inDoubt);
+  }
+
+  /** Gives the doubt that this has ended, unless it is about another outage. */
+  Optional<Outage> endDoubt(long toMs) {
+    Optional<Outage> ended = doubt().filter(outage -> outage.toMs() == toMs);
+    inDoubt &= ended.isEmpty();
+    return ended;
+  }
+
+  /** When the shard last went on from disks that may have been old, or 0. */
+  long restartedAtMs() {
+    return restart.map(Outage::toMs).orElse(0L);
+  }
+
   /** For when the shard has allowed for whatever it may have lost so far. */
   void clear() {
+    inDoubt = false;
     outages.clear();
   }
 
   FrozenPart freeze() {
-    return FrozenPart.all(FrozenPart.ofLongs(lastEntryMs), FrozenPart.of(CODEC, outages))
+    FrozenPart doubt =
+        FrozenPart.all(
+            FrozenPart.of(CODEC, restart.stream().toList()), FrozenPart.ofLongs(inDoubt ? 1 : 0));
+    return FrozenPart.all(
+            FrozenPart.ofLongs(lastEntryMs),
+            FrozenPart.of(CODEC, outages),
+            doubt.onlyWith(Feature.CAUTIOUS_RESTORES))
         .onlyWith(Feature.RESTORE_DETECTION);
   }
 
@@ -71,5 +111,8 @@ final class Outages {
     lastEntryMs = Feature.RESTORE_DETECTION.isOnAt(level) ? in.readLong() : 0;
     outages.clear();
     outages.addAll(Feature.RESTORE_DETECTION.isOnAt(level) ? CODEC.readAll(in) : List.of());
+    boolean cautious = Feature.CAUTIOUS_RESTORES.isOnAt(level);
+    restart = cautious ? CODEC.readAll(in).stream().findFirst() : Optional.empty();
+    inDoubt = cautious && in.readLong() != 0;
   }
 }

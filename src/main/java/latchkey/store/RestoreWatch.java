@@ -8,6 +8,7 @@ import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.model.Layout;
+import latchkey.runtime.Loop;
 import latchkey.wire.Feature;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,11 +17,21 @@ import org.slf4j.LoggerFactory;
  * Lets a shard find out that it was restored from backups. Its leader keeps telling each directory
  * member the time of its newest committed entry, and checks the time that it gets back against its
  * own {@link Outages}.
+ *
+ * <p>A member that has restarted, or that was cut off, has nothing to show. So after a restart from
+ * disks that may have been old, the shard counts a loss unless some member saw it up to its end.
  */
 final class RestoreWatch {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreWatch.class);
   private static final long PERIOD_MS = 500;
 
+  /** How far a note lags behind the log: a period, an idle log's tick, and a little more. */
+  private static final long NOTE_LAG_MS = 1000;
+
+  /** How long a doubt waits for a member that does not answer, once marks can reach the shard. */
+  private static final long PATIENCE_MS = 3000;
+
+  private final Loop loop;
   private final Layout.Shard shard;
   private final Replica<StoreCommand> replica;
   private final StoreState state;
@@ -33,14 +44,16 @@ final class RestoreWatch {
   private final Set<String> agreed = new HashSet<>();
 
   private long reign = -1;
+  private long patientUntilMs = Long.MAX_VALUE;
 
   RestoreWatch(
       Surroundings around, Layout.Shard shard, Replica<StoreCommand> replica, StoreState state) {
+    loop = around.loop();
     this.shard = shard;
     this.replica = replica;
     this.state = state;
     directory = new DirectoryClient(around);
-    around.loop().every(PERIOD_MS, this::ask);
+    loop.every(PERIOD_MS, this::ask);
   }
 
   /** A new leader asks at once, since a spent token may be back among the unspent. */
@@ -48,23 +61,45 @@ final class RestoreWatch {
     if (replica.isLeader() && reign != replica.reign()) {
       reign = replica.reign();
       agreed.clear();
+      patientUntilMs = Long.MAX_VALUE;
       ask();
     }
   }
 
   /** Whether a majority of the directory has had its say on this leader's log. */
   boolean hasChecked() {
-    return reign == replica.reign() && 2 * agreed.size() > directory.members().size();
+    return reign == replica.reign() && hasHeardAMajority() && state.outages.doubt().isEmpty();
+  }
+
+  private boolean hasHeardAMajority() {
+    return 2 * agreed.size() > directory.members().size();
   }
 
   private void ask() {
     if (replica.isLeader() && Feature.RESTORE_DETECTION.isOnAt(state.level())) {
+      // The next leader must find the same notes, so none moves on during a doubt.
+      long newestMs = state.outages.doubt().isEmpty() ? state.outages.lastEntryMs() : 0;
       for (String member : directory.members()) {
         directory
-            .noteShard(
-                member, shard, checkedMs.getOrDefault(member, 0L), state.outages.lastEntryMs())
+            .noteShard(member, shard, checkedMs.getOrDefault(member, 0L), newestMs)
             .thenAccept(entryMs -> check(member, entryMs));
       }
+      state.outages.doubt().ifPresent(this::giveUpIfDue);
+    }
+  }
+
+  /** Inside a cut there is no hurry, since no mark can come that would hit a lost shell. */
+  private void giveUpIfDue(Outages.Outage doubt) {
+    if (hasHeardAMajority() || state.mirror.index() > doubt.markIndex()) {
+      patientUntilMs = Math.min(patientUntilMs, loop.monotonicMs() + PATIENCE_MS);
+    }
+    if (agreed.size() == directory.members().size() || loop.monotonicMs() >= patientUntilMs) {
+      replica
+          .submit(new StoreCommand.EndDoubt(doubt.toMs(), true))
+          .thenRun(
+              () ->
+                  LOG.warn(
+                      "This shard may have been restored from backups: no directory member saw it up to its last entry. It allows for lost shells"));
     }
   }
 
@@ -80,6 +115,11 @@ final class RestoreWatch {
     } else if (entryMs <= state.outages.lastEntryMs()) {
       checkedMs.put(member, entryMs);
       agreed.add(member);
+      state
+          .outages
+          .doubt()
+          .filter(it -> it.fromMs() - NOTE_LAG_MS <= entryMs && entryMs <= it.fromMs())
+          .ifPresent(it -> replica.submit(new StoreCommand.EndDoubt(it.toMs(), false)));
     }
   }
 }

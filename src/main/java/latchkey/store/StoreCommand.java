@@ -242,4 +242,19 @@ public sealed interface StoreCommand {
   /** The witness listed these at an index that this shard has reached. Gives {@link Done}. */
   @Since(4)
   record HoldLocks(List<LocalLock> listed) implements StoreCommand {}
+
+  /**
+   * Ends the doubt about the outage that lasted until this time. Gives {@link Done}.
+   *
+   * @param mayHaveLost no directory member saw this shard up to its last entry before that
+   */
+  @Since(4)
+  record EndDoubt(long toMs, boolean mayHaveLost) implements StoreCommand {}
+
+  /**
+   * The witness's marks are not the directory's, so no earlier confirmation counts. Gives {@link
+   * Done}.
+   */
+  @Since(4)
+  record Diverged() implements StoreCommand {}
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
-import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
@@ -134,7 +133,8 @@ final class StoreState implements StateMachine<StoreCommand> {
         Tokens.Forwarded elsewhere = tokens.forwarded(redeem.hash());
         yield elsewhere != null ? elsewhere : redeem(redeem);
       }
-      case StoreCommand.Receive(Parcel parcel) -> done(() -> transfers.receive(parcel, nowMs));
+      case StoreCommand.Receive(Parcel parcel) ->
+          done(() -> transfers.receive(parcel, outages.restartedAtMs(), nowMs));
       case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
       case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
       case StoreCommand.FromServer other -> lines.apply(other, nowMs);
@@ -147,6 +147,8 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Accept(Page page) -> done(() -> accept(page));
       case StoreCommand.Confirm(long sentAtMs) ->
           done(() -> confirmedAtMs = Math.max(confirmedAtMs, sentAtMs));
+      case StoreCommand.Diverged() -> done(() -> confirmedAtMs = 0);
+      case StoreCommand.EndDoubt end -> done(() -> endDoubt(end));
       case StoreCommand.Lost(long entryMs) ->
           done(
               () ->
@@ -199,24 +201,42 @@ final class StoreState implements StateMachine<StoreCommand> {
     overridden = era != 0;
   }
 
-  /** The directory member's disk may have gone back together with this record of it. */
+  /**
+   * The directory member's disk may have gone back together with this record of it. And nobody can
+   * show that a token was not spent in the last moment before a restore.
+   */
   @Override
   public void enterStretch() {
     if (Feature.RESTORE_DETECTION.isOnAt(level())) {
       promises.forget();
     }
+    if (Feature.CAUTIOUS_RESTORES.isOnAt(level())) {
+      tokens.dropUnspent();
+      outages.beginDoubt();
+    }
+  }
+
+  private void endDoubt(StoreCommand.EndDoubt end) {
+    outages
+        .endDoubt(end.toMs())
+        .filter(_ -> end.mayHaveLost())
+        .ifPresent(outage -> allowForLostShells(outage.markIndex()));
   }
 
   /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
   private void allowForLostState(long markIndexBefore) {
     outages.clear();
-    transfers.stateLost();
     tokens.dropUnspent();
+    allowForLostShells(markIndexBefore);
+    promises.forget();
+    confirmedAtMs = 0;
+  }
+
+  private void allowForLostShells(long markIndexBefore) {
+    transfers.stateLost();
     if (lines instanceof CountedLines counted) {
       counted.shells.stateLost(markIndexBefore, nowMs);
     }
-    promises.forget();
-    confirmedAtMs = 0;
   }
 
   @Override
@@ -270,9 +290,8 @@ final class StoreState implements StateMachine<StoreCommand> {
   private void accept(Page page) {
     View before = mirror.view();
     mirror.accept(page);
-    if (Feature.BACKUPS.isOnAt(before.level())
-        && Eras.of(mirror.index()) > Eras.of(before.index())) {
-      shells().allowForLostMoves(before.estate(), isHome, nowMs);
+    if (Feature.BACKUPS.isOnAt(before.level())) {
+      shells().lostMoves().follow(before, isHome, nowMs);
     }
     localLocks.follow(before);
     migrateIfDue();

@@ -2,7 +2,9 @@ package latchkey.store;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -19,6 +21,7 @@ import latchkey.store.shells.Shells;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,9 @@ final class Transfers {
       long sendersLoss,
       boolean inDoubt,
       long behindFromMs,
-      long behindToMs) {}
+      long behindToMs,
+      @Since(4) long arrivedAtIndex,
+      @Since(4) List<Loss> allowedFor) {}
 
   private final Mirror mirror;
   private final Tokens tokens;
@@ -71,6 +76,12 @@ final class Transfers {
   private long behindFromMs;
 
   private long behindToMs;
+
+  /** The sender's mark index when the last step that has arrived here left it. */
+  private long arrivedAtIndex;
+
+  /** Every loss of any sender that this shard has allowed for. */
+  private final Set<Loss> allowedFor = new LinkedHashSet<>();
 
   /** {@code founded} is the number of shards that the region began with. */
   Transfers(
@@ -144,6 +155,16 @@ final class Transfers {
   }
 
   /**
+   * Whether an older shard may have gone back to before devices left it. It may then have served
+   * them again, and it drops what it learnt of them when it catches up.
+   */
+  boolean mayHaveServedAgain(Loss senders) {
+    return senders.block() != 0
+        && senders.markIndex() < arrivedAtIndex
+        && !allowedFor.contains(senders);
+  }
+
+  /**
    * Whether a listing of this time may be a sender's, and yet seem later than shells opened here.
    */
   boolean mayBeASendersTime(long timeMs) {
@@ -181,8 +202,12 @@ final class Transfers {
     }
   }
 
-  /** A leader commits a step's parcels in order, and from the first again if it has to. */
-  void receive(Parcel parcel, long nowMs) {
+  /**
+   * A leader commits a step's parcels in order, and from the first again if it has to.
+   *
+   * @param restartedAtMs this shard may have forgotten that it spent a token which left before then
+   */
+  void receive(Parcel parcel, long restartedAtMs, long nowMs) {
     Growth own = own();
     if (own == null
         || !isDue()
@@ -190,13 +215,18 @@ final class Transfers {
         || mirror.index() < parcel.terms().markIndex()) {
       throw new Refused(Refusal.CONFLICT);
     }
-    tokens.adopt(parcel.tokens(), parcel.newestMint());
+    tokens.adopt(
+        parcel.leftAtMs() < restartedAtMs ? List.of() : parcel.tokens(), parcel.newestMint());
     shells.get().relocation().add(parcel.terms(), parcel.cargo());
     if (!parcel.isLast()) {
       return;
     }
     received = parcel.step().number() + 1;
     sendersLoss = parcel.terms().loss().block();
+    if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      arrivedAtIndex = parcel.terms().markIndex();
+      allowedFor.add(parcel.terms().loss());
+    }
     if (nowMs < parcel.leftAtMs()) {
       behindFromMs = behindToMs == 0 ? nowMs : behindFromMs;
       behindToMs = Math.max(behindToMs, parcel.leftAtMs());
@@ -207,9 +237,12 @@ final class Transfers {
     }
   }
 
-  /** The sender has found out that it had lost state before it packed the last step. */
+  /** The sender has found out that it had lost state before it packed the last step, or since. */
   void allowFor(Loss senders, long nowMs) {
-    if (!hasAllowedFor(senders)) {
+    if (!hasAllowedFor(senders) || mayHaveServedAgain(senders)) {
+      if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+        allowedFor.add(senders);
+      }
       sendersLoss = senders.block();
       shells.get().relocation().share(senders);
       distrust(senders.markIndex(), nowMs);
@@ -223,7 +256,16 @@ final class Transfers {
 
   FrozenPart freeze() {
     var facts =
-        new Facts(seen, leftAtIndex, received, sendersLoss, inDoubt, behindFromMs, behindToMs);
+        new Facts(
+            seen,
+            leftAtIndex,
+            received,
+            sendersLoss,
+            inDoubt,
+            behindFromMs,
+            behindToMs,
+            arrivedAtIndex,
+            List.copyOf(allowedFor));
     return FrozenPart.all(FrozenPart.of(FACTS, List.of(facts)), FrozenPart.of(PARCELS, outgoing));
   }
 
@@ -236,6 +278,9 @@ final class Transfers {
     inDoubt = facts.inDoubt();
     behindFromMs = facts.behindFromMs();
     behindToMs = facts.behindToMs();
+    arrivedAtIndex = facts.arrivedAtIndex();
+    allowedFor.clear();
+    allowedFor.addAll(facts.allowedFor());
     outgoing = PARCELS.readAll(in);
   }
 

@@ -259,6 +259,35 @@ class GrowthTest {
   }
 
   @InWorlds
+  void shellsThatARestoredSenderOpenedOnDevicesThatHadLeftAreNotRevived(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    var west = world.region(WEST);
+    List<Device> devices = addDevices(world);
+    List<Member> sender = world.witness(WEST);
+    sender.forEach(Member::backUp);
+    beginOneStep(world);
+    awaitTheEnd(world);
+    List<Device> left =
+        moved(world, devices).stream().filter(it -> world.layout().homeOf(it).isWitness()).toList();
+    assertThat(left).isNotEmpty();
+    world.cutOff(WEST);
+    world.directory().get(WEST.number()).kill();
+    world.servers(WEST).forEach(Node::kill);
+    world.servers(WEST).forEach(server -> server.snapshots().files.clear());
+    restore(world, sender);
+    sender.forEach(Node::start);
+    world.servers(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+    var job = west.signIn(BACKUP);
+    List<Shell> shells = left.stream().map(it -> west.logIn(job, it)).toList();
+
+    world.heal();
+    world.directory().forEach(Node::start);
+
+    assertNothingIsRevived(world, shells);
+  }
+
+  @InWorlds
   void aRenamedDeviceInheritsFromARecordThatHasMoved(long seed) {
     var world = World.withSpareShards(seed, 2);
     var west = world.region(WEST);

@@ -26,7 +26,9 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.feed.Backup;
 import latchkey.feed.Eras;
@@ -35,6 +37,7 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Role;
 import latchkey.model.SignIn;
@@ -55,6 +58,16 @@ import latchkey.simulation.world.World;
 
 /** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
 class LostDirectoryTest {
+  private static final Map<String, String> SHORT_LIFETIMES =
+      Map.of(
+          "staleness_ceiling",
+          "200s",
+          "sign_in_lifetime",
+          "20s",
+          "token_lifetime",
+          "10s",
+          "login_lifetime",
+          "20s");
   private static final String REMOVED_JOB = "inventory";
   private static final String REKEYED_JOB = "rollout";
   private static final Subject OLD_KEY = Population.keyOf(REKEYED_JOB).subject();
@@ -187,6 +200,108 @@ class LostDirectoryTest {
 
     assertThat(west.tryMint(east.signIn(ALICE), ROUTER)).isEqualTo(NO_LEASE);
     assertThat(west.logIn(east.signIn(BOB), ROUTER).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void norOnceTheMarkOfTheReplacementHasBeenDropped(long seed) {
+    var world = World.threeRegions(seed, SHORT_LIFETIMES);
+    var west = world.region(WEST);
+    var east = world.region(EAST);
+    var backup = at(world, EAST).backUp();
+    Invitee.invitedAt(west.server(), ALICE).enrolAt(west.server(), 0).awaitYes();
+    world.runFor(ofSeconds(400));
+    assertThat(west.server().view().marks().newestOnSignIns(ALICE)).isZero();
+    world.directory().forEach(Member::wipe);
+    world.cutOff(WEST);
+    for (Region lost : WEST.others()) {
+      world.servers(lost).forEach(Node::kill);
+      world.servers(lost).forEach(server -> server.snapshots().files.clear());
+      shards(world).stream()
+          .filter(shard -> shard.getFirst().region() == lost)
+          .forEach(LostDirectoryTest::rebuildEmpty);
+      world.servers(lost).forEach(Node::start);
+    }
+    at(world, EAST).restore(backup, world.directory());
+    WEST.others().forEach(region -> vouchFor(world, region));
+    awaitNewEra(world, backup, WEST.others());
+    world.runFor(ofSeconds(90));
+
+    assertThat(west.tryMint(east.signIn(ALICE), ROUTER)).isEqualTo(NO_LEASE);
+    assertThat(west.logIn(east.signIn(BOB), ROUTER).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aDeviceThatOnlyTheCutRegionSawEditedIsLockedUnlessItWasAppliedAgain(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    leaveOnlyWestKnowing(
+        world,
+        () ->
+            assertThat(world.region(WEST).apply(regrouped(ROUTER), regrouped(SWITCH)))
+                .isEqualTo(SAVED));
+    at(world, EAST).restore(backup, world.directory());
+    vouchForCentral(world);
+    awaitNewEra(world, backup, WEST.others());
+    assertThat(world.region(EAST).apply(regrouped(SWITCH))).isEqualTo(SAVED);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(lateDenials(world)).containsExactly("lock device:" + ROUTER.name());
+  }
+
+  @InWorlds
+  void aShellOnABoxThatTheRestoreLostStaysDeadUnderAnyLaterRecord(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    var backup = at(world, EAST).backUp();
+    var address = Prefix.parse("10.9.0.1");
+    Device lost = Population.device("lost", address, WEST, Platform.NXOS);
+    var revoked = new ArrayList<Shell>();
+    leaveOnlyWestKnowing(
+        world,
+        () -> {
+          var west = world.region(WEST);
+          assertThat(west.apply(new Edit.PutDevice(lost))).isEqualTo(SAVED);
+          world.runFor(ofSeconds(2));
+          revoked.add(west.logIn(BACKUP, lost));
+          assertThat(west.revoke(revoked.getFirst())).isEqualTo(SAVED);
+        });
+    at(world, EAST).restore(backup, world.directory());
+    vouchForCentral(world);
+    awaitNewEra(world, backup, WEST.others());
+    Shell shell = revoked.getFirst();
+    // East has never seen the box. It is added there before the heal, or after it.
+    Device again = Population.device("again", address, EAST, Platform.NXOS);
+    Runnable heal =
+        () -> {
+          world.heal();
+          world.runFor(ofSeconds(10));
+        };
+    if (seed % 2 == 0) {
+      heal.run();
+    }
+    assertThat(east.apply(new Edit.PutDevice(again))).isEqualTo(SAVED);
+    heal.run();
+
+    Shell next = east.open(east.connect(east.signIn(BACKUP), again, shell.login().box(), "next"));
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+    assertThat(east.run(shell, "show version")).isIn(REVOKED, BARRED);
+  }
+
+  @InWorlds
+  void theUnknownPeriodIsInTheWitnessesTime(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    long lostAtMs = world.scheduler().wallMs();
+    world.directory().forEach(Member::wipe);
+    world.servers(EAST).getFirst().machine().setClockError(7_200_000);
+
+    var heard = at(world, EAST).restore(backup, world.directory());
+
+    assertThat(heard)
+        .allSatisfy(
+            it -> assertThat(it.completeUntilMs()).isBetween(lostAtMs - 3000, lostAtMs + 500));
   }
 
   @InWorlds
@@ -479,7 +594,11 @@ class LostDirectoryTest {
 
   /** Its promise record went with its witness, and it cannot ask west. */
   private static void vouchForCentral(World world) {
-    Member member = world.directory().get(CENTRAL.number());
+    vouchFor(world, CENTRAL);
+  }
+
+  private static void vouchFor(World world, Region region) {
+    Member member = world.directory().get(region.number());
     world.runUntil(() -> member.status().waitingFor().orElse("").contains("latchkey vouch"));
     member.vouchForDisk();
   }
@@ -493,6 +612,20 @@ class LostDirectoryTest {
     shard.forEach(Member::wipe);
     shard.getFirst().startWithOverride();
     shard.forEach(Node::start);
+  }
+
+  private static Edit regrouped(Device it) {
+    return new Edit.PutDevice(
+        new Device(
+            it.name(),
+            it.prefix(),
+            it.platform(),
+            it.region(),
+            List.of("moved"),
+            it.sealedSecrets(),
+            it.requiresMessageAuthenticator(),
+            it.disconnectPort(),
+            it.noFallback()));
   }
 
   private static Edit inNoc(String job) {

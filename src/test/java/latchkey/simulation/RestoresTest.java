@@ -84,7 +84,7 @@ class RestoresTest {
   }
 
   @InWorlds
-  void aPowerLossDuringACutNeedsAnOperatorsWordAndThenCostsNothing(long seed) {
+  void aPowerLossDuringACutNeedsAnOperatorsWordAndThenCostsOnlyUnspentTokens(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var shell = west.logIn(ALICE, ROUTER);
@@ -105,7 +105,9 @@ class RestoresTest {
     assertThat(member.overrides()).singleElement().asString().contains("central-directory");
     assertThat(world.region(EAST).revoke(BOB)).isEqualTo(SAVED);
     assertThat(shell.run("show version")).isEqualTo(PERMITTED);
-    assertThat(unspent.redeem()).isEqualTo(ACCEPTED);
+    assertThat(unspent.redeem()).isEqualTo(UNKNOWN_TOKEN);
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    assertThat(west.logIn(BACKUP, SWITCH).name()).isEqualTo(BACKUP);
   }
 
   @InWorlds
@@ -166,6 +168,24 @@ class RestoresTest {
   }
 
   @InWorlds
+  void noSpentTokenComesBackInsideACut(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var shell = west.connect(west.signIn(BACKUP), ROUTER);
+    backUp(world, WEST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(4));
+    assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+
+    restore(world, WEST);
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+
+    assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN);
+    assertThat(west.logIn(DEPLOY, ROUTER).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void afterAFalseWordARegionWhoseMarksHaveDivergedRefuses(long seed) {
     var world = World.threeRegions(seed);
     var central = world.region(CENTRAL);
@@ -210,6 +230,40 @@ class RestoresTest {
           world.nodes(WEST).forEach(Node::start);
           world.runFor(ofSeconds(10));
         });
+  }
+
+  @InWorlds
+  void norIsOneIfTheOtherDirectoryMembersHaveRestarted(long seed) {
+    var world = World.threeRegions(seed);
+    backUp(world, WEST);
+
+    assertForgottenShellStaysDead(
+        world,
+        () -> {
+          restore(world, WEST);
+          WEST.others().forEach(other -> directoryMemberOf(world, other).restart());
+          world.nodes(WEST).forEach(Node::start);
+          world.runFor(ofSeconds(15));
+        });
+  }
+
+  @InWorlds
+  void norIsOneIfTheBackupAndTheShellWereBothInsideACut(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(4));
+    backUp(world, WEST);
+    var forgotten = west.logIn(BACKUP, SWITCH);
+    assertThat(world.region(EAST).revoke(BACKUP)).isEqualTo(SAVED);
+    restore(world, WEST);
+    world.runFor(ofSeconds(21));
+    world.nodes(WEST).forEach(Node::start);
+    world.heal();
+    world.runFor(ofSeconds(15));
+
+    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
   }
 
   @InWorlds

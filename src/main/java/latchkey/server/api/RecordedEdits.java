@@ -1,25 +1,35 @@
 package latchkey.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.api.RecordKind;
 import latchkey.feed.View;
+import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.server.api.http.Rejection;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Turns the audit log's {@code edit} records back into edits, by the rules of any other change. */
-public record RecordedEdits(Keyring keyring, Layout layout) {
+/**
+ * Turns the audit log's {@code edit} records back into edits, by the rules of any other change.
+ *
+ * @param standInSecret one that no box has, for each new device
+ */
+public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret) {
   /**
    * What a change did to one record, less its secrets.
    *
@@ -38,12 +48,34 @@ public record RecordedEdits(Keyring keyring, Layout layout) {
                       fields.getOrDefault(kind.word(), ""),
                       fields.getOrDefault("after", "")));
     }
+
+    /** A device's, as far as they can be read. */
+    public List<Prefix> addresses() {
+      try {
+        JsonNode device = JsonMapper.shared().readTree(after);
+        return Stream.concat(
+                Stream.of(device.path("address")), device.path("other_addresses").valueStream())
+            .filter(JsonNode::isString)
+            .map(address -> Prefix.parse(address.asString()))
+            .toList();
+      } catch (Refused | JacksonException _) {
+        return List.of();
+      }
+    }
+  }
+
+  public boolean hasTheStandIn(Device device) {
+    return keyring
+        .open(Keyring.Purpose.DEVICE_SECRET, device.sealedSecrets().getFirst())
+        .filter(secret -> Arrays.equals(secret, standInSecret.getBytes(UTF_8)))
+        .isPresent();
   }
 
   /** Throws {@link Refused} unless they fit this view, all together. */
   public List<Edit> plan(List<Recorded> records, View view) {
     try {
       ObjectNode request = JsonMapper.shared().createObjectNode();
+      request.put("new_device_secret", standInSecret);
       for (Recorded record : records) {
         String list = record.kind().plural();
         if (record.after().isEmpty()) {

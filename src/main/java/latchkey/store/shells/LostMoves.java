@@ -5,11 +5,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.feed.Eras;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
+import latchkey.model.LostHistory;
 import latchkey.model.Place;
+import latchkey.model.Prefix;
+import latchkey.model.Table;
 
 /**
  * Allows for renames and moves that a restored directory has lost. The shells that were opened
@@ -27,7 +33,68 @@ public final class LostMoves {
     this.inheritance = inheritance;
   }
 
-  /** Call it when the mirror has entered a later era, with the estate that it had until then. */
+  /** Call it whenever the mirror has moved, with the view that it had until then. */
+  public void follow(View before, Predicate<Place> isHome, long nowMs) {
+    View now = table.mirror.view();
+    if (Eras.of(now.index()) > Eras.of(before.index())) {
+      allowFor(before.estate(), isHome, nowMs);
+    }
+    if (now.lost().addresses().isEmpty()) {
+      return;
+    }
+    var names = new TreeSet<String>();
+    Stream.concat(atNewlyLostAddresses(before, now), newAtLostAddresses(before, now))
+        .filter(device -> isHome.test(Place.of(device)))
+        .forEach(device -> names.add(device.name()));
+    if (!names.isEmpty()) {
+      names.forEach(table::own);
+      raise(names, nowMs);
+    }
+  }
+
+  /** This shard may never have seen the lost records. The directory hears of them from others. */
+  private static Stream<Device> atNewlyLostAddresses(View before, View now) {
+    if (now.lost().addresses().equals(before.lost().addresses())) {
+      return Stream.empty();
+    }
+    Set<Prefix> known = Set.copyOf(before.lost().addresses());
+    List<Prefix> added = now.lost().addresses().stream().filter(it -> !known.contains(it)).toList();
+    LostHistory news = LostHistory.NONE.with(added);
+    return Stream.concat(
+        holdersOf(added.stream(), now),
+        now.estate()
+            .devices()
+            .values()
+            .filter(it -> it.addresses().stream().anyMatch(news::covers)));
+  }
+
+  /** A record must not wait for its inheritance to tell it: a lost name may be given meanwhile. */
+  private static Stream<Device> newAtLostAddresses(View before, View now) {
+    Stream<Prefix> addresses =
+        Stream.concat(placedOtherwise(now, before), placedOtherwise(before, now))
+            .flatMap(device -> device.addresses().stream());
+    return holdersOf(addresses.filter(now.lost()::overlaps), now);
+  }
+
+  private static Stream<Device> placedOtherwise(View view, View other) {
+    Table<String, Device> others = other.estate().devices();
+    return view.estate()
+        .devices()
+        .notIn(others)
+        .filter(
+            device -> {
+              Device namesake = others.get(device.name());
+              return namesake == null
+                  || !Place.of(namesake).equals(Place.of(device))
+                  || !namesake.addresses().equals(device.addresses());
+            });
+  }
+
+  private static Stream<Device> holdersOf(Stream<Prefix> addresses, View view) {
+    return addresses.flatMap(address -> Stream.ofNullable(view.estate().deviceAt(address)));
+  }
+
+  /** For when the mirror has entered a later era, with the estate that it had until then. */
   void allowFor(Estate before, Predicate<Place> isHome, long nowMs) {
     Estate now = table.mirror.view().estate();
     var names = new HashSet<String>();

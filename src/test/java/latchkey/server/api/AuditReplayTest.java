@@ -15,11 +15,20 @@ import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.feed.Delta;
+import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.Sample;
 import latchkey.feed.View;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
 import latchkey.model.Layout;
+import latchkey.model.Mark;
+import latchkey.model.Marks;
+import latchkey.model.Prefix;
+import latchkey.model.Principal;
 import latchkey.model.Subject;
+import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
 import latchkey.restore.Replay;
 import latchkey.wire.Level;
@@ -114,6 +123,73 @@ class AuditReplayTest {
     assertThat(restored.view().estate().accounts().get("alice")).isNotNull();
   }
 
+  @Test
+  void aNewBoxDoesNotFallBackIntoItsNetwork() {
+    apply(
+        "{'devices': [{'name': 'box', 'address': '192.0.2.1', 'platform': 'ios', 'region': 'east', 'secret': 'sixteen-characters'}]}");
+
+    replay();
+
+    Estate estate = restored.view().estate();
+    assertThat(estate.deviceAt(Prefix.parse("192.0.2.1")))
+        .extracting(Device::name, Device::sealedSecrets)
+        .containsExactly("box", estate.devices().get("core-1").sealedSecrets());
+    assertThat(locked()).containsExactly(Subject.device("box"));
+  }
+
+  @Test
+  void aDeviceSecretThatWasReplacedLetsNobodyIn() {
+    apply(
+        "{'devices': [{'name': 'core-1', 'address': '192.0.2.0/30', 'platform': 'nxos', 'region': 'east', 'secret': 'sixteen-characters'}]}");
+
+    replay();
+
+    assertThat(locked()).containsExactly(Subject.device("core-1"));
+  }
+
+  @Test
+  void aRemovalIsMadeAgainThoughItsRecordSeemsFarTooOld() {
+    apply("{'remove': {'principals': ['alice']}}");
+
+    replay(Long.MAX_VALUE);
+
+    assertThat(restored.view().estate().accounts().get("alice")).isNull();
+  }
+
+  @Test
+  void aStateFromBeforeAnEarlierRestoreAddsWhatThatLostAndNothingElse() {
+    View kept = lost.view();
+    lost.step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, ALICE, 0))));
+    beginAnEra();
+    var added = new Principal("added-since", Principal.Kind.JOB, List.of(), false);
+    restored.step(new Delta.Edited(List.of(new Edit.PutPrincipal(added))));
+    var basis = new Basis(restored.view());
+
+    assertThat(basis.addDenials(kept, restored)).isEmpty();
+    assertThat(basis.addDenials(lost.view(), restored)).containsExactly("lock " + ALICE.id());
+    assertThat(locked()).containsExactly(ALICE);
+  }
+
+  @Test
+  void soDoItsAuditRecordsThoughTheyMakeNoEdit() {
+    record("mark", "kind", "lock", "subject", "device:core-1", "index", "2");
+    apply("{'remove': {'principals': ['alice']}}");
+    beginAnEra();
+
+    replay();
+
+    assertThat(locked()).containsExactly(ALICE);
+    assertThat(restored.view().estate().accounts().get("alice")).isNotNull();
+  }
+
+  private void beginAnEra() {
+    restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7)));
+  }
+
+  private List<Subject> locked() {
+    return restored.view().marks().locks().map(Marks.Lock::subject).toList();
+  }
+
   private static String longRole() {
     return IntStream.range(0, 200)
         .mapToObj(rule -> "{'permit': 'show %s %d'}".formatted("x".repeat(100), rule))
@@ -152,9 +228,13 @@ class AuditReplayTest {
   }
 
   private List<String> replay() {
-    var records = new LaterRecords(restored.index(), 0);
+    return replay(0);
+  }
+
+  private List<String> replay(long sinceMs) {
+    var records = new LaterRecords(new Basis(restored.view()), sinceMs);
     assertThat(lines).allMatch(records::add);
-    var replay = new Replay(restored, new RecordedEdits(Sample.KEYRING, LAYOUT));
+    var replay = new Replay(restored, new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in"));
     replay.run(records);
     return replay.notes();
   }

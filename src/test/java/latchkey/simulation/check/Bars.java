@@ -116,6 +116,7 @@ final class Bars {
     var minting = login.mint().attempt();
     return revocations.mayConcern(login.principal(), login.box(), minting.markIndex(), byMs)
         || mayHaveMissedMarks(minting.sentMs(), byMs)
+        || new Blackouts(judge).mayBar(login.principal(), login.box(), byMs)
         || lineOf(login).logins.stream()
             .filter(other -> other != login && mayBeCoarse(other, byMs))
             .anyMatch(other -> Evidence.settledMs(other) >= minting.sentMs());
@@ -149,6 +150,9 @@ final class Bars {
   }
 
   private boolean mayBarCoarsely(String principal, Box box, long byMs, Stream<Move> moved) {
+    if (new Blackouts(judge).mayBar(principal, box, byMs)) {
+      return true;
+    }
     return loginsOf(principal, box, byMs).stream().anyMatch(login -> mayBeCoarse(login, byMs))
         && (revocations.mayConcern(principal, box, 0, byMs)
             || moved.findAny().isPresent()

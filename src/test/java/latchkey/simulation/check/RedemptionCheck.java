@@ -96,7 +96,10 @@ record RedemptionCheck(
     boolean cause =
         switch (first.outcome()) {
           case NO_ROLE -> moved;
-          case UNKNOWN_TOKEN -> moved || byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
+          case UNKNOWN_TOKEN ->
+              moved
+                  || new Blackouts(judge).mayEndTheToken(login, byMs)
+                  || byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
           case ALREADY_USED ->
               rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);
           case STALE -> senders.stream().anyMatch(copy -> judge.mayBeStale(copy, byMs));

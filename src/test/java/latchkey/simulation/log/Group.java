@@ -36,6 +36,7 @@ public final class Group {
 
   private final Map<Position, byte[]> states = new HashMap<>();
   private final List<Committed> committed = new ArrayList<>();
+  private final List<Long> restartsInDoubtMs = new ArrayList<>();
   private long committedIndex;
 
   public Group(Network network, List<String> members, Timing timing, Tally tally) {
@@ -52,6 +53,11 @@ public final class Group {
     committedIndex = Math.min(committedIndex, disk.lastIndex());
     committedTerms.tailMap(committedIndex, false).clear();
     committed.removeIf(entry -> entry.position().index() > committedIndex);
+  }
+
+  /** When it went on after two members at once could not show that their disks were current. */
+  public List<Long> restartsInDoubtMs() {
+    return restartsInDoubtMs;
   }
 
   /** Every committed entry that holds data, in order. */
@@ -84,6 +90,9 @@ public final class Group {
       committedIndex = position.index();
       if (data != null) {
         committed.add(new Committed(position, data));
+      }
+      if (position.stretch() != new Position(term, 0).stretch()) {
+        restartsInDoubtMs.add(network.scheduler().nowMs());
       }
       if (position.term() != term) {
         committedTerms.put(committedIndex, position.term());

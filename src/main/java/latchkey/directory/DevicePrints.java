@@ -1,0 +1,74 @@
+package latchkey.directory;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.Digest;
+import latchkey.model.Estate;
+import latchkey.model.Place;
+import latchkey.model.PlatformProfile;
+import latchkey.model.Prefix;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+
+/** Short hashes of one estate's devices, by which two histories find where they differ. */
+final class DevicePrints {
+  /**
+   * @param whole of its record, and of its platform's if that is an operator's own
+   * @param place of what decides where its shells are remembered
+   */
+  record Print(String name, long whole, long place, List<Prefix> addresses) {}
+
+  private sealed interface Hashed {}
+
+  private record OfPlatform(PlatformProfile profile) implements Hashed {}
+
+  private record OfDevice(Device device, long platform) implements Hashed {}
+
+  private record OfPlace(Place place, List<Prefix> addresses) implements Hashed {}
+
+  private static final Codec<Hashed> HASHED = Codec.of(Hashed.class);
+
+  private final Estate estate;
+  private final Map<String, Long> platforms = new HashMap<>();
+
+  DevicePrints(Estate estate) {
+    this.estate = estate;
+    estate.platforms().own().forEach((name, it) -> platforms.put(name, hash(new OfPlatform(it))));
+  }
+
+  /** Sorted. */
+  long[] all() {
+    return estate.devices().values().mapToLong(this::whole).sorted().toArray();
+  }
+
+  /** The devices that are new or different, beside {@link #all} of another estate. */
+  Stream<Print> notAmong(long[] others) {
+    return estate
+        .devices()
+        .values()
+        .filter(device -> Arrays.binarySearch(others, whole(device)) < 0)
+        .map(this::print);
+  }
+
+  Optional<Print> of(String name) {
+    return Optional.ofNullable(estate.devices().get(name)).map(this::print);
+  }
+
+  private Print print(Device device) {
+    long place = hash(new OfPlace(Place.of(device), device.addresses()));
+    return new Print(device.name(), whole(device), place, device.addresses());
+  }
+
+  private long whole(Device device) {
+    return hash(new OfDevice(device, platforms.getOrDefault(device.platform().label(), 0L)));
+  }
+
+  private static long hash(Hashed hashed) {
+    return Digest.of(HASHED.encode(hashed, Feature.CAUTIOUS_RESTORES.level())).high();
+  }
+}

@@ -1,0 +1,43 @@
+package latchkey.simulation.check;
+
+import java.util.stream.Stream;
+import latchkey.simulation.world.Box;
+import latchkey.simulation.world.Login;
+
+/**
+ * What a shard may refuse once it has gone on from disks that nobody could show to be current. It
+ * cannot tell a loss of power from a restore. Nothing here excuses a permit.
+ */
+record Blackouts(Judge judge) {
+  /** Such a shard's first entry comes this soon after the group's first commit. */
+  private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
+
+  /** Whether the login's token may have been unspent at such a time, up to then. */
+  boolean mayEndTheToken(Login login, long byMs) {
+    long mintedMs = login.mint().attempt().beganMs();
+    return timesIn(login.mint().device().region())
+        .anyMatch(atMs -> mintedMs <= atMs + SLACK_MS && atMs <= byMs);
+  }
+
+  /** Whether a shard may by then take the principal to have a revoked shell that it has lost. */
+  boolean mayBar(String principal, Box box, long byMs) {
+    boolean hasMoved = judge.moves().of(box, byMs).findAny().isPresent();
+    Stream<String> regions =
+        judge.world().history().mints.stream()
+            .filter(mint -> hasMoved || box.hasHad(mint.device()))
+            .map(mint -> mint.device().region())
+            .distinct();
+    return regions.flatMap(this::timesIn).anyMatch(atMs -> atMs <= byMs)
+        && (hasMoved
+            || judge.revocations().mayConcern(principal, box, 0, byMs)
+            || byMs >= judge.world().settings().markLifetime().toMillis());
+  }
+
+  private Stream<Long> timesIn(String region) {
+    return judge.world().groups().stream()
+        .filter(group -> !group.equals(judge.world().directory()))
+        .map(group -> group.getFirst())
+        .filter(member -> member.region().label().equals(region))
+        .flatMap(member -> member.group().restartsInDoubtMs().stream());
+  }
+}
