@@ -1,0 +1,46 @@
+# K10: Disconnect-Requests that were not sent
+
+## How it showed
+
+Model testers of shells and of a checked load found seven ways in which a revoked RADIUS shell stayed open. The scripts are
+`revocation-no-disconnect-after-a-move.py` and the six named `revocation-disconnect-*.py`.
+
+## The cause
+
+The sender did its work once. It read the shards when the mark index moved, and kept a set of token serials that it had tried.
+A hand-over moves no index. A serial is shared by a login's sessions and by an heir's copy of it, and an unnamed login has none. A try counted whatever came of it.
+
+## The fix
+
+`Ledger` holds what is owed, by line, token and session, and is pure, so `LedgerTest` plays hours in milliseconds. A debt ends with an
+acknowledgement, or when the shard stops listing the shell.
+
+| Case | Now |
+|---|---|
+| A hand-over | Its `*` row, from K11, is listed as unstoppable. While there is one, a pass runs every 5 s |
+| A second session | The listing gives every task of a login, from level 4. Below that the next is found once the first has stopped |
+| An unnamed login | One request for the line |
+| An heir's copy | Another line, so another debt |
+| A second address | Each is tried until one answers (`ExchangeTest`) |
+| A failure | Tried again after 5 s, doubling to 5 min after silence and 1 h after a NAK |
+| A removed box | Its lineage keeps the record until another inherits, from level 4 |
+
+## A retry can do harm
+
+The plain rule, to repeat until acknowledged, has a trap. A device whose stop record was lost answers NAK for ever. When its user is let back in on the same NAS-Port, the
+next request that names no session ends that good shell. So after a NAK, a request for the whole line goes out only while no good login shares the line. One that names its session always may.
+After mere silence the revoked shell is likely still there, and the request is sent as it was.
+
+Retries also compete with fresh revocations for 50 requests a second, so a pass sends at most 250 of them.
+
+## What was weighed
+
+- Keeping removed records in the sender's memory needs no new format. But a record can come and go between two of its looks, and a restart forgets it.
+- Taking a NAK with "session context not found" as proof was rejected before, for a reason that stands: a device says the same when it cannot match our attributes.
+- A request by user name alone would reach coarsened shells. It would also end all the user's good shells on that box, for logins that expired hours ago. None is sent.
+
+## Cost
+
+Where any device takes disconnects, each shard's lines are read every 30 s with no mark, and once more 5 s after a mark. The cost on a full shard was not measured.
+Each failed attempt writes an audit record. A removed device's sealed secret stays in the directory.
+The ledger is in memory, so a new sender begins every debt again.
