@@ -395,7 +395,7 @@ class RestoresTest {
   }
 
   /** Only central and west get the write. West then forgets it, and can reach only east. */
-  private static void restoreWestBesideALaggingEast(World world, Runnable write) {
+  static void restoreWestBesideALaggingEast(World world, Runnable write) {
     backUp(world, WEST);
     world.cutOff(EAST);
     world.runFor(ofSeconds(6));
