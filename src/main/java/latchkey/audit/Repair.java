@@ -57,7 +57,7 @@ final class Repair {
   private Ranges owed = Ranges.NONE;
 
   private final Map<Member, Sent> sent = new LinkedHashMap<>();
-  private long forgetAtMs;
+  private long forgetAtMs = Long.MIN_VALUE;
 
   /** What was owed at the start of the round, though a member had been sent it twice. */
   private Ranges dropped = Ranges.NONE;

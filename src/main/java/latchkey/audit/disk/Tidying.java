@@ -65,10 +65,10 @@ final class Tidying implements Runnable {
       return;
     }
     attempt("close", inflow::closeForsaken);
+    attempt("prepare", retention::prepare);
     if (System.nanoTime() - nextSurveyNs >= 0) {
       long startNs = System.nanoTime();
       attempt("list", catalogue::refresh);
-      attempt("hold back", retention::prepare);
       List<Volume> doomed = doomed();
       nextSurveyNs = startNs + SURVEY_SHARE * (System.nanoTime() - startNs);
       attempt("delete", () -> delete(doomed));
@@ -91,7 +91,7 @@ final class Tidying implements Runnable {
         | RuntimeException
         | LinkageError e) {
       if (!e.toString().equals(troubles.put(what, e.toString()))) {
-        LOG.error("Cannot {} the audit files in {}: {}", what, catalogue.folder(), e.toString());
+        LOG.error("Cannot look after the audit files in {}: {}", catalogue.folder(), e.toString());
       }
     }
   }
