@@ -83,10 +83,13 @@ def region_starts_cold(scene):
     expect(poll(all_deny, 60, 0.02), "the region to answer again")
     seconds = time.time() - began
     scene.expect_permitted(live)
-    scene.redeem(unspent)
+    # The disks could as well be backups from before this token was spent.
+    earlier = scene.devices.redeem(servers[0], Use(unspent))
+    expect(earlier.answer == NO, "a token from before the power loss to be dead", earlier)
+    scene.expect_permitted(scene.login("east"))
     reuse = scene.devices.redeem(servers[0], Use(live.token))
     expect(reuse.answer == NO, "a spent token to stay spent", reuse)
     scene.lab.heal("east")
     return (
-        f"{len(everything)} processes answered after {seconds:.1f} s, with nothing lost or lifted"
+        f"{len(everything)} processes answered after {seconds:.1f} s, with no login or mark lost"
     )

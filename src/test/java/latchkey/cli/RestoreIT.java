@@ -5,10 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.config.ProcessConfig;
+import latchkey.config.ServerConfig;
+import latchkey.feed.Backup;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
 import latchkey.lab.demo.TestFleet;
+import latchkey.model.Edit;
+import latchkey.simulation.world.Population;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -67,6 +76,8 @@ class RestoreIT {
       assertThat(restoreFromTheAuditLogAlone(lab, backup))
           .contains("witness of west: nothing", "later changes")
           .doesNotContain("audit log: 0", "could not", "were not found");
+      assertThat(dryRunWithSecretsOfADroppedKey())
+          .contains("the backup would not serve", "sealing key that has been dropped");
     }
   }
 
@@ -75,6 +86,21 @@ class RestoreIT {
     return Launcher.run(
             dir, "token", "west-ios-0", "--lab", dir, "--region", region, "--key-file", key)
         .output();
+  }
+
+  /** The cluster's own key seals the file, and another one the secret inside. */
+  private String dryRunWithSecretsOfADroppedKey() throws Exception {
+    Path config = dir.resolve("west-server-0").resolve("config.yaml");
+    ProcessConfig server = ServerConfig.read(config).process();
+    var mirror = new Mirror();
+    mirror.step(new Delta.Raised(Level.NEWEST));
+    mirror.step(new Delta.Edited(List.of(new Edit.PutDevice(Population.ROUTER))));
+    var backup = new Backup(mirror.view(), server.cluster(), 1, server.keys().keyring());
+    Path file = dir.resolve("between.backup");
+    try (var out = Files.newOutputStream(file)) {
+      Backup.write(IntStream.range(0, backup.pieceCount()).mapToObj(backup::piece).iterator(), out);
+    }
+    return Launcher.run(dir, "restore", file, "--config", config, "--dry-run").output();
   }
 
   private String restoreFromTheAuditLogAlone(Lab lab, Path backup) throws Exception {

@@ -35,6 +35,7 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 
 /** A whole region that comes back from backups, and one that only lost power (P3, P5, P11). */
 class RestoresTest {
@@ -250,20 +251,41 @@ class RestoresTest {
   @InWorlds
   void norIsOneIfTheBackupAndTheShellWereBothInsideACut(long seed) {
     var world = World.threeRegions(seed);
-    var west = world.region(WEST);
     world.cutOff(WEST);
     world.runFor(ofSeconds(4));
     backUp(world, WEST);
-    var forgotten = west.logIn(BACKUP, SWITCH);
-    assertThat(world.region(EAST).revoke(BACKUP)).isEqualTo(SAVED);
+
+    assertShellFromACutStaysDead(world);
+  }
+
+  /** Every disk and note is then as after a loss of power at the time of the backup. */
+  @KnownIssue
+  @InWorlds
+  void norIsOneIfTheBackupIsFromTheLastSecondBeforeTheCut(long seed) {
+    var world = World.threeRegions(seed);
+    backUp(world, WEST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(4));
+
+    assertShellFromACutStaysDead(world);
+  }
+
+  /** To refuse here, a region would have to refuse after every loss of power in a cut. */
+  @KnownIssue
+  @InWorlds
+  void aRegionThatIsRestoredInsideACutKeepsTheMarksSinceItsBackup(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(WEST).logIn(BACKUP, ROUTER);
+    backUp(world, WEST);
+    world.region(WEST).revoke(shell);
+    world.runFor(ofSeconds(2));
+    world.cutOff(WEST);
+
     restore(world, WEST);
-    world.runFor(ofSeconds(21));
     world.nodes(WEST).forEach(Node::start);
-    world.heal();
     world.runFor(ofSeconds(15));
 
-    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
-    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
   }
 
   @InWorlds
@@ -339,6 +361,20 @@ class RestoresTest {
 
     assertThat(east.logIn(BACKUP, moved).run("show version")).isEqualTo(PERMITTED);
     assertThat(east.run(forgotten, "show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+  }
+
+  private static void assertShellFromACutStaysDead(World world) {
+    var west = world.region(WEST);
+    var forgotten = west.logIn(BACKUP, SWITCH);
+    assertThat(world.region(EAST).revoke(BACKUP)).isEqualTo(SAVED);
+    restore(world, WEST);
+    world.runFor(ofSeconds(21));
+    world.nodes(WEST).forEach(Node::start);
+    world.heal();
+    world.runFor(ofSeconds(15));
+
+    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
   }
 
   private static void restoreWestAndDelayTheNews(World world) {

@@ -53,6 +53,7 @@ public final class Group {
     committedIndex = Math.min(committedIndex, disk.lastIndex());
     committedTerms.tailMap(committedIndex, false).clear();
     committed.removeIf(entry -> entry.position().index() > committedIndex);
+    states.keySet().removeIf(position -> position.index() > committedIndex);
   }
 
   /** When it went on after two members at once could not show that their disks were current. */
