@@ -24,6 +24,9 @@ import latchkey.wire.Feature;
 
 /** How witnesses and servers ask the directory. Call it on the loop. */
 public final class DirectoryClient {
+  /** The note of a shard that no growth has added yet. */
+  public static final long NOT_ADDED = -1;
+
   /** Outlasts an election. */
   private static final long MAJORITY_TIMEOUT_MS = 3000;
 

@@ -245,7 +245,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
             });
   }
 
+  /** A shard holds nothing until it is added, and until then its members may be thrown away. */
   private DirectoryRequest.ShardNote noteShard(DirectoryRequest.NoteShard note) {
+    if (!layout.has(note.shard()) && state.mirror().view().growths().adding(note.shard()) == null) {
+      return new DirectoryRequest.ShardNote(DirectoryClient.NOT_ADDED);
+    }
     return new DirectoryRequest.ShardNote(
         shardNotesMs.merge(
             note.shard(),

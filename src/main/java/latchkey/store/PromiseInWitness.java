@@ -13,12 +13,17 @@ import latchkey.consensus.Surroundings;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory member's promise record. It lives in the region's witness, so the member can reboot
  * and vote again while another region is cut off.
  */
 public final class PromiseInWitness implements PromiseRecord {
+  private static final Logger LOG = LoggerFactory.getLogger(PromiseInWitness.class);
+  private static final String CLASH =
+      "Another process has made promises under its id. Restart it once the other is gone.";
   private static final long TIMEOUT_MS = 2000;
 
   private final Loop loop;
@@ -28,6 +33,7 @@ public final class PromiseInWitness implements PromiseRecord {
   private long writes;
   private Optional<Promise> kept = Optional.empty();
   private boolean superseded;
+  private boolean clashLogged;
 
   public PromiseInWitness(Surroundings around) {
     loop = around.loop();
@@ -56,7 +62,19 @@ public final class PromiseInWitness implements PromiseRecord {
                     failure ->
                         Refused.reasonOf(failure) == Refusal.STALE && !superseded
                             ? reclaim(promise)
-                            : failedFuture(failure)));
+                            : failedFuture(failure))
+                .exceptionallyCompose(failure -> failedFuture(explained(failure))));
+  }
+
+  private Throwable explained(Throwable failure) {
+    if (!superseded && Refused.reasonOf(failure) != Refusal.CONFLICT) {
+      return failure;
+    }
+    if (!clashLogged) {
+      clashLogged = true;
+      LOG.error("This member falls silent. {}", CLASH);
+    }
+    return new Refused(Refusal.CONFLICT, CLASH);
   }
 
   /**
@@ -70,8 +88,7 @@ public final class PromiseInWitness implements PromiseRecord {
               if (!ownRuns.contains(begun.promisedBy())
                   && !mayPassForOwn(begun.promise(), promise)) {
                 superseded = true;
-                throw new Refused(
-                    Refusal.CONFLICT, "Another process has made promises for this one.");
+                throw new Refused(Refusal.CONFLICT);
               }
               take(begun);
               return keep(promise);

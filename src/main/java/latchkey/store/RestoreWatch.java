@@ -43,6 +43,9 @@ final class RestoreWatch {
   /** The directory members that have found nothing missing since this one began to lead. */
   private final Set<String> agreed = new HashSet<>();
 
+  /** Those among them that know of no growth which has added this shard. */
+  private final Set<String> notAdded = new HashSet<>();
+
   private long reign = -1;
   private long patientUntilMs = Long.MAX_VALUE;
 
@@ -61,6 +64,7 @@ final class RestoreWatch {
     if (replica.isLeader() && reign != replica.reign()) {
       reign = replica.reign();
       agreed.clear();
+      notAdded.clear();
       patientUntilMs = Long.MAX_VALUE;
       ask();
     }
@@ -68,11 +72,11 @@ final class RestoreWatch {
 
   /** Whether a majority of the directory has had its say on this leader's log. */
   boolean hasChecked() {
-    return reign == replica.reign() && hasHeardAMajority() && state.outages.doubt().isEmpty();
+    return reign == replica.reign() && isAMajority(agreed) && state.outages.doubt().isEmpty();
   }
 
-  private boolean hasHeardAMajority() {
-    return 2 * agreed.size() > directory.members().size();
+  private boolean isAMajority(Set<String> members) {
+    return 2 * members.size() > directory.members().size();
   }
 
   private void ask() {
@@ -90,7 +94,7 @@ final class RestoreWatch {
 
   /** Inside a cut there is no hurry, since no mark can come that would hit a lost shell. */
   private void giveUpIfDue(Outages.Outage doubt) {
-    if (hasHeardAMajority() || state.mirror.index() > doubt.markIndex()) {
+    if (isAMajority(agreed) || state.mirror.index() > doubt.markIndex()) {
       patientUntilMs = Math.min(patientUntilMs, loop.monotonicMs() + PATIENCE_MS);
     }
     if (agreed.size() == directory.members().size() || loop.monotonicMs() >= patientUntilMs) {
@@ -115,10 +119,15 @@ final class RestoreWatch {
     } else if (entryMs <= state.outages.lastEntryMs()) {
       checkedMs.put(member, entryMs);
       agreed.add(member);
+      if (entryMs == DirectoryClient.NOT_ADDED) {
+        notAdded.add(member);
+      }
+      boolean heldNothing = isAMajority(notAdded) && state.transfers.own() == null;
       state
           .outages
           .doubt()
-          .filter(it -> it.fromMs() - NOTE_LAG_MS <= entryMs && entryMs <= it.fromMs())
+          .filter(
+              it -> heldNothing || (it.fromMs() - NOTE_LAG_MS <= entryMs && entryMs <= it.fromMs()))
           .ifPresent(it -> replica.submit(new StoreCommand.EndDoubt(it.toMs(), false)));
     }
   }

@@ -288,6 +288,31 @@ class GrowthTest {
   }
 
   @InWorlds
+  void membersThatWereThrownAwayOrLostPowerBeforeTheyWereAddedCostNothing(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+    List<Device> devices = addDevices(world);
+    List<Member> spare = world.shard(WEST, world.mostShardsIn(WEST) - 1);
+    world.runFor(ofSeconds(5));
+    spare.forEach(Member::format);
+    world.runFor(ofSeconds(2));
+    for (int start = 0; start < 2; start++) {
+      spare.forEach(Member::cutPower);
+      spare.forEach(Node::start);
+      world.runFor(ofSeconds(6));
+    }
+    List<Shell> unspent = devices.stream().map(it -> west.connect(job, it)).toList();
+
+    beginOneStep(world);
+    awaitTheEnd(world);
+
+    assertThat(unspent.stream().map(Shell::redeem)).containsOnly(Outcome.ACCEPTED);
+    assertThat(west.revoke(DEPLOY)).isEqualTo(SAVED);
+    assertThat(west.logIn(DEPLOY, moved(world, devices).getFirst()).name()).isEqualTo(DEPLOY);
+  }
+
+  @InWorlds
   void aRenamedDeviceInheritsFromARecordThatHasMoved(long seed) {
     var world = World.withSpareShards(seed, 2);
     var west = world.region(WEST);

@@ -30,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import latchkey.consensus.Position;
+import latchkey.consensus.Promise;
 import latchkey.feed.Backup;
 import latchkey.feed.Eras;
 import latchkey.feed.View;
@@ -123,6 +125,23 @@ class LostDirectoryTest {
     world.runFor(ofSeconds(5));
 
     assertThat(at(world, EAST).membersWithData()).containsExactly("west-directory");
+  }
+
+  @InWorlds
+  void aMemberThatAnotherProcessHasSupersededSaysSo(long seed) {
+    var world = World.threeRegions(seed);
+    Member member = world.directory().getFirst();
+    var runs = List.of(member.anotherRunsRecord(), member.anotherRunsRecord());
+    for (var run : runs) {
+      run.begin().thenCompose(_ -> run.write(new Promise(98 + runs.indexOf(run), Position.START)));
+      world.runFor(ofSeconds(2));
+    }
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      var write = runs.getFirst().write(new Promise(100, Position.START));
+      world.runFor(ofSeconds(2));
+      assertThat(write.exceptionNow()).hasMessageContaining("Another process");
+    }
   }
 
   @InWorlds

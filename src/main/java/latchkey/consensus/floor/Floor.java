@@ -155,6 +155,17 @@ public final class Floor {
     return keeper.trouble() != null;
   }
 
+  /**
+   * Adds why the promise record fails, if it does. A write that waits for it looks like a slow
+   * disk.
+   */
+  public @Nullable String explain(@Nullable String ailment) {
+    String trouble = keeper.trouble();
+    return ailment == null || trouble == null
+        ? ailment
+        : ailment + ", because its promise record fails: " + trouble;
+  }
+
   /** Follows the applying of each entry. */
   public void applied(Position entry) {
     if (!caughtUp && admits(entry)) {
@@ -204,8 +215,7 @@ public final class Floor {
       }
     }
     memory = recorded == null ? Memory.NONE : Memory.RECORDED;
-    if (recorded != null
-        && (override == null || disk.position().compareTo(recorded.position()) >= 0)) {
+    if (recorded != null && override == null) {
       adopt(recorded, "its promise record");
     } else {
       lacking = "answers from " + String.join(" and ", peers.ids());
@@ -223,11 +233,14 @@ public final class Floor {
     }
     boolean vouched = vouch(answers);
     Position longest = max(disk.position(), longestLog(answers.values()));
-    if (recorded != null && (vouched || longest.compareTo(recorded.position()) >= 0)) {
+    boolean isDue = loop.monotonicMs() >= overrideAtMs;
+    if (recorded != null
+        && (vouched
+            || (longest.compareTo(recorded.position()) >= 0 && !mayBeLastDisk(answers, isDue)))) {
       adopt(recorded, "its promise record");
     } else if (vouched) {
       adopt(FloorRules.fromPeers(ownPromise(), answers.values()), "both peers");
-    } else if (override != null && loop.monotonicMs() >= overrideAtMs && mayOverride(answers)) {
+    } else if (override != null && isDue && mayOverride(answers)) {
       long known = max(ownPromise(), highestPromise(answers.values())).term();
       var era = new Promise(FloorRules.newEra(known, loop.wallMs()), longest);
       override
@@ -251,6 +264,11 @@ public final class Floor {
   private synchronized void adopt(Promise newFloor, String source) {
     long term = Math.max(newFloor.term(), ownPromise().term());
     LOG.info("{} takes its floor from {}: {}", self, source, describe(newFloor.position()));
+    if (override != null && !overriding) {
+      LOG.warn(
+          "{} has a floor, so it ignores the override. Use that where a member waits for one",
+          self);
+    }
     disk.update(standing -> standing.withVote(term, self).reaching(newFloor.position()));
     lacking = null;
     moveTo(newFloor.position()).thenRun(() -> loop.execute(() -> found.complete(null)));
@@ -304,6 +322,12 @@ public final class Floor {
       lacking = null;
     }
     return lacking == null;
+  }
+
+  /** Peers that have lost their disks and their records give no vote until an era begins. */
+  private boolean mayBeLastDisk(Map<String, Answer> answers, boolean isDue) {
+    return answers.values().stream().noneMatch(Answer::whole)
+        && (!isDue || answers.size() == peers.ids().size());
   }
 
   private boolean mayOverride(Map<String, Answer> answers) {

@@ -212,7 +212,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
 
   @Override
   public @Nullable String ailment() {
-    return health.ailment();
+    return floor.explain(health.ailment());
   }
 
   /** See {@link Floor#vouchForDisk}. Any thread may call it. */

@@ -160,6 +160,46 @@ class FloorTest {
   }
 
   @Test
+  void anOverrideOnTheOnlyMemberWithItsDataBeginsAnEra() {
+    for (Member empty : List.of(b, c)) {
+      empty.standing = Standing.EMPTY;
+      empty.start();
+    }
+    a.holds(1, 5).recorded().override = new FloorOverride("two disks are lost", _ -> {});
+
+    a.start();
+    loop.run(10_000);
+
+    assertThat(List.of(a.found, b.found, c.found)).allMatch(CompletableFuture::isDone);
+    assertThat(at(a.promised.term(), 0).era()).isPositive();
+  }
+
+  @Test
+  void oneThatWasLeftOnBeginsNoneBesideAPeerWithItsDataOrAnAbsentOne() {
+    b.standing = Standing.EMPTY;
+    b.start();
+    for (Member member : List.of(a, c)) {
+      member.holds(1, 5).recorded().override = new FloorOverride("left on", _ -> {});
+      member.start();
+      loop.run(10_000);
+
+      assertThat(member.found).isDone();
+      assertThat(member.promised.term()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void anAilmentNamesAPromiseRecordThatFails() {
+    a.holds(1, 5).recorded().start();
+    assertThat(a.floor.explain("slow")).isEqualTo("slow");
+
+    a.recordDown = true;
+    a.holds(1, 6).floor.synced();
+
+    assertThat(a.floor.explain("slow")).startsWith("slow, because its promise record fails");
+  }
+
+  @Test
   void aNewEraIsAtLeastTheMinutesSince2025() {
     long wallMs = Instant.parse("2025-01-02T00:00:30Z").toEpochMilli();
     assertThat(at(FloorRules.newEra(7, wallMs), 0).era()).isEqualTo(1440);

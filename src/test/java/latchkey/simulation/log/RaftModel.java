@@ -111,7 +111,7 @@ public final class RaftModel implements ReplicatedLog {
 
   @Override
   public String ailment() {
-    return health.ailment();
+    return floor.explain(health.ailment());
   }
 
   public CompletableFuture<Void> vouchForDisk(Consumer<String> audit) {

@@ -122,6 +122,13 @@ public final class Member extends Node {
     replaceDisk(new MemberDisk(Standing.EMPTY));
   }
 
+  /** Kills it, and gives it a new machine with the disk of a new group. */
+  public void format() {
+    replaceDisk(new MemberDisk(Standing.FORMATTED));
+    cutPower();
+    giveUpLaterEntries();
+  }
+
   /** Kills it, and gives it the disk that a restore wrote. */
   void takeRestored(RestoredLog restored) {
     replaceDisk(MemberDisk.of(restored.standing(), restored.position(), restored.snapshot()));
