@@ -113,6 +113,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
    */
   @Override
   public void enterEra(long era) {
+    lastRestore.enterEra(era, view());
     mirror.jumpTo(view().renumbered(Math.max(view().index() + 1, Eras.firstIndexOf(era))));
     bulks.clear();
     codes.spendAll(nowMs);

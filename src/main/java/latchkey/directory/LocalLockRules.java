@@ -25,7 +25,10 @@ public final class LocalLockRules {
     var savable = new ArrayList<LocalLock>();
     var onAdmins = new ArrayList<LocalLock>();
     for (LocalLock lock : locks) {
-      if (view.marks().settles(lock) || !stillMayLock(lock.by(), view)) {
+      // A saved lock would be on the whole network.
+      if (view.marks().settles(lock)
+          || lock.boxes().isPresent()
+          || !stillMayLock(lock.by(), view)) {
         continue;
       }
       if (isOnAnAdmin(lock, view)) {

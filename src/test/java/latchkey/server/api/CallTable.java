@@ -129,7 +129,7 @@ final class CallTable {
           mark(OTHERS_TOKEN, RESPONDERS),
           mark(Stream.generate(() -> OTHERS_TOKEN).limit(200).collect(joining(",")), RESPONDERS),
           mark("{'kind': 'revoke', 'principal': 'target'}", RESPONDERS),
-          mark("{'kind': 'revoke', 'key': 'key:0000000000000001:target'}", RESPONDERS),
+          mark("{'kind': 'revoke', 'key': '$SPARE'}", RESPONDERS),
           mark("{'kind': 'revoke', 'principal': 'other-admin'}", ADMINS),
           mark("{'kind': 'revoke', 'sign_in': 'sign-in:0000000000000001:other-admin'}", ADMINS),
           new Row(

@@ -192,6 +192,7 @@ final class Callers {
         .replace("$KIND", keys.containsKey(caller) ? "job" : "engineer")
         .replace("$ID", UUID.randomUUID().toString())
         .replace("$KEY", lab.jobs().getFirst().key())
+        .replace("$SPARE", JobKey.parse(lab.jobs().getLast().key()).orElseThrow().subject().id())
         .replace("$SECRET", CODE_SECRET)
         .replace("$CODE", code(CODE_SECRET, 0));
   }
