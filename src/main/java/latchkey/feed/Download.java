@@ -131,10 +131,14 @@ public final class Download {
   /**
    * Fetches one page of deltas beside the transfer, if the near source lacks this index. A near
    * source that is slow, and yet always has a little more, would otherwise set the pace.
+   *
+   * @param stalled whether to fetch it whatever the near source has, since nothing comes from there
    */
-  public void overtake(String source, long index) {
+  public void overtake(String source, long index, boolean stalled) {
     Want want = mirror.want();
-    if (index > Math.max(want.after(), nearIndex) && want.image() == 0 && overtakers.add(source)) {
+    if (index > Math.max(want.after(), stalled ? 0 : nearIndex)
+        && want.image() == 0
+        && overtakers.add(source)) {
       fetch
           .page(source, want)
           .whenComplete((_, _) -> overtakers.remove(source))

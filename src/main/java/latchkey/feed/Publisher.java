@@ -101,6 +101,10 @@ public final class Publisher implements Mirror.Listener {
     return Chain.differ(chainAt(index), otherChain);
   }
 
+  public boolean knowsChainAt(long index) {
+    return index == mirror.index() || tail.containsKey(index + 1);
+  }
+
   /** One that has nothing yet takes an image far sooner than it replays a long history. */
   private boolean replays(long after) {
     return tail.containsKey(after + 1) && (after > 0 || tailBytes <= IMAGE_LAG_BYTES);

@@ -93,6 +93,10 @@ final class Peer {
       var timeout = carrier.schedule(() -> timeOut(id), leftMs, MILLISECONDS);
       waiting.put(id, new Call(request, reply, timeout));
       waitingBytes += request.length;
+      if (connection != null) {
+        // One whose buffer is full takes no call, and may be dead all the same.
+        silentSinceMs = Math.min(silentSinceMs, loop.monotonicMs());
+      }
       advance();
     }
   }

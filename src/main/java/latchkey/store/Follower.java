@@ -57,6 +57,7 @@ public final class Follower {
   private final Mirror mirror;
   private final Owner owner;
   private final Download download;
+  private final ImageSource images;
 
   /** Replies that name more than the mirror has. Under a stream of changes, every reply may. */
   private final Deque<Answered> unmet = new ArrayDeque<>();
@@ -72,6 +73,7 @@ public final class Follower {
     this.mirror = mirror;
     this.owner = owner;
     download = new Download(mirror, witness::fetch, this::accept, null);
+    images = new ImageSource(around, witness, mirror, download);
   }
 
   /** Call it once, on the loop. */
@@ -80,6 +82,9 @@ public final class Follower {
   }
 
   private void poll() {
+    if (download.isRunning()) {
+      images.watch();
+    }
     if (!owner.isActive() || download.isRunning()) {
       around.loop().schedule(RETRY_MS, this::poll);
       return;
@@ -102,12 +107,10 @@ public final class Follower {
               keep(new Answered(renewal, sentAtMs, locks));
               renewAsFarAsMet();
               if (mirror.index() < renewal.markIndex() && renewal.news().deltas().isEmpty()) {
-                // An image is large: spread those of a restart storm over the members.
-                List<String> members = witness.members();
-                download.offer(
-                    members.get(around.random().nextInt(members.size())), renewal.markIndex());
+                images.fetchUpTo(renewal.markIndex()).thenRun(this::poll);
+              } else {
+                poll();
               }
-              poll();
             });
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
@@ -15,8 +16,12 @@ import latchkey.directory.Applied;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Download;
 import latchkey.feed.Mirror;
+import latchkey.feed.Page;
 import latchkey.feed.Publisher;
+import latchkey.feed.Want;
 import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
 import latchkey.runtime.Loop;
@@ -48,8 +53,6 @@ final class Rounds {
       "it hears from no majority of the directory, so its region is cut off";
   private static final String BEHIND =
       "it has not caught up with the directory in 10 s, and gives no leases. Its link is slow, or its marks have diverged";
-  private static final String DIVERGED =
-      "its marks have diverged from the directory's, so it gives no leases. See 'Marks that have diverged' in the runbook";
 
   private static final long PERIOD_MS = 250;
   private static final long ROUND_TIMEOUT_MS = 500;
@@ -72,7 +75,7 @@ final class Rounds {
   private static final long WATCH_MS = 2000;
   private static final long CATCH_UP_PATIENCE_MS = 10_000;
 
-  /** A follower asks this rarely, to have its connections ready for when it leads. */
+  /** Keeps connections ready: a follower's for when it leads, and a leader's for the next fetch. */
   private static final int PERIODS_BETWEEN_GREETINGS = 8;
 
   private final Loop loop;
@@ -86,7 +89,7 @@ final class Rounds {
   private final StoreClient own;
   private final List<String> peers;
   private final Download download;
-  private final Publisher publisher;
+  private final Divergence divergence;
   private final HealthLog health;
 
   /** Every member that may have marks for this region, and how to fetch from it. */
@@ -98,6 +101,10 @@ final class Rounds {
   private long confirmedEndMs = Long.MIN_VALUE / 2;
   private long finished;
   private int misses;
+
+  /** The mirror's index when a witness last had only an image for it. */
+  private long imageRefusedAt = -1;
+
   private boolean watching;
   private @Nullable Round last;
 
@@ -117,7 +124,7 @@ final class Rounds {
   Rounds(
       Surroundings around,
       Replica<StoreCommand> replica,
-      Mirror mirror,
+      StoreState state,
       Publisher publisher,
       Gate progress,
       BooleanSupplier nearsCeiling,
@@ -126,19 +133,22 @@ final class Rounds {
     this.onRenewal = onRenewal;
     this.loop = around.loop();
     this.replica = replica;
-    this.mirror = mirror;
+    mirror = state.mirror;
     this.progress = progress;
     directory = new DirectoryClient(around);
     localMember = Layout.directoryMember(around.self().region());
     own = new StoreClient(around, around.layout().witnessOf(around.self().region()));
     peers = own.members().stream().filter(not(around.self().id()::equals)).toList();
-    this.publisher = publisher;
     health = new HealthLog(loop, around.self().id());
-    directory.members().forEach(member -> sources.put(member, directory::fetch));
+    divergence = new Divergence(replica, state, publisher, health);
+    directory.members().forEach(member -> sources.put(member, this::fromTheDirectory));
     for (Layout.Region region : around.layout().regions()) {
       if (!region.name().equals(around.self().region())) {
         var witness = new StoreClient(around, around.layout().witnessOf(region.name()));
-        witness.members().forEach(member -> sources.put(member, witness::fetch));
+        witness
+            .members()
+            .forEach(
+                member -> sources.put(member, (from, want) -> fromAWitness(witness, from, want)));
       }
     }
     download =
@@ -150,6 +160,35 @@ final class Rounds {
                 (source, want) -> requireNonNull(sources.get(source)).page(source, want)),
             page -> replica.submit(new StoreCommand.Accept(page)),
             localMember);
+  }
+
+  private CompletableFuture<Page> fromTheDirectory(String member, Want want) {
+    return directory
+        .fetch(member, want)
+        .thenApply(
+            page -> {
+              if (page instanceof Page.Deltas deltas && mirror.isContradictedBy(deltas)) {
+                divergence.found();
+              }
+              return page;
+            });
+  }
+
+  /**
+   * An image cannot be checked against this mirror's history, and its sender may have diverged. So
+   * one is taken from a witness only for want of a directory.
+   */
+  private CompletableFuture<Page> fromAWitness(StoreClient witness, String member, Want want) {
+    return witness
+        .fetch(member, want)
+        .thenApply(
+            page -> {
+              if (page instanceof Page.Part && misses < MISSES_FOR_A_CUT) {
+                imageRefusedAt = mirror.index();
+                throw new Refused(Refusal.CONFLICT);
+              }
+              return page;
+            });
   }
 
   void start() {
@@ -192,7 +231,8 @@ final class Rounds {
       last = new Round();
       last.send(anySilent || misses > 0);
       watch();
-    } else if (periods++ % PERIODS_BETWEEN_GREETINGS == 0) {
+    }
+    if (periods++ % PERIODS_BETWEEN_GREETINGS == 0) {
       directory.members().forEach(directory::greet);
     }
   }
@@ -250,10 +290,11 @@ final class Rounds {
     final long sentAtMs = loop.monotonicMs();
     final long sentAtGroupMs = replica.nowMs();
     final long sentInReign = replica.reign();
+    final long sentAtIndex = mirror.index();
     final Set<String> heard = new HashSet<>();
 
-    /** The directory members whose answers count, however they came. */
-    final Set<String> answered = new HashSet<>();
+    /** The directory members whose answers count, however they came, with their indexes. */
+    final Map<String, Long> answered = new LinkedHashMap<>();
 
     int directAnswers;
 
@@ -263,9 +304,8 @@ final class Rounds {
     /** The highest index among the answers that count toward a majority. */
     long needed;
 
-    String furthest = localMember;
-
     boolean contradicted;
+    boolean checked;
     boolean listened;
 
     void send(boolean toEverySource) {
@@ -300,7 +340,11 @@ final class Rounds {
     void told(String source, long index) {
       if (sentInReign == replica.reign()) {
         heard.add(source);
-        download.offer(source, index);
+        if (imageRefusedAt != mirror.index()
+            || misses >= MISSES_FOR_A_CUT
+            || directory.members().contains(source)) {
+          download.offer(source, index);
+        }
         reveal(index);
       }
     }
@@ -312,7 +356,7 @@ final class Rounds {
 
     void answeredDirectly(String member, Applied applied) {
       directAnswers++;
-      if (!publisher.contradicts(applied.index(), applied.chain())) {
+      if (!divergence.isShownBy(applied)) {
         told(member, applied.index());
       }
       count(member, applied);
@@ -322,28 +366,39 @@ final class Rounds {
       if (sentInReign != replica.reign()) {
         return;
       }
-      if (publisher.contradicts(applied.index(), applied.chain())) {
+      if (divergence.isShownBy(applied)) {
         contradicted = true;
         return;
       }
       reveal(applied.index());
-      if (applied.index() > needed) {
-        needed = applied.index();
-        furthest = member;
-      }
-      boolean decisive = !hasMajority();
-      answered.add(member);
-      if (decisive && hasMajority()) {
+      needed = Math.max(needed, applied.index());
+      boolean wasDecided = hasMajority() && checked;
+      answered.put(member, applied.index());
+      checked |= divergence.isRuledOutBy(applied, sentAtIndex);
+      if (hasMajority()) {
         misses = 0;
+      }
+      if (!wasDecided && hasMajority() && checked) {
+        divergence.ruledOut();
         long index = needed;
         progress
             .await(() -> mirror.index() >= index, CATCH_UP_PATIENCE_MS)
             .thenAccept(this::confirm);
         if (mirror.index() < index) {
-          String source = furthest;
-          loop.schedule(LOCAL_PATIENCE_MS, () -> download.overtake(source, index));
+          long reached = mirror.index();
+          loop.schedule(LOCAL_PATIENCE_MS, () -> overtake(index, mirror.index() == reached));
         }
       }
+    }
+
+    /**
+     * If nothing has come at all, even a local member that has the marks may not be sending them.
+     */
+    void overtake(long index, boolean stalled) {
+      answered.entrySet().stream()
+          .filter(it -> it.getValue() >= index && !it.getKey().equals(localMember))
+          .findFirst()
+          .ifPresent(it -> download.overtake(it.getKey(), index, stalled));
     }
 
     void confirm(boolean caughtUp) {
@@ -377,13 +432,16 @@ final class Rounds {
       if (hasMajority() || revealed > mirror.index()) {
         sources.keySet().stream().filter(not(heard::contains)).forEach(download::abandon);
       }
+      if (hasMajority() && !checked) {
+        divergence.notRuledOut();
+      }
       if (hasMajority() || !listened) {
         return;
       }
       misses++;
       missesSinceOwedWasNamed++;
       if (contradicted) {
-        health.unwell(DIVERGED);
+        divergence.found();
       } else if (misses >= MISSES_FOR_A_CUT) {
         health.unwell(CUT);
         long leaseMs = misses >= MISSES_FOR_A_LONG_LEASE ? LEASE_IN_A_CUT_MS : LEASE_MS;

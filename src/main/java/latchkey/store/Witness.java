@@ -67,7 +67,7 @@ final class Witness {
         new Rounds(
             around,
             replica,
-            state.mirror,
+            state,
             publisher,
             progress,
             () -> confirmationAgeMs() > ceilingMs / 2,

@@ -114,7 +114,10 @@ public enum Feature {
   SURE_COPIES(4),
 
   /** A store member that cannot reach another group by itself goes through a peer. */
-  DETOURS(4);
+  DETOURS(4),
+
+  /** A witness that has diverged from the directory commits that, and so refuses in a cut too. */
+  LASTING_DIVERGENCE(4);
 
   private final int level;
 

@@ -59,11 +59,11 @@ class DownloadTest {
   @Test
   void aFarSourceOvertakesANearOneOnlyForWhatThatLacks() {
     download.offer(NEAR, 1);
-    download.overtake(FAR, 1);
+    download.overtake(FAR, 1, false);
     assertThat(asked).containsExactly(NEAR);
 
-    download.overtake(FAR, 2);
-    download.overtake(FAR, 3);
+    download.overtake(FAR, 2, false);
+    download.overtake(FAR, 3, false);
     answerWithOneDelta();
 
     assertThat(asked).containsExactly(NEAR, FAR);

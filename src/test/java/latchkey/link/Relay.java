@@ -10,11 +10,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** A TCP relay for tests. A connection that lives through a cut stays silent for good. */
 public final class Relay implements AutoCloseable {
   private final ServerSocket door = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final AtomicInteger changes = new AtomicInteger();
+  private final AtomicInteger clogs = new AtomicInteger();
   private volatile InetSocketAddress target;
   private volatile boolean cut;
   private volatile boolean losesReplies;
@@ -48,6 +50,11 @@ public final class Relay implements AutoCloseable {
   /** For good, on every connection. */
   public void loseReplies() {
     losesReplies = true;
+  }
+
+  /** The connections that are open read no more requests, and so fill their senders' buffers. */
+  void clog() {
+    clogs.incrementAndGet();
   }
 
   public void heal() {
@@ -86,7 +93,11 @@ public final class Relay implements AutoCloseable {
     try (to;
         var wire = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
       byte[] buffer = new byte[65536];
+      int clogsBefore = clogs.get();
       for (int n; (n = from.getInputStream().read(buffer)) > 0; ) {
+        while (!replies && clogs.get() != clogsBefore && !door.isClosed()) {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        }
         if (!cut && changes.get() == born && !(replies && losesReplies)) {
           byte[] bytes = Arrays.copyOf(buffer, n);
           Callable<Void> deliver =

@@ -203,6 +203,25 @@ class TlsLinkTest {
   }
 
   @Test
+  void aConnectionThatFallsSilentWithAFullBufferIsReplaced() throws Exception {
+    var arrived = new CompletableFuture<Void>();
+    var held = new CompletableFuture<byte[]>();
+    service = (_, request) -> arrived.complete(null) ? held : completedFuture(request);
+    var relay = closeLater(new Relay(address));
+    var link = link(credentials(SERVER), relay.address());
+    var last = call(link, "last to be answered", PATIENT_MS);
+    arrived.get();
+
+    relay.clog();
+    assertThat(failureOf(call(link, "x".repeat(24 << 20), 500))).hasMessageContaining("timed out");
+    held.complete(new byte[0]);
+    last.get();
+    assertThat(failureOf(call(link, "unsent", 1100))).hasMessageEndingWith("before it was sent");
+
+    assertThat(call(link, "after", PATIENT_MS).get(15, SECONDS)).hasSize(5);
+  }
+
+  @Test
   void aHandshakeSlowerThanTheRetriesStillSucceeds() throws Exception {
     var relay = closeLater(new Relay(address));
     relay.delayConnections(2500);

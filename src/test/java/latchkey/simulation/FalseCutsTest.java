@@ -123,7 +123,7 @@ class FalseCutsTest {
 
     world.directory().forEach(Member::kill);
     for (Member member : world.witness(WEST)) {
-      member.machine().setLosesBulk(true);
+      member.machine().setLosesBulk(_ -> true);
     }
     world.heal();
     WEST.others().forEach(far -> world.network().setExtraDelay(far.number(), WEST.number(), 600));

@@ -29,7 +29,7 @@ public final class Machine {
   private Predicate<Machine> deafTo = _ -> false;
   private Predicate<Machine> muteTo = _ -> false;
   private boolean isolated;
-  private boolean losesBulk;
+  private Predicate<Machine> losesBulkTo = _ -> false;
   private double cpuShare = 1;
 
   Machine(Network network, Identity identity, int number, int region) {
@@ -96,13 +96,13 @@ public final class Machine {
     this.estranged = estranged;
   }
 
-  /** What it asks on the bulk lane is never answered. */
-  public void setLosesBulk(boolean losesBulk) {
-    this.losesBulk = losesBulk;
+  /** What it asks these machines on the bulk lane is never answered. */
+  public void setLosesBulk(Predicate<Machine> others) {
+    losesBulkTo = others;
   }
 
-  boolean losesBulk() {
-    return losesBulk;
+  boolean losesBulkTo(Machine other) {
+    return losesBulkTo.test(other);
   }
 
   /** Each of a member's syncs takes this much longer, until the disk is mended with 0. */

@@ -18,7 +18,7 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
         network.machine(processId).process(),
         request.length,
         callee ->
-            lane == Lane.BULK && caller.machine().losesBulk()
+            lane == Lane.BULK && caller.machine().losesBulkTo(callee.machine())
                 ? new CompletableFuture<>()
                 : callee.service().handle(caller.machine().identity(), request),
         timeoutMs);

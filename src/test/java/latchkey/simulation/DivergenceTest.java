@@ -1,0 +1,60 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Population.BOB;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.model.Platform;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** After a false word for a restored disk, the centre has changes that the directory has lost. */
+class DivergenceTest {
+  @InWorlds
+  void aRegionThatHasDivergedRefusesInACutTooWhoeverLeadsIt(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = loseWhatTheCentreHas(world, () -> world.region(CENTRAL).revoke(BOB));
+
+    world.cutOff(CENTRAL);
+    world.runFor(ofSeconds(10));
+    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
+
+    world.leaderOf(world.witness(CENTRAL)).restart();
+    world.runFor(ofSeconds(10));
+    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aWitnessThatIsFurtherAheadThanItCanCheckRefusesAndGivesNobodyItsImage(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = loseWhatTheCentreHas(world, () -> ImagesTest.outrunTheDeltas(world, CENTRAL));
+
+    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
+    assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
+    assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
+  }
+
+  /** Gives a shell in the centre, whose user the directory has locked since. */
+  private static Shell loseWhatTheCentreHas(World world, Runnable write) {
+    Shell shell = world.region(CENTRAL).logIn(DEPLOY, Population.device(CENTRAL, Platform.IOS));
+    RestoresTest.restoreWestBesideALaggingEast(world, write);
+    world.directory().get(CENTRAL.number()).kill();
+    Member restored = world.directory().get(WEST.number());
+    restored.giveUpLaterEntries();
+    restored.vouchForDisk();
+    world.runFor(ofSeconds(8));
+    world.region(EAST).lock(Subject.principal(DEPLOY));
+    world.heal();
+    world.runFor(ofSeconds(15));
+    return shell;
+  }
+}
