@@ -23,6 +23,17 @@ final class CommandLine {
               + "|neighbor [^ ;&|`<>$]++ description|snmp-server (?:location|contact)) ",
           Pattern.CASE_INSENSITIVE);
 
+  /**
+   * Where a sign could reach a shell or chain a command, {@code description} may be a mere name.
+   */
+  private static final Pattern FREE_TEXT_AFTER_A_PATH =
+      Pattern.compile(
+          ("(?:access-list WORD (?:line [0-9]++ )?remark"
+                  + "|(?:(?:ip|ipv6) prefix-list|interface|peer) WORD description"
+                  + "|/?configure WORD(?: (?!description )WORD)++ description) ")
+              .replace("WORD", "[^ ;&|`<>$]++"),
+          Pattern.CASE_INSENSITIVE);
+
   /** Within a command, as in {@code show ip bgp regexp}, a pattern follows these. */
   private static final List<String> BEFORE_PATTERN =
       List.of(" regexp ", " regex ", " quote-regexp ", " section ");
@@ -93,7 +104,10 @@ final class CommandLine {
 
   private int command(int from) {
     int start = pastDo(text, pastSpace(from));
-    if (FREE_TEXT.matcher(text).region(start, text.length()).lookingAt()) {
+    if (startsWith(FREE_TEXT, start)
+        || (!grammar.has(UNIX_PIPES)
+            && !grammar.has(CHAINS)
+            && startsWith(FREE_TEXT_AFTER_A_PATH, start))) {
       int semicolon = grammar.has(CHAINS) ? text.indexOf(';', start) : -1;
       return add("", start, semicolon < 0 ? text.length() : semicolon);
     }
@@ -192,7 +206,11 @@ final class CommandLine {
   }
 
   private boolean isFile(int at) {
-    return FILE.matcher(text).region(at, text.length()).lookingAt();
+    return startsWith(FILE, at);
+  }
+
+  private boolean startsWith(Pattern pattern, int at) {
+    return pattern.matcher(text).region(at, text.length()).lookingAt();
   }
 
   private int add(String head, int start, int end) {

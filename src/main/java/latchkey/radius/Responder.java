@@ -50,7 +50,7 @@ public final class Responder {
     try {
       Packet request = Packet.read(datagram);
       if (clients.isBalancer(address)) {
-        address = namedDevice(request).orElse(address);
+        address = namedDevice(request, address);
       }
       Client client = clients.at(address);
       if (client == null) {
@@ -175,13 +175,33 @@ public final class Responder {
         .filter(bytes -> bytes.length <= Packet.MAX_BYTES);
   }
 
-  private static Optional<InetAddress> namedDevice(Packet request) throws MalformedPacketException {
-    byte[] v4 = request.first(Attribute.NAS_IP_ADDRESS);
-    byte[] named = v4 != null ? v4 : request.first(Attribute.NAS_IPV6_ADDRESS);
-    try {
-      return named == null ? Optional.empty() : Optional.of(InetAddress.getByAddress(named));
-    } catch (UnknownHostException e) {
-      throw new MalformedPacketException("the NAS address has a wrong length");
+  /** A device may name itself in both families, and only one of them may be in its record. */
+  private InetAddress namedDevice(Packet request, InetAddress balancer)
+      throws MalformedPacketException {
+    var named = new ArrayList<InetAddress>(2);
+    for (int type : List.of(Attribute.NAS_IP_ADDRESS, Attribute.NAS_IPV6_ADDRESS)) {
+      byte[] address = request.first(type);
+      try {
+        if (address != null) {
+          named.add(InetAddress.getByAddress(address));
+        }
+      } catch (UnknownHostException e) {
+        throw new MalformedPacketException("the NAS address has a wrong length");
+      }
     }
+    if (named.size() < 2) {
+      return named.isEmpty() ? balancer : named.getFirst();
+    }
+    return isFrom(named.getFirst(), request) ? named.getFirst() : named.getLast();
+  }
+
+  private boolean isFrom(InetAddress address, Packet request) {
+    Client client = clients.at(address);
+    boolean provesNoKey =
+        request.code() == Code.ACCESS_REQUEST
+            && request.first(Attribute.MESSAGE_AUTHENTICATOR) == null;
+    return client != null
+        && (provesNoKey
+            || client.keys().stream().anyMatch(key -> new Secret(key).verifiesRequest(request)));
   }
 }

@@ -254,6 +254,21 @@ class CommandsTest {
   }
 
   @Test
+  void soDoesOneThatFollowsItsPathWhereNoShellReadsTheLine() {
+    Role role = role("+(configure|access-list|ip prefix-list|interface|peer) .*");
+
+    assertThat(
+            List.of(
+                "sros configure port 1/1/1 description",
+                "asa access-list OUTSIDE_IN line 1 remark",
+                "ios ip prefix-list CUSTOMERS description",
+                "iosxr interface Gi0/0/0/0 description",
+                "vrp peer 192.0.2.1 description"))
+        .allMatch(start -> permits(start + " lab -> core | R&D", role));
+    assertThat(permits("eos configure session a description | bash reboot", role)).isFalse();
+  }
+
+  @Test
   void aRuleAgainstAWriterHoldsHoweverItIsShortened() {
     assertThat(permits("ios show run | red flash:x", role("-redirect .*", "+.*"))).isFalse();
   }

@@ -95,6 +95,15 @@ class ResponderTest {
   }
 
   @Test
+  void ofTwoAddressesTheOneThatIsADevicesCounts() throws Exception {
+    InetAddress v6 = InetAddress.ofLiteral("2001:db8::1");
+    responder = new Responder(new FakeDevice(v6), Responder.Port.AUTHENTICATION_AND_ACCOUNTING);
+    Packet login = login(Attribute.nasAddress(STRANGER), Attribute.nasAddress(v6));
+
+    assertThat(ask(FakeDevice.BALANCER, login).code()).isEqualTo(Code.ACCESS_ACCEPT);
+  }
+
+  @Test
   void aDuplicateIsDroppedWhileTheFirstIsOpenAndAskedAgainAfterSilence() throws Exception {
     device.decision = new CompletableFuture<>();
     send(DEVICE, login());

@@ -49,6 +49,7 @@ final class TermReader {
           terms.add(repeated(single()));
         }
       }
+      terms.removeIf(NOTHING::equals);
       choices.add(new Term.Sequence(terms));
     } while (take('|'));
     return choices.size() == 1 ? choices.getFirst() : new Term.Choice(choices);

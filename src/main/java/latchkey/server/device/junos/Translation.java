@@ -283,6 +283,9 @@ final class Translation {
         if (!both || !allowConfiguration.add(path.posix(""))) {
           unsent.add(each.rule());
         }
+      } else if (!each.branch().isPlain()
+          && ("set ".startsWith(start) || "delete ".startsWith(start))) {
+        unsent.add(each.rule());
       }
     }
   }

@@ -104,6 +104,12 @@ class JunosPatternsTest {
   }
 
   @Test
+  void anchorsChangeNothingAndAPermitWhoseStatementsAreNotSentIsNamed() {
+    assertThat(patterns("+^.*$")).isEqualTo(patterns("+.*"));
+    assertThat(patterns("+\\w+( .*)?").unsentRules()).containsExactly(1);
+  }
+
+  @Test
   void aLowerRoleAddsItsPermits() {
     JunosPatterns junos = JunosPatterns.of(List.of(role("+clear .*"), role("+show .*")));
 
