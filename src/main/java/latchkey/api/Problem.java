@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail for people; may change
  * @param outcome on a change that was not saved, whether it may still apply
  * @param errors on an invalid change, what is wrong with which record
+ * @param cut true if this server is cut off, and one with newer changes may not refuse
  */
 public record Problem(
     String title,
@@ -17,7 +18,17 @@ public record Problem(
     String code,
     String detail,
     @Nullable Outcome outcome,
-    @Nullable List<Flaw> errors) {
+    @Nullable List<Flaw> errors,
+    @Nullable Boolean cut) {
+  public Problem(
+      String title,
+      int status,
+      String code,
+      String detail,
+      @Nullable Outcome outcome,
+      @Nullable List<Flaw> errors) {
+    this(title, status, code, detail, outcome, errors, null);
+  }
 
   /**
    * What is wrong with one record of a request.

@@ -67,9 +67,12 @@ final class ChangeOptions {
     String requestId = requireNonNullElse(retryId, Client.newRequestId());
     try (Connection connection = connect()) {
       return print(
-          replyTo(submission.send(connection.client(), connection.keyOrCredential(), requestId)),
+          Connection.await(
+              submission.send(connection.client(), connection.keyOrCredential(), requestId)),
           requestId,
           null);
+    } catch (ProblemException e) {
+      return unsent(e);
     }
   }
 
@@ -82,35 +85,37 @@ final class ChangeOptions {
       throws IOException {
     String requestId = requireNonNullElse(retryId, Client.newRequestId());
     try (Connection connection = connect()) {
-      String credential;
-      try {
-        credential = connection.credential();
-      } catch (NoAnswerException | ProblemException e) {
-        return unsent(e, ifStale);
-      }
       Client client = connection.client();
-      ChangeReply reply = replyTo(submission.send(client, credential, requestId));
-      Long index = reply.index();
-      if (followUp == null || index == null) {
-        return print(reply, requestId, null);
-      }
-      Supplier<Enforcement> question =
-          () ->
-              followUp.ask(
-                  client, credential, index, requireNonNullElse(reply.members(), List.of()));
-      if (output.isJson()) {
-        return print(reply, requestId, answerTo(question));
-      }
-      int exitCode = print(reply, requestId, null);
-      Enforcement enforcement = answerTo(question);
-      if (enforcement != null) {
-        output.report(enforcement, enforcement.describe());
-      }
-      return exitCode;
+      return connection.signedIn(
+          credential -> {
+            ChangeReply reply = Connection.await(submission.send(client, credential, requestId));
+            Long index = reply.index();
+            List<String> members = requireNonNullElse(reply.members(), List.of());
+            return followUp == null || index == null
+                ? print(reply, requestId, null)
+                : printWith(
+                    () -> followUp.ask(client, credential, index, members), reply, requestId);
+          });
+    } catch (NoAnswerException | ProblemException e) {
+      return unsent(e, ifStale);
     }
   }
 
-  /** The same for a change that was never sent, because a request before it failed. */
+  private int printWith(Supplier<Enforcement> question, ChangeReply reply, String requestId) {
+    if (output.isJson()) {
+      return print(reply, requestId, answerTo(question));
+    }
+    int exitCode = print(reply, requestId, null);
+    Enforcement enforcement = answerTo(question);
+    if (enforcement != null) {
+      output.report(enforcement, enforcement.describe());
+    }
+    return exitCode;
+  }
+
+  /**
+   * The same for a change that was turned away, or never sent because a request before it failed.
+   */
   int unsent(RuntimeException failure) {
     return unsent(failure, "");
   }
@@ -125,17 +130,6 @@ final class ChangeOptions {
     String detail = failure.getMessage() + (stale && !ifStale.isEmpty() ? " " + ifStale : "");
     var reply = new ChangeReply(Outcome.REFUSED, null, null, detail);
     return print(reply, requireNonNullElse(retryId, Client.newRequestId()), null);
-  }
-
-  private ChangeReply replyTo(CompletableFuture<ChangeReply> sent) {
-    try {
-      return Connection.await(sent);
-    } catch (ProblemException e) {
-      if (!leavesARetryOpen(e)) {
-        throw e;
-      }
-      return new ChangeReply(Outcome.UNKNOWN, null, null, e.getMessage());
-    }
   }
 
   /** The first attempt may be the very change that took its author's key or rights away. */

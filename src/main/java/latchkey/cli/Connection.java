@@ -6,12 +6,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.api.TokenReply;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
+import latchkey.client.ProblemException;
+import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** A command's way to the cluster. */
@@ -64,7 +67,23 @@ final class Connection implements AutoCloseable {
   }
 
   TokenReply mint(String device) throws IOException {
-    return await(client.mint(credential(), device));
+    return signedIn(credential -> await(client.mint(credential, device)));
+  }
+
+  /**
+   * A server that is cut off dates a sign-in by its old marks, so another may find it revoked. The
+   * client has then moved to that other server, where the key signs in afresh.
+   */
+  <T> T signedIn(Function<String, T> work) throws IOException {
+    String credential = credential();
+    try {
+      return work.apply(credential);
+    } catch (ProblemException e) {
+      if (key == null || !e.problem().code().equals(Refusal.REVOKED.code())) {
+        throw e;
+      }
+      return work.apply(credential());
+    }
   }
 
   /** The options that lead another command to the same cluster. */

@@ -24,7 +24,8 @@ final class InviteCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Connection connection = cluster.connect()) {
       InvitationReply invited =
-          Connection.await(connection.client().invite(connection.credential(), user));
+          connection.signedIn(
+              credential -> Connection.await(connection.client().invite(credential, user)));
       output.report(invited, invited.invitation());
       output.warn(
           """

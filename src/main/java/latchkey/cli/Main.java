@@ -1,17 +1,49 @@
 package latchkey.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import latchkey.lab.InLab;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of every command. */
 public final class Main {
+  private static final int BAD_USAGE = 2;
+  private static final int FILE_TYPE = 0xF000;
+  private static final int PIPE = 0x1000;
+
+  /** Their exit status says whether the change was saved, which lost output does not alter. */
+  private static final Set<String> CHANGES =
+      Set.of("revoke", "lock", "unlock", "apply", "reseal", "logout", "enrol");
+
   private Main() {}
 
   public static void main(String[] args) {
     Terminal.guard();
-    System.exit(run(args));
+    for (String argument : args) {
+      // Outside a UTF-8 locale, every letter beyond ASCII has become this one.
+      if (argument.contains("\uFFFD")) {
+        System.err.println("latchkey: " + Secrets.NOT_UTF_8);
+        System.exit(BAD_USAGE);
+      }
+    }
+    int status = run(args);
+    if (status == 0 && System.out.checkError() && !printsToAPipe()) {
+      System.err.println("latchkey: the output could not be written in full");
+      status = args.length > 0 && CHANGES.contains(args[0]) ? 0 : 1;
+    }
+    System.exit(status);
+  }
+
+  /** A pipe fails only once its reader, such as {@code head}, has had enough. */
+  private static boolean printsToAPipe() {
+    try {
+      return ((int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE) == PIPE;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static int run(String... args) {

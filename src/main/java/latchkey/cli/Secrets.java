@@ -14,6 +14,8 @@ import latchkey.model.Passwords;
 
 /** The ways a secret reaches a command. None is its command line, which other users can read. */
 final class Secrets {
+  static final String NOT_UTF_8 =
+      "cannot read letters outside ASCII. Use UTF-8, as with LC_ALL=C.UTF-8";
   private static final Path STANDARD_INPUT = Path.of("/proc/self/fd/0");
   private static final BufferedReader INPUT =
       new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -37,7 +39,7 @@ final class Secrets {
     }
     // Under the C locale every other letter reads as this one, so different passwords would match.
     if (answer.contains("\uFFFD")) {
-      throw new IOException("cannot read letters outside ASCII. Use UTF-8, as with LC_ALL=C.UTF-8");
+      throw new IOException(NOT_UTF_8);
     }
     return answer;
   }

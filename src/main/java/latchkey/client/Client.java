@@ -61,8 +61,9 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Calls the API of any of several servers. It keeps to one, and moves on when that one gives no
- * answer or a 5xx. A call tries each server once. If it is told to wait, or is turned away before
- * its handshake, it goes round again after a wait, for as long as its timeout allows.
+ * answer, a 5xx, or a refusal that a cut may have made untrue. A call tries each server once. If it
+ * is told to wait, or is turned away before its handshake, it goes round again after a wait, for as
+ * long as its timeout allows.
  *
  * <p>A future fails with {@link ProblemException} or {@link NoAnswerException}. That of a change
  * completes with its outcome instead, unless the request itself is wrong or not allowed. Safe for
@@ -344,7 +345,7 @@ public final class Client {
             thrown -> {
               RuntimeException failure = unwrap(thrown);
               onFailure.accept(failure);
-              if (!anotherServerMayDo(failure)) {
+              if (!anotherServerMayDo(failure) && !isFromACut(failure)) {
                 return failedFuture(failure);
               }
               int next = (server + 1) % servers.size();
@@ -357,10 +358,22 @@ public final class Client {
             });
   }
 
-  /** One server's reason for refusing says more than the next one's silence. */
+  private static boolean isFromACut(RuntimeException failure) {
+    return failure instanceof ProblemException told && Boolean.TRUE.equals(told.problem().cut());
+  }
+
   private static RuntimeException moreTelling(RuntimeException earlier, RuntimeException later) {
-    boolean gaveReason = earlier instanceof ProblemException || waitAskedS(earlier) > 0;
-    return gaveReason && later instanceof NoAnswerException ? earlier : later;
+    return weightOf(earlier) > weightOf(later) ? earlier : later;
+  }
+
+  /** A verdict says most, then a wait that may end in one, then any other reason, then silence. */
+  private static int weightOf(RuntimeException failure) {
+    if (!anotherServerMayDo(failure) && !isFromACut(failure)) {
+      return 4;
+    }
+    return waitAskedS(failure) > 0
+        ? 3
+        : isFromACut(failure) ? 2 : failure instanceof NoAnswerException ? 0 : 1;
   }
 
   /** A server with no time for a handshake has no way to name a wait. */

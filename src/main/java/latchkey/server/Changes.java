@@ -305,6 +305,24 @@ public final class Changes {
         result, Stake.CHANGE, by, fieldsOf(by, requestId, "edits", edits.size(), source));
   }
 
+  /**
+   * The outcome of an earlier attempt that was saved, or else this failure. It is for a request
+   * that no longer fits the estate, and changes nothing.
+   */
+  public CompletableFuture<Saved> savedBefore(
+      String credential, String requestId, Digest content, String source, Throwable failure) {
+    SignIn by = core.signInOf(credential);
+    var origin = new Proposal.Origin(by, Proposal.Origin.idOf(by, requestId), content);
+    String[] fields = fieldsOf(Optional.of(by), requestId, "edits", 0, source);
+    return core.loop
+        .call(
+            () ->
+                earlierAnswer(
+                    new Proposal.SwitchOn(origin, core.around.random().nextLong(), 1), failure))
+        .thenCompose(
+            saved -> audited(completedFuture(saved), Stake.CHANGE, Optional.of(by), fields));
+  }
+
   /** A view that has every change saved before this call, or {@link Refusal#NO_MAJORITY}. */
   public CompletableFuture<Basis> latest(Arrival arrival) {
     return core.loop.call(
@@ -516,9 +534,12 @@ public final class Changes {
     if (Refused.reasonOf(failure).undecided()) {
       return failedFuture(failure);
     }
+    return earlierAnswer(switchOn, failure).thenApply(_ -> Done.DONE);
+  }
+
+  private CompletableFuture<Saved> earlierAnswer(Proposal switchOn, Throwable failure) {
     return core.directory
         .propose(switchOn, Saved.class)
-        .thenApply(_ -> Done.DONE)
         .exceptionallyCompose(
             again -> failedFuture(Refused.reasonOf(again).undecided() ? again : failure));
   }

@@ -3,6 +3,7 @@ package latchkey.cli;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -293,6 +294,56 @@ class UserCommandsIT {
     }
     JsonNode saved = run(0, "revoke job-5 --lab LAB --retry earlier --json").json();
     assertThat(run(0, "revoke job-5 --lab LAB --retry earlier --json").json()).isEqualTo(saved);
+  }
+
+  @Test
+  void theRetryOfASavedChangeIsSavedThoughItNoLongerFits() throws Exception {
+    Files.writeString(home.resolve("role.yaml"), "roles: [{name: brief, privilege: 1, rules: []}]");
+    Files.writeString(
+        home.resolve("grant.yaml"),
+        "grants: [{name: brief, role: brief, principal_groups: [], device_groups: []}]");
+    Files.writeString(home.resolve("undo.yaml"), "remove: {roles: [brief], grants: [brief]}");
+    run(0, "apply --lab LAB HOME/role.yaml");
+    run(0, "apply --lab LAB HOME/grant.yaml --retry brief");
+    run(0, "apply --lab LAB HOME/undo.yaml");
+
+    run(0, "apply --lab LAB HOME/grant.yaml --retry brief");
+    run(1, "apply --lab LAB HOME/grant.yaml");
+  }
+
+  @Test
+  void aKeyThatSignedInAtACutServerSignsInAgainWhereItIsFoundRevoked() throws Exception {
+    List<LabFile.Server> servers = lab.file().servers();
+    Files.writeString(home.resolve("job.key"), lab.file().jobs().get(12).key());
+    lab.cut("west");
+    try {
+      run(0, "revoke job-12 --lab LAB --region east --no-report");
+
+      run(
+          0,
+          "token east-ios-0 --key-file HOME/job.key --ca %s --server %s,%s"
+              .formatted(lab.file().ca(), servers.getFirst().api(), servers.getLast().api()));
+    } finally {
+      lab.heal("west");
+      run(0, "status --lab LAB --wait 60");
+    }
+  }
+
+  @Test
+  void outputThatIsLostOrAnArgumentThatIsGarbledIsAnError() throws Exception {
+    ProcessBuilder full = Launcher.command(home, "get", "roles", "--lab", labDir);
+    var ascii =
+        new ProcessBuilder(
+            "sh",
+            "-c",
+            Launcher.inShell(home)
+                + " revoke job-13 --reason \"$(printf 'Z\\303\\274rich')\" --lab "
+                + labDir);
+    ascii.environment().put("LC_ALL", "C");
+
+    assertThat(full.redirectOutput(new File("/dev/full")).start().waitFor()).isOne();
+    assertThat(Launcher.resultOf(ascii.redirectErrorStream(true).start()).output())
+        .contains("Use UTF-8");
   }
 
   private Result run(int exit, String line) throws Exception {

@@ -34,6 +34,7 @@ class ClientTest {
     IS_DOWN,
     HANGS,
     FORBIDS,
+    FORBIDS_IN_A_CUT,
     IS_A_BROKEN_PROXY,
     SENDS_A_PAGE,
     SENDS_OTHER_JSON
@@ -120,6 +121,28 @@ class ClientTest {
     assertThat(asked).containsExactly("IS_DOWN", "SAVES");
   }
 
+  @Test
+  void aCutServersRefusalStandsOnlyIfNoOtherCanDecide() {
+    assertThat(revoke(client("FORBIDS_IN_A_CUT SAVES")).outcome()).isEqualTo(Outcome.SAVED);
+    assertThatThrownBy(() -> revoke(client("FORBIDS_IN_A_CUT REFUSES")))
+        .hasMessageContaining("in a cut");
+  }
+
+  @Test
+  void aWaitThatOneServerAskedForOutlastsTheNextOnesRefusal() {
+    var tries = new ArrayList<URI>();
+    Transport busyOnce =
+        (server, request) -> {
+          tries.add(server);
+          return tries.size() == 1
+              ? problem(503, Outcome.REFUSED).thenApply(busy -> new Response(503, busy.body(), 1))
+              : answer(server, request);
+        };
+    var servers = List.of(URI.create("SAVES"), URI.create("REFUSES"));
+
+    assertThat(revoke(new Client(busyOnce, servers)).outcome()).isEqualTo(Outcome.SAVED);
+  }
+
   private static ChangeReply revoke(Client client) {
     var mark = MarkSpec.of("revoke", SubjectKind.PRINCIPAL, "alice", null);
     return client.mark("credential", new MarksRequest(Client.newRequestId(), List.of(mark))).join();
@@ -139,6 +162,11 @@ class ClientTest {
       case REFUSES -> problem(503, Outcome.REFUSED);
       case DOUBTS -> problem(504, Outcome.UNKNOWN);
       case FORBIDS -> problem(403, null);
+      case FORBIDS_IN_A_CUT ->
+          completedFuture(
+              new Response(
+                  403,
+                  Json.write(new Problem("title", 403, "code", "in a cut", null, null, true))));
       case IS_DOWN -> failedFuture(new NoAnswerException(server, false, "refused"));
       case HANGS -> failedFuture(new NoAnswerException(server, true, "no answer"));
       case IS_A_BROKEN_PROXY -> completedFuture(new Response(503, "<html>".getBytes(UTF_8)));

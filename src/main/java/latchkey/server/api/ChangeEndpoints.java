@@ -48,6 +48,7 @@ import latchkey.server.Changes;
 import latchkey.server.LocalLocking;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 
@@ -240,10 +241,16 @@ final class ChangeEndpoints implements AutoCloseable {
       Call call, Arrival arrival, Editing editing, Ground ground, int plansLeft) {
     Changes.Basis basis = ground.basis();
     View view = basis.view();
-    Planned plan = editing.planner().apply(view);
-    ground
-        .authority()
-        .checkKeepsLocalLocks(plan.edits(), ground.local().devices(), ground.local().unanswered());
+    Planned plan;
+    try {
+      plan = editing.planner().apply(view);
+      ground
+          .authority()
+          .checkKeepsLocalLocks(
+              plan.edits(), ground.local().devices(), ground.local().unanswered());
+    } catch (Refused | Rejection misfit) {
+      return editing.dryRun() ? failedFuture(misfit) : unlessSavedBefore(call, editing, misfit);
+    }
     Diff diff = plan.diff();
     if (editing.dryRun()) {
       return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
@@ -282,6 +289,16 @@ final class ChangeEndpoints implements AutoCloseable {
                               : edit(call, arrival, editing, now, plansLeft - 1),
                       changeWorker);
             });
+  }
+
+  /** The retry of a saved change is answered even if it would no longer pass the checks. */
+  private CompletableFuture<ChangeReply> unlessSavedBefore(
+      Call call, Editing editing, RuntimeException misfit) {
+    Diff none = ofARetry(new Diff(0, 0, 0, 0, List.of(), List.of()));
+    return broker
+        .changes()
+        .savedBefore(call.bearer(), editing.requestId(), editing.content(), call.source(), misfit)
+        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), none, null));
   }
 
   private CompletableFuture<Reply> locks(Call call) {

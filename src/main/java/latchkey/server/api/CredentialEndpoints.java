@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Standing;
 import latchkey.server.Broker;
 import latchkey.server.Mints.MintedToken;
 import latchkey.server.SignIns;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
 
@@ -58,13 +61,29 @@ record CredentialEndpoints(Broker broker) {
     if (fields.size() > 1) {
       throw Refused.invalid("Give either a key, or a user with a password and a code.");
     }
-    return broker.signIns().withKey(key, call.source());
+    return tellingOfACut(broker.signIns().withKey(key, call.source()), Refusal.BAD_CREDENTIALS);
   }
 
   private CompletableFuture<MintedToken> mint(Call call) {
     String credential = call.bearer();
     String device = StreamedJson.strings(call.body(), TOKEN_FIELDS).get("device");
-    return broker.mints().mint(credential, Specs.required(device, "device"), call.source());
+    return tellingOfACut(
+        broker.mints().mint(credential, Specs.required(device, "device"), call.source()),
+        Refusal.NO_ROLE);
+  }
+
+  /** A key, a device or a grant may be newer than the cut. A lock is never put in doubt. */
+  private <T> CompletableFuture<T> tellingOfACut(CompletableFuture<T> answer, Refusal ifUnknown) {
+    return answer.exceptionallyCompose(
+        failure -> {
+          Refused refused = Refused.in(failure);
+          return CompletableFuture.failedFuture(
+              refused != null
+                      && refused.refusal() == ifUnknown
+                      && broker.status().standing() == Standing.CUT
+                  ? Rejection.inACut(refused)
+                  : failure);
+        });
   }
 
   private static Reply reply(SignedIn signedIn) {

@@ -28,9 +28,26 @@ public final class Rejection extends RuntimeException {
       String detail,
       @Nullable Outcome outcome,
       @Nullable List<Flaw> errors) {
-    super(detail, null, false, false);
-    String title = HttpResponseStatus.valueOf(status).reasonPhrase();
-    problem = new Problem(title, status, code, detail, outcome, errors);
+    this(
+        new Problem(
+            HttpResponseStatus.valueOf(status).reasonPhrase(),
+            status,
+            code,
+            detail,
+            outcome,
+            errors));
+  }
+
+  private Rejection(Problem problem) {
+    super(problem.detail(), null, false, false);
+    this.problem = problem;
+  }
+
+  /** For a refusal that a change which this server has yet to hear of may have made untrue. */
+  public static Rejection inACut(Refused refused) {
+    Problem plain = of(refused, null).problem;
+    return new Rejection(
+        new Problem(plain.title(), plain.status(), plain.code(), plain.detail(), null, null, true));
   }
 
   public static Rejection of(Refused refused, @Nullable Outcome outcome) {
@@ -57,6 +74,9 @@ public final class Rejection extends RuntimeException {
     json.writeStringProperty("detail", problem.detail());
     if (problem.outcome() != null) {
       json.writeStringProperty("outcome", problem.outcome().word());
+    }
+    if (problem.cut() != null) {
+      json.writeBooleanProperty("cut", problem.cut());
     }
     if (problem.errors() != null) {
       json.writeArrayPropertyStart("errors");
