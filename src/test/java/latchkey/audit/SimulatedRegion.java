@@ -149,7 +149,7 @@ final class SimulatedRegion {
 
     Host(String id, Identity.Kind kind) {
       this.id = id;
-      kernel = id;
+      kernel = "kernel of " + id;
       machine = network.add(new Identity(id, kind, "west"), 0);
       hosts.put(id, this);
     }
