@@ -21,4 +21,4 @@ The shard gets the same requests as for a plain login. A good further session wh
 **Cost.** A look-up is one entry in the shard's log, and fails while the shard has no leader, as the login would. One that no token follows, such as a mistyped password beside an open shell, leaves the count too high.
 So does a host that asks again after the login. That costs a numbered name after the next mark, until a close or a proven restart.
 
-**Tests.** The first four of `ShellsInDoubtTest`, and Linux hosts in the random runs.
+**Tests.** The first four of `ShellsInDoubtTest`, and Linux hosts in the random runs. `RevivedShellsTest` has what is left.

@@ -16,4 +16,4 @@ The shell then keeps its rights until it expires. Only a list without a bound co
 
 **Cost.** A crowded line names up to 192 more logins, and a login on it sorts them.
 
-**Tests.** `ShellsInDoubtTest.aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt`, and the two after it.
+**Tests.** `ShellsInDoubtTest.aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt`, and the two after it. `RevivedShellsTest` has what is left.

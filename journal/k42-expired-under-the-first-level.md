@@ -14,4 +14,4 @@ would have a long number until an admin had closed each device. Programs written
 
 The upgrade's own step remains the cure: end the sessions that are older than one `login_lifetime`.
 
-**Test.** `RevivedShellsTest.aShellWhoseLoginExpiredAtTheFirstLevelEscapesAMark` shows it, and fails once it is gone.
+**Test.** `RevivedShellsTest.aMarkStopsAShellWhoseLoginExpiredAtTheFirstLevel` is expected to fail.

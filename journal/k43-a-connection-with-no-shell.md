@@ -14,4 +14,4 @@ a connection that is revoked after its line has emptied is known to no shard, so
 
 Make the device end a connection with its last shell, or give it an idle time-out.
 
-**Test.** `RevivedShellsTest.aRevokedConnectionWithNoShellOpensOneBesideANewerLogin` shows it, and fails once it is gone.
+**Test.** `RevivedShellsTest.aRevokedConnectionWithNoShellOpensNoneBesideANewerLogin` is expected to fail.

@@ -170,6 +170,9 @@ final class Tokens {
       CountedLines.requireNumberRead(redeem.line(), mirror.level());
     }
     if (!isFor(token.minted(), redeem)) {
+      if (isMisnamed(token.minted(), redeem)) {
+        throw CountedLines.outdated();
+      }
       return refuseMisuse(token, redeem, nowMs);
     }
     if (redeem.standing() == Standing.UNSURE) {
@@ -341,6 +344,14 @@ final class Tokens {
         && token.signIn().principal().equals(line.user())
         && redeem.sender().stream()
             .allMatch(sender -> mirror.view().estate().isAt(line.device(), sender.address()));
+  }
+
+  /** Whether the token's own box has sent it, through a server that has an older record of it. */
+  private boolean isMisnamed(Minted token, StoreCommand.Redeem redeem) {
+    return Feature.SHELLS_IN_DOUBT.isOnAt(mirror.level())
+        && !token.device().equals(redeem.line().device())
+        && redeem.sender().stream()
+            .anyMatch(sender -> mirror.view().estate().isAt(token.device(), sender.address()));
   }
 
   private static boolean wasMisusedBy(Unspent token, StoreCommand.Redeem redeem) {

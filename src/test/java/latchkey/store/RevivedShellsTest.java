@@ -2,25 +2,28 @@ package latchkey.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
+import latchkey.model.Mark;
 import latchkey.model.Platform;
+import latchkey.model.SignIn;
 import latchkey.store.Shard.Session;
+import latchkey.store.shells.LineLogins;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
-/**
- * The known ways in which a revoked shell runs again. Each test is expected to fail P6, and passes
- * for as long as it does. In each, the shard has just what it would have if the shell had ended.
- */
+/** The known ways in which a shell runs that should not. */
 class RevivedShellsTest {
   private Shard shard = new Shard(Level.NEWEST);
   private Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
 
   @Test
-  void copiesWithNoTimesThatComeAfterAMillionRecordsStandInForALostStart() {
+  @KnownIssue
+  void copiesWithNoTimesLiftNoBarAfterAMillionRecords() {
     Session ended = shard.logIn("alice", leaf);
     startAndStopWithNoTimes(ended);
     Session stolen = shard.logIn("alice", leaf);
@@ -31,11 +34,12 @@ class RevivedShellsTest {
 
     startAndStopWithNoTimes(ended);
 
-    assertIsRevivedByTheNextLogin(stolen);
+    assertOutlastsTheNextLogin(stolen);
   }
 
   @Test
-  void aShellWhoseLoginExpiredAtTheFirstLevelEscapesAMark() {
+  @KnownIssue
+  void aMarkStopsAShellWhoseLoginExpiredAtTheFirstLevel() {
     shard = new Shard(Level.FIRST);
     leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
     Session old = shard.logIn("alice", leaf);
@@ -44,11 +48,12 @@ class RevivedShellsTest {
 
     shard.revoke(old.token());
 
-    assertIsRevivedByTheNextLogin(old);
+    assertOutlastsTheNextLogin(old);
   }
 
   @Test
-  void aRevokedConnectionWithNoShellOpensOneBesideANewerLogin() {
+  @KnownIssue
+  void aRevokedConnectionWithNoShellOpensNoneBesideANewerLogin() {
     Session connection = shard.logIn("alice", leaf).start();
     shard.revoke(connection.token());
     connection.stop();
@@ -56,13 +61,44 @@ class RevivedShellsTest {
 
     var exec = new StoreCommand.Exec(connection.line, leaf.prefix(), 7, 0);
 
-    assertThat(((LineSummary) shard.state.apply(exec)).refusal()).as("still wrong").isEmpty();
+    assertThat(((LineSummary) shard.state.apply(exec)).refusal()).isPresent();
   }
 
-  private void assertIsRevivedByTheNextLogin(Session revoked) {
-    assertThat(revoked.command()).isPresent();
+  @Test
+  @KnownIssue
+  void aLoginWithNoLookUpDoesNotHideASessionWhoseStartWasLost() {
+    leaf = shard.put("host", "192.0.2.3", Platform.LINUX);
+    Session stolen = shard.logIn("alice", leaf).start();
+    shard.state.apply(new StoreCommand.Exec(stolen.line, leaf.prefix(), 7, 0));
+    shard.logIn("alice", leaf).start().stop();
+    stolen.stop();
+
+    shard.revoke(stolen.token());
+
+    assertOutlastsTheNextLogin(stolen);
+  }
+
+  @Test
+  @KnownIssue
+  void aLogoutReachesAShellAfterEarlierLoginsHaveLostTheirNames() {
+    var runs = new ArrayList<Session>();
+    for (int at = 0; at < LineLogins.MAX_NAMED + 4; at++) {
+      shard.runFor(1);
+      var signIn = new SignIn("alice", at + 1, 1, shard.state.mirror.index(), Long.MAX_VALUE);
+      runs.add(shard.logIn(signIn, leaf, Shard.JUMP_HOST).start());
+      if (at > 0 && at < LineLogins.MAX_NAMED) {
+        runs.getLast().stop();
+      }
+    }
+
+    shard.take(new Delta.Marked(runs.stream().map(it -> Mark.logOut(it.signIn)).toList()));
+
+    assertThat(runs.getLast().command()).isPresent();
+  }
+
+  private void assertOutlastsTheNextLogin(Session revoked) {
     shard.logIn("alice", leaf);
-    assertThat(revoked.command()).as("still wrong").isEmpty();
+    assertThat(revoked.command()).isPresent();
   }
 
   private void startAndStopWithNoTimes(Session shell) {

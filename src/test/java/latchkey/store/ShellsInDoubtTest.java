@@ -1,16 +1,22 @@
 package latchkey.store;
 
+import static java.util.Objects.requireNonNull;
 import static latchkey.store.Shard.LIFETIME_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.LineKind;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
+import latchkey.model.PlatformProfile;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.store.Shard.Session;
@@ -97,6 +103,60 @@ class ShellsInDoubtTest {
     assertThat(third.command()).isEmpty();
     shard.revoke(office.token());
     assertThat(third.command()).isPresent();
+  }
+
+  @Test
+  void aSessionUnderAnotherLoginsAddressIsBarredByAMarkOnItsOwn() {
+    logInFrom("unknown").start();
+    Session stolen = logInFrom("home").start();
+    Session further = sessionFrom("unknown").start();
+    stolen.stop();
+
+    shard.revoke(stolen.token());
+
+    assertThat(further.command()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"office", "unknown"})
+  void soIsOneThatAsksForItsExecUnderAnotherAddress(String address) {
+    var advised =
+        new Platform("advised", LineKind.SHARED, false, true, 32, Platform.EOS.spelling());
+    PlatformProfile eos = requireNonNull(shard.state.mirror.view().estate().platforms().get("eos"));
+    shard.edit(
+        new Edit.PutPlatform(
+            new PlatformProfile(
+                advised,
+                eos.title(),
+                eos.known(),
+                eos.notes(),
+                eos.wording(),
+                eos.grammar(),
+                eos.replies(),
+                eos.junosPatterns(),
+                eos.netconfAtFullPrivilege(),
+                eos.lowestPrivilege())));
+    Device box = shard.put("box", "192.0.2.4", advised);
+    shard.logIn(shard.signIn("alice"), box, "office").start();
+    Session stolen = shard.logIn(shard.signIn("alice"), box, "home").start();
+    shard.state.apply(new StoreCommand.Exec(stolen.lineUnder(0, address), box.prefix(), 7, 0));
+    stolen.stop();
+
+    shard.revoke(stolen.token());
+
+    assertThat(stolen.command()).isPresent();
+  }
+
+  @Test
+  void aTokenIsNotRefusedBecauseAServerNamesItsBoxByAnOlderRecord() {
+    Device renamed = shard.put("spine", "192.0.2.2", Platform.EOS, new Edit.RemoveDevice("leaf"));
+    shard.handOverTo(renamed);
+    Session login = shard.mint("alice", renamed);
+
+    assertThatThrownBy(() -> login.movedTo(leaf).redeem(0, "home"))
+        .hasMessageContaining("Try again");
+
+    assertThat(login.movedTo(renamed).redeem(0, "home").refusal()).isEmpty();
   }
 
   @Test
@@ -223,6 +283,23 @@ class ShellsInDoubtTest {
         logOut(run);
       }
     }
+  }
+
+  @Test
+  void stopsWithNoTaskEmptyALineThoughOneStartIsLate() {
+    Device junos = shard.put("edge", "192.0.2.3", Platform.JUNOS);
+    var shells = new ArrayList<Session>();
+    for (int at = 0; at < 3; at++) {
+      Session shell = shard.logIn("alice", junos);
+      shell.task = "";
+      shells.add(at < 2 ? shell.start() : shell);
+      shard.runFor(4000);
+    }
+
+    shells.forEach(this::stopWithItsElapsedTime);
+    shells.getLast().start();
+
+    assertThat(shard.page(new LoginQuery("", "", false), 0, 9).logins()).isEmpty();
   }
 
   /** Beside unknown shells, a stop from its start's own second needs that to end a shell. */

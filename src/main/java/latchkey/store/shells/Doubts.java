@@ -6,12 +6,18 @@ import latchkey.wire.Feature;
  * How far a line's records are to be trusted.
  *
  * @param cautious whether {@link Feature#CAUTIOUS_GUESSES} is on
+ * @param exact whether {@link Feature#SHELLS_IN_DOUBT} is on
  * @param besideUnknown a record may be that of a shell which the line does not count
  * @param onlyLongExpired no such shell has left this very line lately, or been lost with the state
  * @param madeAfterMs the device's clock shows that the record was made after this, or it is 0
  */
 public record Doubts(
-    boolean cautious, boolean besideUnknown, boolean onlyLongExpired, Task task, long madeAfterMs) {
+    boolean cautious,
+    boolean exact,
+    boolean besideUnknown,
+    boolean onlyLongExpired,
+    Task task,
+    long madeAfterMs) {
 
   /** Whether a shell that has left this very line, and still owes a stop, had the record's task. */
   public enum Task {
@@ -23,20 +29,22 @@ public record Doubts(
   }
 
   Doubts with(Task known) {
-    return new Doubts(cautious, besideUnknown, onlyLongExpired, known, madeAfterMs);
+    return new Doubts(cautious, exact, besideUnknown, onlyLongExpired, known, madeAfterMs);
   }
 
   Doubts ofARecordMadeAfter(long timeMs) {
-    return new Doubts(cautious, besideUnknown, onlyLongExpired, task, timeMs);
+    return new Doubts(cautious, exact, besideUnknown, onlyLongExpired, task, timeMs);
   }
 
   /** The shells that overflow a line leave no notes, and they blur its count. */
   Doubts besideUntrackedIn(ShellCount count) {
     Task known = count.blurred() && task == Task.NO_FORMER_SHELLS ? Task.UNKNOWN : task;
-    return count.untracked() > 0 ? new Doubts(cautious, true, false, known, madeAfterMs) : this;
+    return count.untracked() > 0
+        ? new Doubts(cautious, exact, true, false, known, madeAfterMs)
+        : this;
   }
 
   Doubts orBesideUnknown(boolean unknown) {
-    return unknown ? new Doubts(cautious, true, onlyLongExpired, task, madeAfterMs) : this;
+    return unknown ? new Doubts(cautious, exact, true, onlyLongExpired, task, madeAfterMs) : this;
   }
 }

@@ -130,6 +130,7 @@ final class FormerShells {
             && !hasTooManyToName(line);
     return new Doubts(
         table.has(Feature.CAUTIOUS_GUESSES),
+        table.has(Feature.SHELLS_IN_DOUBT),
         noted && line.kind() == LineKind.OWN_PORT,
         onlyLongExpired,
         Doubts.Task.UNKNOWN,

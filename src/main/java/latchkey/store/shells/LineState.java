@@ -113,8 +113,7 @@ public record LineState(
     return closed.logins().anyRevoked() ? after.reopened() : after;
   }
 
-  /** With {@code keepsRights}, a crowded line goes on naming the logins that its shells rest on. */
-  public LineState logIn(LineKind kind, Opening opening, Doubts doubts, boolean keepsRights) {
+  public LineState logIn(LineKind kind, Opening opening, Doubts doubts) {
     assert admits(kind, opening.mint());
     long nowMs = opening.nowMs();
     long untilMs = nowMs + opening.lifetimeMs();
@@ -125,7 +124,7 @@ public record LineState(
     LineLogins left = leftBeside(kind, opening.mint());
     var login = new LineLogins.Named(opening.token(), nowMs, untilMs, false, false, ownMint);
     return new LineState(
-        keepsRights ? left.with(login, kept::rightsMs) : left.with(login),
+        doubts.exact() ? left.with(login, kept::rightsMs) : left.with(login),
         older.with(Shell.opened(opening.token().serial(), nowMs, untilMs)),
         Math.max(before.expiresAtMs, untilMs),
         opening.lastMint(),

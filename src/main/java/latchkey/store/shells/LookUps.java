@@ -24,7 +24,7 @@ record LookUps(LineTable table, Numbering numbering) {
     DeviceLines device = numbering.keeperOf(asked);
     if (device != null) {
       Line line = table.counting(device, table.namesakes.counting(device, asked, ""));
-      LineState state = table.namesakes.orTheirs(device, line);
+      LineState state = table.namesakes.forAFurtherShell(device, line);
       if (state.hasLogins()) {
         table.put(device, line, state.lookedUp(permit, nowMs));
       }

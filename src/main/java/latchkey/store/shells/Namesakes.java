@@ -63,12 +63,6 @@ final class Namesakes {
     return state;
   }
 
-  /** The line's own state, or the same as for a further shell if it has no login of its own. */
-  LineState orTheirs(DeviceLines device, Line line) {
-    LineState own = table.stateOf(device, line);
-    return own.hasShells() ? own : forAFurtherShell(device, line);
-  }
-
   /** This line is about to be forgotten, so the others must allow for its shells. */
   void outlive(DeviceLines device, Line line, boolean barred) {
     for (TrackedLine tracked : of(device, line)) {

@@ -140,6 +140,11 @@ public record ShellCount(
     return at == NOWHERE ? this : having(Lists.without(shells, at));
   }
 
+  /** Whether a login has yet to ask for its first shell. */
+  boolean awaitsAFirstExec() {
+    return find(it -> it.isOpenWithNoStart() && it.exec() == 0) != NOWHERE;
+  }
+
   /** Whether a login's first shell has yet to start. */
   boolean awaitsAFirstStart() {
     return find(Shell::isOpenWithNoStart) != NOWHERE;
@@ -522,6 +527,14 @@ public record ShellCount(
   }
 
   private static boolean isLikelier(Shell shell, Shell other, Report stop, Doubts doubts) {
+    long beganS = stop.times().beganS();
+    if (doubts.exact() && stop.task().isEmpty() && beganS != 0) {
+      // With no task, every start within minutes fits it.
+      long nearerS = Math.abs(other.startedAtS() - beganS) - Math.abs(shell.startedAtS() - beganS);
+      if (nearerS != 0 && shell.counts() == other.counts()) {
+        return nearerS > 0;
+      }
+    }
     // A start from the stop's own second may have come just after it, if the shells were close.
     Shell newer = shell.startedAtS() > other.startedAtS() ? shell : other;
     boolean bothBefore = newer.startedAtS() < stop.times().madeS();

@@ -7,11 +7,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
 import latchkey.feed.Mirror;
-import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
-import latchkey.model.Place;
 import latchkey.model.Refusal;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -131,12 +129,7 @@ public final class Shells {
     LineState before = table.stateOf(device, line);
     boolean besideUnknown =
         line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
-    LineState after =
-        before.logIn(
-            line.kind(),
-            opening,
-            former.doubtsOn(device, line),
-            table.has(Feature.SHELLS_IN_DOUBT));
+    LineState after = before.logIn(line.kind(), opening, former.doubtsOn(device, line));
     table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
   }
 
@@ -148,7 +141,9 @@ public final class Shells {
     } else if (verdict.refusal() == null) {
       DeviceLines device = table.own(requireNonNull(numbering.keeperOf(line)).key);
       Line counting = table.counting(device, line);
-      LineState state = table.namesakes.orTheirs(device, counting);
+      LineState own = table.stateOf(device, counting);
+      LineState state =
+          own.count().awaitsAFirstExec() ? own : table.namesakes.forAFurtherShell(device, counting);
       table.put(device, counting, state.exec(permit, nowMs, former.doubtsOn(device, line)));
     }
     return verdict;
@@ -200,11 +195,6 @@ public final class Shells {
 
   public LostMoves lostMoves() {
     return new LostMoves(table, numbering, inheritance());
-  }
-
-  /** The directory has begun an era, and may have lost moves that this earlier estate has. */
-  public void allowForLostMoves(Estate before, Predicate<Place> isHome, long nowMs) {
-    lostMoves().allowFor(before, isHome, nowMs);
   }
 
   /** Takes over a line that was kept in another form, with every mark so far applied. */

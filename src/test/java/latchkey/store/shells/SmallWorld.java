@@ -52,7 +52,7 @@ record SmallWorld(
   }
 
   private static final long LIFETIME_MS = 60_000;
-  private static final Doubts DOUBTS = new Doubts(true, false, false, Doubts.Task.UNKNOWN, 0);
+  private static final Doubts DOUBTS = new Doubts(true, true, false, false, Doubts.Task.UNKNOWN, 0);
   private static final long RESENT_EXEC = 99;
 
   static SmallWorld of(Rules rules) {
@@ -161,7 +161,7 @@ record SmallWorld(
     var opening =
         new LineState.Opening(
             token(logins.size()), mint, logins.size() + 1, after.nowMs(), LIFETIME_MS);
-    return after.on(name, line -> line.logIn(rules.kind(), opening, DOUBTS, true));
+    return after.on(name, line -> line.logIn(rules.kind(), opening, DOUBTS));
   }
 
   private SmallWorld exec(int at) {
