@@ -309,6 +309,25 @@ class LostDirectoryTest {
   }
 
   @InWorlds
+  void anOverrideLosesNoDenialThatAWitnessHas(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    Member survivor = world.directory().getFirst();
+    survivor.backUp();
+    takeAway(world.region(WEST));
+    world.runFor(ofSeconds(2));
+    failIfEverLifted(world.servers());
+
+    survivor.rollBack();
+    world.directory().subList(1, 3).forEach(Member::wipe);
+    survivor.startWithOverride();
+    world.directory().forEach(Node::start);
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertTakenAway(world);
+  }
+
+  @InWorlds
   void theUnknownPeriodIsInTheWitnessesTime(long seed) {
     var world = World.threeRegions(seed);
     var backup = at(world, EAST).backUp();
