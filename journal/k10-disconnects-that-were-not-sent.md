@@ -19,7 +19,7 @@ acknowledgement, or when the shard stops listing the shell.
 |---|---|
 | A hand-over | Its `*` row, from K11, is listed as unstoppable. While there is one, a pass runs every 5 s |
 | A second session | The listing gives every task of a login, from level 4. Below that the next is found once the first has stopped |
-| An unnamed login | One request for the line |
+| An unnamed login | One request for the line, from level 4 |
 | An heir's copy | Another line, so another debt |
 | A second address | Each is tried until one answers (`ExchangeTest`) |
 | A failure | Tried again after 5 s, doubling to 5 min after silence and 1 h after a NAK |
@@ -30,6 +30,9 @@ acknowledgement, or when the shard stops listing the shell.
 The plain rule, to repeat until acknowledged, has a trap. A device whose stop record was lost answers NAK for ever. When its user is let back in on the same NAS-Port, the
 next request that names no session ends that good shell. So after a NAK, a request for the whole line goes out only while no good login shares the line. One that names its session always may.
 After mere silence the revoked shell is likely still there, and the request is sent as it was.
+
+The first version had a second trap, found by reading. A start record on a line with no login counts as revoked by any mark of the last day. A device that names
+another port in its accounting would have had each good shell disconnected for a day after one logout. Such a row now says whether a mark came after its line began.
 
 Retries also compete with fresh revocations for 50 requests a second, so a pass sends at most 250 of them.
 

@@ -37,5 +37,7 @@ A caller with `revoke` but not `read` got no word on shells at all, and is now t
 
 The first listing after each change of the lineages reads them all once. That was not measured. A listing with a silent region can take 500 ms longer, if the failure came at once.
 
-A listing of several pages can still miss a device that moves to another shard between two pages, if the new shard's last page was read before the move.
-The cursor would have to carry the index at which the listing began. A record that level 3 wrongly marked as succeeded stays hidden.
+A listing of several pages could still miss a device that moved between two of them, if its new shard had been read already. From level 4 the cursor carries the index of the first page, and the last page
+names each region that has gained a device since (`ListingsTest`). The commit of level 4 also takes back each wrong note of a successor.
+
+One narrow race is left. If a new record takes the address of one that was removed earlier, from another shard and during the listing, no index dates that, and the shell can be missing from that one listing.

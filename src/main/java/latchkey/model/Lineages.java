@@ -1,7 +1,11 @@
 package latchkey.model;
 
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +53,20 @@ public record Lineages(
     Lineage.Origin left = vacated.get(record.place().prefix());
     return record.hasMovedSince(index)
         || (record.succeeded() && left != null && left.leftAt() > index);
+  }
+
+  /** Where the heir's boxes have been since this index. */
+  public Stream<Place> placesLeftSince(Lineage heir, long index) {
+    var places = new HashMap<String, Place>();
+    var origins = new ArrayDeque<>(heir.origins());
+    while (!origins.isEmpty()) {
+      Lineage.Origin origin = origins.remove();
+      if (origin.leftAt() > index
+          && places.put(origin.from().id(), origin.from().place()) == null) {
+        origins.addAll(whole(origin.from()).origins());
+      }
+    }
+    return places.values().stream();
   }
 
   /** The record by which Disconnect-Requests are sent for a device's lines, if any are. */
@@ -102,6 +120,30 @@ public record Lineages(
     return edited.isEmpty()
         ? before.lineages()
         : new Succession(before, after, index, level).of(edited);
+  }
+
+  /**
+   * Earlier feature levels took an heir of any of a removed record's addresses for its successor.
+   */
+  public Lineages withTrueSuccessors() {
+    var inherited = new HashSet<String>();
+    Stream.concat(byName.values(), former.values())
+        .flatMap(heir -> heir.origins().stream().filter(it -> !heir.hasTheLinesOf(it.from())))
+        .filter(origin -> origin.boxes().contains(origin.from().place().prefix()))
+        .map(Lineage.Origin::from)
+        .filter(from -> of(from.place().name()) instanceof Lineage last && last.hasTheLinesOf(from))
+        .forEach(from -> inherited.add(from.place().name()));
+    var corrected = byName.edit();
+    byName
+        .values()
+        .filter(it -> it.succeeded() && !inherited.contains(it.place().name()))
+        .forEach(
+            it ->
+                corrected.put(
+                    it.place().name(),
+                    new Lineage(
+                        it.place(), it.generation(), it.incarnation(), false, it.origins())));
+    return new Lineages(corrected.done(), vacated, former);
   }
 
   /** After the change at this index has raised the feature level to this one. */

@@ -18,6 +18,7 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.Lineages;
 import latchkey.model.Need;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
@@ -27,6 +28,7 @@ import latchkey.store.LoginQuery;
 import latchkey.store.StoreCommand;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
+import latchkey.wire.Feature;
 
 /** Lists the cluster's logins and closes lines. Any thread may call it. */
 public final class Roster {
@@ -36,7 +38,8 @@ public final class Roster {
   /**
    * One page from the whole cluster.
    *
-   * @param unanswered regions with a shard that did not answer, which later pages leave out
+   * @param unanswered regions with a shard that did not answer, which later pages leave out. On the
+   *     last page, also those that have gained a device since the first
    * @param next empty on the last page
    */
   public record Page(List<Part> parts, SortedSet<String> unanswered, String next) {}
@@ -220,7 +223,9 @@ public final class Roster {
         start.put(place, 0L);
       }
     }
-    return new LoginCursor(start);
+    // A server of an earlier release may be given the cursor.
+    boolean dated = Feature.WHOLE_LISTINGS.isOnAt(core.mirror.level());
+    return new LoginCursor(start, dated ? core.mirror.index() : 0);
   }
 
   /** The shards share the limit and are asked together, so a cut costs one time-out. */
@@ -262,8 +267,33 @@ public final class Roster {
                       place ->
                           after(shards.get(place), query, cursor)
                               .ifPresent(next -> cursor.after().put(shards.indexOf(next), 0L)));
+              if (cursor.after().isEmpty()) {
+                unanswered.addAll(regionsThatGained(query, cursor.beganAt()));
+              }
               return new Page(List.copyOf(parts.values()), unanswered, cursor.text());
             });
+  }
+
+  /**
+   * A shard that was read before it gained a device has not listed it, and nor may its last home.
+   */
+  private List<String> regionsThatGained(LoginQuery query, long sinceIndex) {
+    Layout layout = core.around.layout();
+    Lineages lineages = core.view().estate().lineages();
+    if (sinceIndex == 0 || core.mirror.touches().latest("", "") <= sinceIndex) {
+      return List.of();
+    }
+    return lineages
+        .byName()
+        .values()
+        .filter(heir -> query.device().isEmpty() || query.device().equals(heir.place().name()))
+        .filter(
+            heir ->
+                lineages
+                    .placesLeftSince(heir, sinceIndex)
+                    .anyMatch(left -> !layout.homeOf(left).equals(layout.homeOf(heir.place()))))
+        .map(heir -> heir.place().region())
+        .toList();
   }
 
   /**

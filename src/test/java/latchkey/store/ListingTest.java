@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Line;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.wire.Level;
@@ -79,6 +81,42 @@ class ListingTest {
     shard.revoke(Subject.principal("alice"));
 
     assertThat(rows(LoginQuery.UNSTOPPABLE, 10)).containsExactly("alice on switch");
+  }
+
+  @Test
+  void aShellOfNoKnownLoginIsDisconnectedOnlyForAMarkThatCameAfterIt() {
+    Device device = shard.put("box", "192.0.2.1", EOS);
+    shard.revoke(Subject.principal("alice"));
+    var shell = shard.logIn("alice", device);
+    shell.line = Line.overRadius("box", "", shell.line.loginName(), "another port");
+    shell.start();
+    assertThat(shard.page(ALICES, 0, 10).unnamed())
+        .singleElement()
+        .matches(it -> !it.hitWhileOpen());
+
+    shard.revoke(Subject.principal("alice"));
+    assertThat(shard.page(ALICES, 0, 10).unnamed())
+        .singleElement()
+        .matches(it -> it.hitWhileOpen());
+  }
+
+  @Test
+  @latchkey.testing.KnownIssue
+  void theUpgradeBringsBackARemovedRecordThatNobodyInheritedFrom() {
+    var old = new Shard(3);
+    for (int i = 1; i <= 2; i++) {
+      old.put("box-" + i, "192.0.2." + i, JUNOS);
+      old.logIn("alice", old.put("box-" + i, "192.0.3." + i, JUNOS));
+      old.edit(new Edit.RemoveDevice("box-" + i));
+      old.handOverTo(old.put("other-" + i, "192.0.2." + i, EOS));
+    }
+    old.handOverTo(old.put("heir", "192.0.3.2", JUNOS));
+
+    old.take(new Delta.Raised(Level.NEWEST));
+
+    assertThat(old.page(ALICES, 0, 10).logins())
+        .extracting(it -> it.login().line().device())
+        .containsExactly("box-1", "heir");
   }
 
   private List<String> rows(LoginQuery query, int limit) {

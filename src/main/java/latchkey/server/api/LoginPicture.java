@@ -31,7 +31,14 @@ record LoginPicture(View view) {
       for (Line bar : part.page().bars()) {
         var row =
             new UnnamedRow(
-                bar, Scope.LINE, 0, true, false, Seen.everythingBefore(0), Whereabouts.UNKNOWN);
+                bar,
+                Scope.LINE,
+                0,
+                true,
+                false,
+                Seen.everythingBefore(0),
+                Whereabouts.UNKNOWN,
+                false);
         unnamed.add(of(row, part.region()));
       }
     }

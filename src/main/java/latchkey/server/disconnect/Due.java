@@ -7,8 +7,8 @@ import latchkey.model.Line;
 import latchkey.model.RadiusSession;
 import latchkey.store.Login;
 import latchkey.store.LoginPage;
-import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
+import latchkey.store.shells.ShellListing;
 
 /**
  * Revoked RADIUS shells that one Disconnect-Request can end.
@@ -37,7 +37,7 @@ record Due(Key key, Seen seen, boolean besideGoodLogins) {
           .forEach(key -> all.add(new Due(key, listed.seen(), listed.lineRefusal().isEmpty())));
     }
     page.unnamed().stream()
-        .filter(row -> row.scope() == Scope.LINE)
+        .filter(ShellListing.UnnamedRow::hitWhileOpen)
         .forEach(row -> all.add(new Due(new Key(row.line(), "", ""), row.seen(), true)));
     return all.stream().filter(due -> due.key().line().isOverRadius()).toList();
   }

@@ -56,6 +56,8 @@ public final class ShellListing {
    * @param line only as much of it as the scope has
    * @param shells how many the line counts in all, or 0 if the scope is wider
    * @param unasked whether the device may never ask about their commands
+   * @param hitWhileOpen false unless it is of one line, and a mark or a lock may be meant for these
+   *     very shells. A start record of no known login counts as revoked by any earlier mark too
    */
   public record UnnamedRow(
       Line line,
@@ -64,7 +66,8 @@ public final class ShellListing {
       boolean revoked,
       boolean unasked,
       Seen seen,
-      @Since(3) Whereabouts where) {}
+      @Since(3) Whereabouts where,
+      @Since(4) boolean hitWhileOpen) {}
 
   /** Ask again after {@code next} unless it is 0. */
   public record Page(List<NamedRow> named, List<UnnamedRow> unnamed, long next) {}
@@ -149,7 +152,8 @@ public final class ShellListing {
       }
       LineState state = table.stateOf(tracked);
       Seen seen = new Closes(table, numbering).seen(line, state, nowMs);
-      if (ground.locks().against(line) != null) {
+      boolean locked = ground.locks().against(line) != null;
+      if (locked) {
         state = state.after(EveryMark.INSTANCE);
       }
       List<LineLogins.Named> logins = state.logins().named();
@@ -158,7 +162,7 @@ public final class ShellListing {
       for (; at <= logins.size() && state.hasShells(); at++) {
         boolean fits =
             at == logins.size()
-                ? add(lineRow(line, state, filter, seen, where), limit)
+                ? add(lineRow(tracked, state, locked, filter, seen, where), limit)
                 : (filter.onlyUnstoppable() && !logins.get(at).revoked())
                     || (rows() < limit
                         && named.add(
@@ -174,14 +178,27 @@ public final class ShellListing {
         : (some.getLast().number() + 1) << LINE_PLACE_BITS;
   }
 
-  private static @Nullable UnnamedRow lineRow(
-      Line line, LineState state, Filter filter, Seen seen, Whereabouts where) {
+  private @Nullable UnnamedRow lineRow(
+      TrackedLine tracked,
+      LineState state,
+      boolean locked,
+      Filter filter,
+      Seen seen,
+      Whereabouts where) {
+    Line line = tracked.line();
     LineLogins logins = state.logins();
     boolean unasked = line.kind() == LineKind.UNASKED;
     boolean revoked = unasked ? logins.unnamedRevoked() : state.isBarred();
+    boolean hit =
+        revoked
+            && (locked
+                || !logins.anyToken()
+                || table
+                    .marksSince(tracked.sinceIndex(), line.user(), line.device())
+                    .mayHitAnyToken());
     return (logins.hasUnnamed() || logins.named().isEmpty())
             && (!filter.onlyUnstoppable() || revoked)
-        ? new UnnamedRow(line, Scope.LINE, state.count().open(), revoked, unasked, seen, where)
+        ? new UnnamedRow(line, Scope.LINE, state.count().open(), revoked, unasked, seen, where, hit)
         : null;
   }
 
@@ -265,7 +282,8 @@ public final class ShellListing {
         scope == Scope.PRINCIPAL
             ? new Closes(table, numbering).seen(device, user, nowMs)
             : new Seen(nowMs, table.generationOf(name), revoked),
-        Whereabouts.of(table, name, "", 0));
+        Whereabouts.of(table, name, "", 0),
+        false);
   }
 
   /**

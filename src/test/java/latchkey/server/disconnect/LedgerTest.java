@@ -29,6 +29,7 @@ import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.store.shells.Whereabouts;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +75,14 @@ class LedgerTest {
 
     logins.addAll(List.of(login("box", 1, false), login("box", 2, false)));
     assertThat(pass(SILENCE)).containsExactly("box ");
+  }
+
+  @Test
+  @KnownIssue
+  void aShellThatIsKnownOnlyCoarselyGetsARequest() {
+    unnamed.add(row("box", Scope.PRINCIPAL));
+
+    assertThat(pass(SILENCE)).isNotEmpty();
   }
 
   @Test
@@ -197,7 +206,8 @@ class LedgerTest {
   }
 
   private static UnnamedRow row(String device, Scope scope) {
-    return new UnnamedRow(lineOn(device), scope, 1, true, true, SEEN, Whereabouts.UNKNOWN);
+    return new UnnamedRow(
+        lineOn(device), scope, 1, true, true, SEEN, Whereabouts.UNKNOWN, scope == Scope.LINE);
   }
 
   private static Line lineOn(String device) {

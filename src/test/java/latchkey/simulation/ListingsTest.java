@@ -1,0 +1,77 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.server.Roster;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.World;
+import latchkey.store.LoginQuery;
+
+/** Listings of the whole cluster, while a device moves from the east to the west. */
+class ListingsTest {
+  private static final Device BOX = Population.device(EAST, Platform.NXOS);
+  private static final Edit MOVE =
+      new Edit.PutDevice(Population.device(BOX.name(), BOX.prefix(), WEST, BOX.platform()));
+
+  @InWorlds
+  void aMoveBetweenTwoPagesIsNamed(long seed) {
+    var world = World.threeRegions(seed);
+    world.region(EAST).logIn(BACKUP, BOX);
+    Roster.Page page = page(world, "", world.layout().shardsIn(WEST.number()));
+    assertThat(page.parts()).allMatch(part -> part.region().equals(WEST.label()));
+
+    assertThat(world.region(CENTRAL).apply(MOVE)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+
+    assertThat(page(world, page.next(), 100).unanswered()).containsExactly(WEST.label());
+    Roster.Page anew = page(world, "", 100);
+    assertThat(anew.unanswered()).isEmpty();
+    assertThat(anew.parts().stream().flatMap(part -> part.page().logins().stream())).hasSize(1);
+  }
+
+  @InWorlds
+  void aDeviceThatIsRemovedBeforeItsHandOverIsListedThroughout(long seed) {
+    var world = World.threeRegions(seed);
+    world.region(EAST).logIn(BACKUP, BOX);
+    world.cutOff(EAST);
+    world.runFor(ofSeconds(10));
+    assertThat(world.region(CENTRAL).apply(MOVE)).isEqualTo(SAVED);
+    assertThat(world.region(CENTRAL).apply(new Edit.RemoveDevice(BOX.name()))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+    assertThat(users(page(world, "", 100))).containsExactly("");
+
+    world.heal();
+    world.runFor(ofSeconds(15));
+
+    assertThat(users(page(world, "", 100))).containsExactly(BACKUP);
+  }
+
+  private static List<String> users(Roster.Page page) {
+    var users = new ArrayList<String>();
+    for (Roster.Part part : page.parts()) {
+      part.page().logins().forEach(row -> users.add(row.login().line().user()));
+      part.page().unnamed().forEach(row -> users.add(row.line().user()));
+    }
+    return users;
+  }
+
+  private static Roster.Page page(World world, String after, int limit) {
+    var query = new LoginQuery(BACKUP, "", false);
+    Roster roster = world.region(CENTRAL).server().broker().roster();
+    String admin = Population.adminSignIn().credential(Population.KEYRING);
+    var page = roster.list(admin, query, 0, after, limit, "desk");
+    world.runUntil(page::isDone);
+    return page.join();
+  }
+}
