@@ -61,6 +61,7 @@ public final class Copies {
 
   private volatile Ranges expired = Ranges.NONE;
   private volatile long owed;
+  private boolean hearsOfWriters;
 
   /**
    * @param machine the same for all the processes that one kernel runs
@@ -222,6 +223,10 @@ public final class Copies {
             && (stock == null || (!searched && stock.held().isEmpty()));
     if (idle || !withMembers()) {
       return completedFuture(null);
+    }
+    if (searched && !hearsOfWriters && watching.has(Feature.SURE_COPIES)) {
+      hearsOfWriters = true;
+      members.forgetBases();
     }
     boolean reports = watching.has(Feature.AUDIT_REPORTS);
     return reports && self.kind() == Identity.Kind.SERVER

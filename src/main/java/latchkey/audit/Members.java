@@ -283,6 +283,11 @@ final class Members {
         .exceptionally(_ -> null);
   }
 
+  /** Has each member send its base again, for what a new level adds to it. */
+  void forgetBases() {
+    all.forEach(member -> member.baseId = 0);
+  }
+
   List<String> ids() {
     return all.stream().map(it -> it.holder.id()).toList();
   }

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
+import latchkey.wire.Feature;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -155,7 +157,10 @@ class SureCopiesTest {
       region.members.getFirst().start();
       region.scheduler.runFor(10_000);
     }
+    region.level = Feature.AUDIT_REPORTS.level(); // as in a snapshot from before an upgrade
     region.members.forEach(SureCopiesTest::restart);
+    region.scheduler.runFor(region.scheduler.between(0, 2000));
+    region.level = Level.NEWEST;
     region.scheduler.runFor(30_000);
     region.refusesAtOnce = true;
     assertThat(unanswered(searcher)).contains("west");

@@ -28,6 +28,7 @@ public final class Holds {
   private final Claims claims;
   private final Map<String, Long> savedAtMs = new HashMap<>();
   private volatile boolean loaded;
+  private boolean savedWithChecksums;
 
   public Holds(Path folder, Claims claims) {
     this.folder = folder;
@@ -44,6 +45,10 @@ public final class Holds {
     if (!loaded) {
       load();
     }
+    if (withChecksums && !savedWithChecksums) {
+      savedAtMs.clear(); // A member that has just started does not know its level.
+    }
+    savedWithChecksums = withChecksums;
     for (Claims.Claim hold : claims.all()) {
       Path file = folder.resolve(hold.server() + SUFFIX);
       Long lastMs = savedAtMs.get(hold.server());
