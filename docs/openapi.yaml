@@ -714,7 +714,7 @@ components:
         outcome: {type: string, enum: [saved, checked, local]}
         index: {type: integer, description: Where in the directory it took effect.}
         diff: {$ref: "#/components/schemas/Diff"}
-        detail: {type: string}
+        detail: {type: string, description: "For a saved unlock, the regions that did not answer and may have a local lock."}
         region: {type: string, description: The one that enforces a local lock.}
         members: {type: array, description: The ids of the subjects in the groups that were named., items: {type: string}}
     LocalLocksReply:

@@ -163,7 +163,10 @@ final class ChangeOptions {
         retryId != null && reply.outcome() == Outcome.REFUSED ? Outcome.UNKNOWN : reply.outcome();
     String verdict =
         switch (outcome) {
-          case SAVED -> "Saved at index " + reply.index() + ".";
+          case SAVED ->
+              "Saved at index "
+                  + reply.index()
+                  + (reply.detail() == null ? "." : ". " + reply.detail());
           case LOCAL ->
               "Locked in %s only. This is a local lock, which its servers enforce. It becomes an ordinary lock once the region reaches the directory, if you still have the right."
                   .formatted(reply.region());

@@ -73,6 +73,11 @@ public record LocalLock(
     return lock >= LOWEST_NUMBER;
   }
 
+  /** The directory refuses it, as it does each that comes without its lock. */
+  public static Mark unlockOfAnUnseenOne(Subject subject) {
+    return new Mark(Mark.Kind.UNLOCK, subject, LOWEST_NUMBER);
+  }
+
   public Mark asSaved() {
     return new Mark(Mark.Kind.LOCK, subject, number);
   }

@@ -2,7 +2,6 @@ package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.directory.ChangeRules;
 import latchkey.directory.CodeLocks;
@@ -109,7 +107,7 @@ public final class Changes {
             .isPresent();
     boolean unlocks = marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK);
     Stake stake = unlocks ? Stake.CHANGE : Stake.RESCUE;
-    var lifted = new ArrayList<LocalLock>();
+    var unlocking = new Unlocking();
     CompletableFuture<Saved> result =
         change(
             stake,
@@ -125,10 +123,9 @@ public final class Changes {
                         arrival.date(majority.timeMs());
                         return checkLevel(marks, majority);
                       })
-                  .thenCompose(_ -> localLocking.unlockedBy(marks, arrival))
-                  .thenAccept(lifted::addAll)
+                  .thenCompose(_ -> localLocking.findUnlocked(marks, arrival, unlocking))
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
-                  .thenApply(named -> proposalOf(origin, named, lifted))
+                  .thenApply(named -> unlocking.proposalOf(origin, named))
                   .thenCompose(
                       proposal ->
                           announce(by, isDead ? List.of() : marks, reasons, requestId)
@@ -150,11 +147,12 @@ public final class Changes {
                   mayBeSaved
                       ? auditEach(by, marks, reasons, requestId, saved, stake)
                       : completedFuture(null);
-              var liftsKept = result.thenCompose(it -> auditLifts(by, lifted, requestId, it));
+              var liftsKept =
+                  result.thenCompose(it -> auditLifts(by, unlocking.lifted(), requestId, it));
               return audited(result, stake, by, fields)
                   .thenCombine(CompletableFuture.allOf(marksKept, liftsKept), (it, _) -> it);
             })
-        .thenCompose(told -> told);
+        .thenCompose(told -> told.exceptionallyCompose(unlocking::explain));
   }
 
   private CompletableFuture<?> announce(
@@ -204,20 +202,6 @@ public final class Changes {
     String signIn = by.map(it -> it.subject().id()).orElse("");
     return new MarkRecord(
         Names.fold(mark.kind().name()), mark.subject(), reason, signIn, requestId);
-  }
-
-  private static Proposal proposalOf(
-      Proposal.Origin origin, List<Mark> marks, List<LocalLock> lifted) {
-    if (lifted.isEmpty()) {
-      return new Proposal.WriteMarks(origin, marks);
-    }
-    // An unlock that found no ordinary lock would be refused if its subject has been removed.
-    Set<Subject> subjects = lifted.stream().map(LocalLock::subject).collect(toSet());
-    Stream<Mark> others =
-        marks.stream().filter(mark -> !namesNoLock(mark) || !subjects.contains(mark.subject()));
-    List<Mark> all =
-        Stream.concat(others, lifted.stream().map(LocalLock::unlock)).distinct().toList();
-    return new Proposal.LiftLocalLocks(new Proposal.WriteMarks(origin, all), lifted);
   }
 
   private CompletableFuture<?> auditLifts(
@@ -448,7 +432,7 @@ public final class Changes {
       throw Refused.invalid(
           "A logout is the only mark in its request, and names the sign-in that sends it.");
     }
-    if (marks.stream().filter(Changes::namesNoLock).count() > MAX_UNLOCK_LOOKUPS) {
+    if (marks.stream().filter(Unlocking::namesNoLock).count() > MAX_UNLOCK_LOOKUPS) {
       throw Refused.invalid(
           "At most " + MAX_UNLOCK_LOOKUPS + " unlocks in a request may leave out their lock.");
     }
@@ -481,7 +465,7 @@ public final class Changes {
 
   /** An unlock that stays unbound lifts nothing: the directory refuses it if any lock stands. */
   private CompletableFuture<List<Mark>> withLocksNamed(Mark mark, Arrival arrival) {
-    if (!namesNoLock(mark)) {
+    if (!Unlocking.namesNoLock(mark)) {
       return completedFuture(List.of(mark));
     }
     return arrival
@@ -501,10 +485,6 @@ public final class Changes {
     boolean isATime = Feature.CODES_BY_SECRET.isOnAt(core.mirror.level());
     return locks.byOperator() > arrival.limit(locks.byOperator())
         || (byCodes != 0 && arrival.isLate() && !(isATime && arrival.cameAfter(byCodes)));
-  }
-
-  private static boolean namesNoLock(Mark mark) {
-    return mark.kind() == Mark.Kind.UNLOCK && mark.lock() == 0;
   }
 
   private CompletableFuture<Proposal> prepare(

@@ -138,10 +138,10 @@ public final class LocalLocking {
   }
 
   /**
-   * Those that these marks unlock, by name or by number. A request that is late lifts none by name,
-   * since it may be older than they are. Call it on the loop.
+   * Finds those that these marks unlock, by name or by number. A request that is late lifts none by
+   * name, since it may be older than they are. Call it on the loop.
    */
-  CompletableFuture<List<LocalLock>> unlockedBy(List<Mark> marks, Arrival arrival) {
+  CompletableFuture<?> findUnlocked(List<Mark> marks, Arrival arrival, Unlocking into) {
     Set<Mark> unlocks =
         marks.stream()
             .filter(mark -> mark.kind() == Mark.Kind.UNLOCK)
@@ -151,12 +151,14 @@ public final class LocalLocking {
       return completedFuture(List.of());
     }
     return everywhere()
-        .thenApply(
+        .thenAccept(
             listing ->
-                listing.byRegion().values().stream()
-                    .flatMap(List::stream)
-                    .filter(lock -> isAmong(unlocks, lock, arrival))
-                    .toList());
+                into.found(
+                    listing.byRegion().values().stream()
+                        .flatMap(List::stream)
+                        .filter(lock -> isAmong(unlocks, lock, arrival))
+                        .toList(),
+                    listing.unanswered()));
   }
 
   private static boolean isAmong(Set<Mark> unlocks, LocalLock lock, Arrival arrival) {

@@ -42,16 +42,27 @@ record MarkCalls(Broker broker, Executor worker) {
             asked,
             call.source(),
             Bodies.arrival(call, broker))
-        .thenApply(
-            marked ->
-                new ChangeReply(
-                    Outcome.SAVED,
-                    marked.saved().index(),
-                    null,
-                    null,
-                    null,
-                    idsOf(marked.members())))
+        .thenCompose(marked -> regionsInDoubt(asked).thenApply(silent -> saved(marked, silent)))
         .exceptionallyCompose(failure -> failedFuture(pointingHere(failure, asked)));
+  }
+
+  /** A local lock there would outlast an unlock, and spread when the region is back. */
+  private CompletableFuture<List<String>> regionsInDoubt(List<Marking.Asked> asked) {
+    return asked.stream()
+            .anyMatch(
+                each -> each.kind() == Mark.Kind.UNLOCK && each.lock() == 0 && canBeLocal(each))
+        ? broker.localLocking().everywhere().thenApply(LocalLocking.Listing::unanswered)
+        : CompletableFuture.completedFuture(List.of());
+  }
+
+  private static ChangeReply saved(Marking.Marked marked, List<String> silent) {
+    String detail =
+        silent.isEmpty()
+            ? null
+            : "There is no answer from %s, so any local lock there still stands."
+                .formatted(String.join(" and ", silent));
+    return new ChangeReply(
+        Outcome.SAVED, marked.saved().index(), null, detail, null, idsOf(marked.members()));
   }
 
   CompletableFuture<ChangeReply> lockHere(Call call) {

@@ -1,0 +1,78 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import latchkey.directory.Proposal;
+import latchkey.model.LocalLock;
+import latchkey.model.Mark;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
+
+/** What the unlocks of one request find of local locks, and the proposal that comes of that. */
+final class Unlocking {
+  private final List<Subject> inDoubt = new ArrayList<>();
+  private List<LocalLock> lifted = List.of();
+  private List<String> silent = List.of();
+
+  List<LocalLock> lifted() {
+    return lifted;
+  }
+
+  void found(List<LocalLock> locks, List<String> silentRegions) {
+    lifted = locks;
+    silent = silentRegions;
+  }
+
+  /** The marks are bound to the ordinary locks that they release. */
+  Proposal proposalOf(Proposal.Origin origin, List<Mark> marks) {
+    // An unlock that found no ordinary lock would be refused if its subject has been removed.
+    Set<Subject> subjects = lifted.stream().map(LocalLock::subject).collect(toSet());
+    List<Mark> others =
+        marks.stream()
+            .filter(mark -> !namesNoLock(mark) || !subjects.contains(mark.subject()))
+            .map(this::unlessInDoubt)
+            .toList();
+    if (lifted.isEmpty()) {
+      return new Proposal.WriteMarks(origin, others);
+    }
+    List<Mark> all =
+        Stream.concat(others.stream(), lifted.stream().map(LocalLock::unlock)).distinct().toList();
+    return new Proposal.LiftLocalLocks(new Proposal.WriteMarks(origin, all), lifted);
+  }
+
+  <T> CompletableFuture<T> explain(Throwable failure) {
+    return failedFuture(
+        inDoubt.isEmpty() || Refused.reasonOf(failure) != Refusal.CONFLICT
+            ? failure
+            : new Refused(
+                Refusal.CONFLICT,
+                "Nothing was unlocked. There is no answer from %s, which may have a local lock on %s. Unlock again once there is."
+                    .formatted(
+                        String.join(" and ", silent),
+                        inDoubt.stream().map(Subject::id).collect(joining(", ")))));
+  }
+
+  static boolean namesNoLock(Mark mark) {
+    return mark.kind() == Mark.Kind.UNLOCK && mark.lock() == 0;
+  }
+
+  /**
+   * An unlock that has found nothing may be meant for a silent region's lock. It is left to the
+   * directory to refuse, since only that knows whether an earlier attempt was saved.
+   */
+  private Mark unlessInDoubt(Mark mark) {
+    if (silent.isEmpty() || !namesNoLock(mark) || !LocalLock.canBeOn(mark.subject())) {
+      return mark;
+    }
+    inDoubt.add(mark.subject());
+    return LocalLock.unlockOfAnUnseenOne(mark.subject());
+  }
+}
