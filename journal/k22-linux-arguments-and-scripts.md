@@ -37,3 +37,16 @@ Under a role with a deny, a script that cannot be read with certainty is denied:
 ## The tests
 
 `LinuxCommandsTest`, and `TacacsDeviceTest.onLinuxEachArgumentKeepsItsBounds`.
+
+## What a second tester found in the fix
+
+A model tester of this fix compared it with real shells. The first version had brought three faults of its own.
+
+| Script | What was wrong | Now |
+|---|---|---|
+| `denial-one-linux-command-stalls-the-server.py` | Each part of a split line had its own bound on work, and `watch -z` reads its command four times. One request took a second | One `Runs.Budget` for the request, which also charges each command |
+| `permit-linux-deny-misses-more-scripts.py` | Text after a `#` that is no comment was dropped. `env -S` was read as a script. A shell's options were not parsed, so `\| bash -euo pipefail` passed | A comment is read too. `env -S` gives arguments. `ShellCall` parses a shell's options |
+| `denial-linux-good-commands-read-as-any-command.py` | Every word after `-c` was read as a script, `{}` as a brace expansion, and arithmetic as a command. A quoted variable could shift the program | Only the first operand is the script. Unknown text in quotes is one word |
+| `permit-show-argument-is-not-read-as-a-script.py` | The arguments of `show` were split, but not read as a script | They are both |
+
+`[[ a && $x == b ]]` is still denied under a role with a deny, since `dash` would run `$x` there.

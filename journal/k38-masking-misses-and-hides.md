@@ -19,4 +19,9 @@ Nothing in `set community X` says whether it is SNMP's or BGP's. It is masked un
 
 ## The test
 
-Twenty-four new examples in `CommandSecretsTest`.
+The new examples in `CommandSecretsTest`.
+
+## What a second tester found
+
+The first version leaked what 0.3.0 had masked (`security-masking-now-leaves-passwords-with-signs.py`, by a model tester of this fix). A URL that was cut at a sign matched nothing, so its whole password showed. Any `-c` after a shell's or `ssh`'s name began a script,
+and a backslash did not quote a sign. A URL is again searched for in the whole value, `-c` counts only straight after a shell's options, and the tester's forms are among the examples.

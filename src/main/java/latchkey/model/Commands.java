@@ -3,12 +3,14 @@ package latchkey.model;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Reduces a command line to the commands that it would run, in the form that rules match. */
 final class Commands {
   static final int MAX_LENGTH = 8192;
 
   private static final String END = "<cr>";
+  private static final Pattern SIGN_AND_WORD = Pattern.compile(" ?+(>>?+|[|;]) ?+([\\w-]*+)");
 
   /** A command that needs a permit of its own. */
   record Part(String text, List<Alias> aliases) {
@@ -75,15 +77,24 @@ final class Commands {
   }
 
   /**
-   * For a rule that names a sign or a {@code do}, which no part holds: the line as it was sent, and
-   * a pipeline's parts with their full names and without its filters.
+   * For a rule that names a sign or a {@code do}, which no part holds: the line as it was sent,
+   * then with spaced signs and its filters' full names, and a pipeline's parts with their full
+   * names and without its filters.
    */
-  static List<String> spellings(String line, List<Part> parts) {
+  static List<String> spellings(String line, List<Part> parts, Grammar grammar) {
     String plain = ArgumentLists.plain(line);
     String sent = Names.fold(withSingleSpaces(plain, endOf(plain)));
+    String inFull =
+        SIGN_AND_WORD
+            .matcher(sent)
+            .replaceAll(
+                it -> {
+                  Filter filter = it.group(1).equals("|") ? grammar.filter(it.group(2)) : null;
+                  return " $1 " + (filter == null ? "$2" : filter.name());
+                });
     return parts.size() > 1 && sent.contains("|")
-        ? List.of(sent, parts.stream().map(Part::text).collect(joining(" | ")))
-        : List.of(sent);
+        ? List.of(sent, inFull, parts.stream().map(Part::text).collect(joining(" | ")))
+        : List.of(sent, inFull);
   }
 
   private static int endOf(String line) {

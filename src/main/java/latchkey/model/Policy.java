@@ -24,7 +24,7 @@ public final class Policy {
   private final Map<String, Grant> grants;
   private final Platforms platforms;
   private final GrantIndex index;
-  private final Map<String, Rights.Compiled> compiled = new ConcurrentHashMap<>();
+  private final Map<String, CompiledRole> compiled = new ConcurrentHashMap<>();
   private final Map<Held, Rights> rights = new ConcurrentHashMap<>();
 
   Policy(Map<String, Role> roles, Map<String, Grant> grants, Platforms platforms) {
@@ -68,7 +68,7 @@ public final class Policy {
         held.roles().stream()
             .map(name -> requireNonNull(roles.get(name)))
             .sorted(HIGHEST_FIRST)
-            .map(role -> compiled.computeIfAbsent(role.name(), _ -> Rights.Compiled.of(role)))
+            .map(role -> compiled.computeIfAbsent(role.name(), _ -> Rights.compile(role)))
             .toList(),
         requireNonNull(platforms.get(held.platform())));
   }

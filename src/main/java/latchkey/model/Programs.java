@@ -13,7 +13,7 @@ import latchkey.model.Commands.Part;
  * come as {@link ArgumentLists} spells them.
  */
 final class Programs {
-  private static final Set<String> SYSTEM_DIRECTORIES =
+  static final Set<String> SYSTEM_DIRECTORIES =
       Set.of(
           "", "/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/", "/usr/local/bin/", "/usr/local/sbin/");
 
@@ -29,7 +29,8 @@ final class Programs {
   /** No client sends a program without its path, so such a line is also taken as if typed. */
   static List<Part> parts(String text, Grammar grammar) {
     List<String> words = ArgumentLists.read(text);
-    Runs whole = Runs.of(words);
+    var budget = new Runs.Budget();
+    Runs whole = Runs.of(words, budget);
     if (whole.isUnreadable()) {
       return List.of();
     }
@@ -39,7 +40,7 @@ final class Programs {
     var parts = new ArrayList<Part>();
     for (String command : CommandLine.split(flat(words), grammar)) {
       List<String> typed = ArgumentLists.read(command);
-      Runs runs = Runs.of(typed);
+      Runs runs = Runs.of(typed, budget);
       if (runs.isUnreadable()) {
         return List.of();
       }
@@ -58,7 +59,6 @@ final class Programs {
     var withPaths = new ArrayList<>(words);
     withPaths.set(0, withoutDirectory(words.getFirst()));
     aliases.add(new Alias(Names.fold(shown(withPaths, false)), Alias.Kind.SAME));
-    aliases.removeIf(alias -> alias.text().equals(plain) && alias.kind() != Alias.Kind.START);
     return new Part(plain, List.copyOf(aliases));
   }
 

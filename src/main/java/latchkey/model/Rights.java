@@ -9,119 +9,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** What some roles allow together: a command is permitted if one role permits every part of it. */
 public final class Rights {
   /** The rule that settled a command. {@code rule} counts from 1, and is 0 if none matched. */
   public record Ruling(boolean permit, String role, int rule, String part) {}
-
-  /**
-   * A role with its patterns ready to match, in one pass over a command.
-   *
-   * <p>A pattern that cannot be tried fails closed: its deny rule applies, and its permit rule does
-   * not. That is so for all of them when a command has used up its budget, and for a pattern that
-   * is stored though {@link #check} would now refuse it.
-   *
-   * @param firstDeny the index of the first deny rule, or {@link PatternSet#NONE}
-   * @param firstFlawedDeny the same among the rules whose patterns cannot be tried
-   * @param firstSignedDeny the same among those that name a sign
-   */
-  record Compiled(
-      Role role, PatternSet patterns, int firstDeny, int firstFlawedDeny, int firstSignedDeny) {
-    static Compiled of(Role role) {
-      SortedMap<Integer, CommandPattern> patterns = patternsOf(role, _ -> {});
-      return new Compiled(
-          role,
-          new PatternSet(patterns),
-          firstDeny(role, _ -> true),
-          firstDeny(role, index -> !patterns.containsKey(index)),
-          firstDeny(role, index -> namesASign(role.rules().get(index))));
-    }
-
-    private static int firstDeny(Role role, IntPredicate among) {
-      return IntStream.range(0, role.rules().size())
-          .filter(index -> !role.rules().get(index).permit() && among.test(index))
-          .findFirst()
-          .orElse(PatternSet.NONE);
-    }
-
-    private static boolean namesASign(Role.Rule rule) {
-      return SIGN.matcher(rule.patternToMatch()).find();
-    }
-
-    /** The ruling on the first part that is denied, or else on the last. */
-    private Ruling rule(String line, List<Commands.Part> parts, PatternSet.Budget budget) {
-      Ruling ruling = ruling(PatternSet.NONE, "");
-      int lastPermit = 0;
-      for (Commands.Part part : parts) {
-        ruling = rule(part, budget);
-        if (!ruling.permit()) {
-          return ruling;
-        }
-        lastPermit = Math.max(lastPermit, ruling.rule() - 1);
-      }
-      if (firstSignedDeny < lastPermit) {
-        for (String spelling : Commands.spellings(line, parts)) {
-          int index = firstMatch(spelling, budget);
-          if (index < lastPermit && denies(index) && namesASign(role.rules().get(index))) {
-            return ruling(index, spelling);
-          }
-        }
-      }
-      return ruling;
-    }
-
-    /** The first rule that applies to the part's text or to an alias. */
-    private Ruling rule(Commands.Part part, PatternSet.Budget budget) {
-      int first = firstMatch(part.text(), budget);
-      String text = part.text();
-      for (Commands.Alias alias : part.aliases()) {
-        int index = firstFor(alias, budget);
-        if (index < first) {
-          first = index;
-          text = alias.kind() == Commands.Alias.Kind.START ? alias.text() + "..." : alias.text();
-        }
-      }
-      return ruling(first, text);
-    }
-
-    private int firstFor(Commands.Alias alias, PatternSet.Budget budget) {
-      if (alias.kind() == Commands.Alias.Kind.START) {
-        return closed(patterns.firstThatMayMatch(alias.text(), this::denies, budget));
-      }
-      int index = firstMatch(alias.text(), budget);
-      boolean applies =
-          switch (alias.kind()) {
-            case SAME -> true;
-            case PATH -> denies(index) && role.rules().get(index).pattern().contains("/");
-            default -> denies(index);
-          };
-      return applies ? index : PatternSet.NONE;
-    }
-
-    private int firstMatch(String text, PatternSet.Budget budget) {
-      return closed(patterns.firstMatch(text, budget));
-    }
-
-    private int closed(int match) {
-      return match == PatternSet.TOO_COSTLY ? firstDeny : Math.min(match, firstFlawedDeny);
-    }
-
-    private boolean denies(int index) {
-      return index != PatternSet.NONE && !role.rules().get(index).permit();
-    }
-
-    private Ruling ruling(int index, String part) {
-      return index == PatternSet.NONE
-          ? new Ruling(false, role.name(), 0, part)
-          : new Ruling(!denies(index), role.name(), index + 1, part);
-    }
-  }
-
-  private static final Pattern SIGN = Pattern.compile("(?i)\\\\\\||\\[\\|]|[;&>]|^[(^]*do[ -]");
 
   /** Room for the most rules, each of the greatest length. */
   private static final int MAX_ROLE_STEPS = 1_000_000;
@@ -135,18 +27,22 @@ public final class Rights {
   private static final int MAX_REMEMBERED = 4096;
   private static final int MAX_REMEMBERED_LENGTH = 256;
 
-  private final List<Compiled> roles;
+  private final List<CompiledRole> roles;
   private final PlatformProfile profile;
   private final Map<String, Boolean> remembered = new ConcurrentHashMap<>();
 
-  Rights(List<Compiled> roles, PlatformProfile profile) {
+  Rights(List<CompiledRole> roles, PlatformProfile profile) {
     this.roles = roles;
     this.profile = profile;
   }
 
   /** What one role allows by itself. */
   public static Rights of(Role role, PlatformProfile profile) {
-    return new Rights(List.of(Compiled.of(role)), profile);
+    return new Rights(List.of(compile(role)), profile);
+  }
+
+  static CompiledRole compile(Role role) {
+    return new CompiledRole(role, patternsOf(role, _ -> {}));
   }
 
   /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
@@ -197,7 +93,7 @@ public final class Rights {
 
   /** The roles, highest privilege first. Never empty. */
   public List<Role> roles() {
-    return roles.stream().map(Compiled::role).toList();
+    return roles.stream().map(CompiledRole::role).toList();
   }
 
   /** That of the devices which these rights are for. */
@@ -211,7 +107,7 @@ public final class Rights {
 
   /** What is added to the platform's replies: that of the first highest role that adds any. */
   public ReplyAttributes addition() {
-    for (Compiled held : roles) {
+    for (CompiledRole held : roles) {
       for (Role.Addition addition : held.role().additions()) {
         if (held.role().privilege() == privilege() && addition.platform().equals(profile.name())) {
           return addition.attributes();
@@ -241,9 +137,9 @@ public final class Rights {
     List<Commands.Part> parts = Commands.parts(command, profile.grammar());
     Ruling first = null;
     var budget = new PatternSet.Budget(MAX_COMMAND_WORK);
-    for (Compiled role : roles) {
+    for (CompiledRole role : roles) {
       budget.raiseTo(MIN_ROLE_WORK);
-      Ruling ruling = role.rule(command, parts, budget);
+      Ruling ruling = role.rule(command, parts, profile.grammar(), budget);
       if (ruling.permit()) {
         return ruling;
       }

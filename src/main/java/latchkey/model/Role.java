@@ -12,7 +12,8 @@ public record Role(
   public static final int MAX_RULES = 500;
   public static final int MAX_PATTERN_LENGTH = 500;
   private static final int MAX_ADDITIONS = 32;
-  private static final Pattern LINE_END = Pattern.compile("(?i)[\\r\\n]| ?\\\\?<cr\\\\?>");
+  private static final Pattern LINE_END =
+      Pattern.compile("(?i)[\\r\\n]| ?\\\\?<cr\\\\?>|(?<!\\\\)(?:\\\\[rn])++(?=\\$?+$)");
 
   /** An RE2 pattern, matched against a whole command without regard to case. */
   public record Rule(boolean permit, String pattern) {

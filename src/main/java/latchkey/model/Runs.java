@@ -23,38 +23,51 @@ final class Runs {
     }
   }
 
+  /** The work that one request may take, on a thread that serves devices. In characters read. */
+  static final class Budget {
+    private static final int PER_COMMAND = 100;
+
+    private long left = 8L * Commands.MAX_LENGTH;
+
+    private boolean affords(List<String> words) {
+      left -= PER_COMMAND + words.stream().mapToInt(word -> word.length() + 1).sum();
+      return left >= 0;
+    }
+  }
+
   private static final String ANYTHING = String.valueOf(UNKNOWN);
 
-  /** These run the text after their option {@code -c}, or a file, or else their input. */
   private static final Set<String> SHELLS =
-      Set.of("sh", "bash", "dash", "rbash", "zsh", "ash", "ksh", "su");
+      Set.of("sh", "bash", "dash", "rbash", "zsh", "ash", "ksh", "source", ".");
 
+  /** These hand a shell the text after their option {@code -c}. */
   private static final Set<String> OTHERS_WITH_A_SCRIPT =
-      Set.of("runuser", "sg", "flock", "script");
+      Set.of("su", "runuser", "sg", "flock", "script");
 
   private static final Pattern SCRIPT_OPTION =
-      Pattern.compile("(?:[-+][A-Zabd-z]*+c|--(?:session-)?c[a-z]*+=?)(.*)");
+      Pattern.compile("(?:-[A-Zabd-z]*+c|--(?:session-)?c[a-z]*+=?)(.*)");
 
+  private static final Pattern PARAMETER = Pattern.compile("\\$\\{?[0-9@*]");
   private static final Pattern SPLIT_OPTION = Pattern.compile("(?:-[iv]*+S|--sp[a-z-]*+=?)(.*)");
   private static final Pattern REPLACE_OPTION =
       Pattern.compile("(?:-[0oprtx]*+[Ii]|--r[a-z]*+=?)(.*)");
   private static final Set<String> FINDS_ACTIONS = Set.of("-exec", "-execdir", "-ok", "-okdir");
 
-  /** A command that nests deeper, or comes to more text in all, is denied. */
+  /** A command that nests deeper is denied. */
   private static final int MAX_DEPTH = 8;
-
-  private static final int MAX_CHARACTERS = 32 * Commands.MAX_LENGTH;
 
   private final Set<Alias> own = new LinkedHashSet<>();
   private final Set<Alias> others = new LinkedHashSet<>();
-  private long characters;
+  private final Budget budget;
   private boolean unreadable;
   private boolean showsShellText;
 
-  private Runs() {}
+  private Runs(Budget budget) {
+    this.budget = budget;
+  }
 
-  static Runs of(List<String> words) {
-    var runs = new Runs();
+  static Runs of(List<String> words, Budget budget) {
+    var runs = new Runs(budget);
     runs.unreadable = words.isEmpty();
     runs.read(words, new Via(0, false, false));
     return runs;
@@ -87,12 +100,12 @@ final class Runs {
   }
 
   private void read(List<String> words, Via via) {
-    unreadable |= via.depth() > MAX_DEPTH || characters > MAX_CHARACTERS;
+    unreadable = unreadable || via.depth() > MAX_DEPTH || !budget.affords(words);
     if (unreadable || words.isEmpty()) {
       return;
     }
     String path = words.getFirst();
-    String name = path.contains(ANYTHING) ? ANYTHING : Programs.nameOf(path);
+    String name = ShellScript.firstUnknown(path) >= 0 ? ANYTHING : Programs.nameOf(path);
     List<String> arguments = words.subList(1, words.size());
     note(name, arguments, via, Alias.Kind.RUN);
     if (path.contains("/")) {
@@ -101,18 +114,26 @@ final class Runs {
       note(path, arguments, via, Alias.Kind.PATH);
       note(Programs.isOfTheSystem(twin) ? twin : path, arguments, via, Alias.Kind.PATH);
     }
-    showsShellText |= name.equalsIgnoreCase("show") && CommandLine.hasSigns(flat(arguments));
 
     Via inner = via.through(name);
-    Wrapper wrapper = Wrapper.named(name);
-    if (wrapper != null) {
-      readWrapped(name, words, wrapper.programsIn(words), inner);
+    if (name.equalsIgnoreCase("show") && CommandLine.hasSigns(flat(arguments))) {
+      showsShellText = true;
+      readScript(": " + String.join(" ", arguments), inner);
     }
-    if (SHELLS.contains(name) || OTHERS_WITH_A_SCRIPT.contains(name)) {
-      readShell(name, arguments, inner);
+    Wrapper wrapper = Wrapper.named(name);
+    List<Integer> places = wrapper == null ? List.of() : wrapper.programsIn(words);
+    if (wrapper != null) {
+      readWrapped(name, words, places, inner);
+    }
+    if (SHELLS.contains(name)) {
+      readShell(ShellCall.of(arguments), inner);
+    } else if (OTHERS_WITH_A_SCRIPT.contains(name)) {
+      int options =
+          name.equals("flock") && !places.isEmpty() ? places.getFirst() - 1 : arguments.size();
+      readCallerOfAShell(name, arguments, options, inner);
     }
     switch (name) {
-      case "eval" -> readScript(String.join(" ", arguments), inner);
+      case "eval" -> readScript(String.join(" ", arguments).replaceFirst("^-- ", ""), inner);
       case "trap" -> arguments.forEach(it -> readScript(it, inner));
       case "find" -> readActions(arguments, inner);
       case "ip" -> readInANamespace(arguments, inner);
@@ -122,11 +143,15 @@ final class Runs {
 
   private void readWrapped(String name, List<String> words, List<Integer> places, Via via) {
     List<String> options = words.subList(1, places.isEmpty() ? words.size() : places.getFirst());
-    if (flat(options).contains(ANYTHING)) {
+    if (options.stream().anyMatch(Runs::mayShiftTheProgram)) {
       read(List.of(ANYTHING), via);
     }
-    if (name.equals("env") && options.stream().anyMatch(SPLIT_OPTION.asMatchPredicate())) {
-      readScriptsAfter(SPLIT_OPTION, words, via);
+    for (int at = 0; name.equals("env") && at < options.size(); at++) {
+      Matcher split = SPLIT_OPTION.matcher(options.get(at));
+      if (split.matches()) {
+        readSplit(split.group(1), words.subList(at + 2, words.size()), via);
+        return;
+      }
     }
     for (int place : places) {
       List<String> command = words.subList(place, words.size());
@@ -135,6 +160,25 @@ final class Runs {
         readScript(String.join(" ", command), via);
       }
     }
+  }
+
+  /** It may be several words, or an option that is not known. */
+  private static boolean mayShiftTheProgram(String option) {
+    return option.contains(ANYTHING)
+        || (option.startsWith("-")
+            && ShellScript.firstUnknown(option) >= 0
+            && !option.contains("="));
+  }
+
+  /** {@code env -S} makes more arguments of its own from a value, which may touch the option. */
+  private void readSplit(String attached, List<String> after, Via via) {
+    int taken = attached.isEmpty() ? Math.min(1, after.size()) : 0;
+    String value = attached + String.join("", after.subList(0, taken));
+    var words = new ArrayList<>(List.of("env"));
+    words.addAll(ArgumentLists.read(ArgumentLists.spellTyped(value)));
+    words.addAll(after.subList(taken, after.size()));
+    boolean plain = ShellScript.firstUnknown(value) < 0 && value.matches("[^\\\\$#]*");
+    read(plain ? words : List.of(ANYTHING), via);
   }
 
   /** {@code xargs} adds its input to the command, or puts it in the place of some text. */
@@ -155,34 +199,49 @@ final class Runs {
   }
 
   /** A shell that is asked about by itself is its user's own. One in a script is fed by that. */
-  private void readShell(String name, List<String> arguments, Via via) {
-    boolean runsItsInput =
-        name.equals("su")
-            || arguments.contains("-s")
-            || arguments.stream().allMatch(it -> it.startsWith("-") || it.startsWith("/dev/"));
-    boolean hasAScript = readScriptsAfter(SCRIPT_OPTION, arguments, via);
-    if (!hasAScript
-        && (flat(arguments).contains(ANYTHING)
-            || (via.script() && SHELLS.contains(name) && runsItsInput))) {
+  private void readShell(ShellCall call, Via via) {
+    boolean unknown =
+        switch (call.source()) {
+          case SCRIPT, NOTHING -> false;
+          case INPUT -> via.script();
+          case FILE -> mayBeAnOption(call.operands().getFirst());
+        };
+    if (unknown) {
       read(List.of(ANYTHING), via);
+    } else if (call.source() == ShellCall.Source.SCRIPT) {
+      readScriptIn(call.operands(), via);
     }
   }
 
-  /** Programs differ in which of the words after the option is the script, so each is read. */
-  private boolean readScriptsAfter(Pattern option, List<String> arguments, Via via) {
-    for (int at = 0; at < arguments.size(); at++) {
-      Matcher found = option.matcher(arguments.get(at));
+  private static boolean mayBeAnOption(String file) {
+    return ShellScript.firstUnknown(file) == 0 && !file.contains("/");
+  }
+
+  private void readCallerOfAShell(String name, List<String> arguments, int options, Via via) {
+    for (int at = 0; at < options && !arguments.get(at).equals("--"); at++) {
+      Matcher found = SCRIPT_OPTION.matcher(arguments.get(at));
       if (found.matches()) {
-        List<String> rest = arguments.subList(at + 1, arguments.size());
         readScript(found.group(1), via);
-        rest.forEach(it -> readScript(it, via));
-        if (rest.size() > 1) {
-          readScript(String.join(" ", rest), via);
-        }
-        return true;
+        readScriptIn(arguments.subList(at + 1, arguments.size()), via);
+        return;
       }
     }
-    return false;
+    if (name.equals("sg") && !arguments.isEmpty()) {
+      readScriptIn(arguments.subList(1, arguments.size()), via);
+    } else if (name.equals("su")) {
+      int own = arguments.indexOf("--") + 1;
+      readShell(ShellCall.of(own == 0 ? List.of() : arguments.subList(own, arguments.size())), via);
+    }
+  }
+
+  /** Words after a script that has no use for them are its rest, from a client that split it. */
+  private void readScriptIn(List<String> operands, Via via) {
+    if (!operands.isEmpty()) {
+      readScript(operands.getFirst(), via);
+    }
+    if (operands.size() > 1 && !PARAMETER.matcher(operands.getFirst()).find()) {
+      readScript(String.join(" ", operands), via);
+    }
   }
 
   private void readScript(String script, Via via) {
@@ -197,7 +256,8 @@ final class Runs {
     for (String word : arguments) {
       if (command == null) {
         command = FINDS_ACTIONS.contains(word) ? new ArrayList<>() : null;
-      } else if (word.equals(";") || word.equals("+")) {
+      } else if (word.equals(";")
+          || (word.equals("+") && !command.isEmpty() && command.getLast().equals(ANYTHING))) {
         read(command, via);
         command = null;
       } else {
@@ -216,8 +276,7 @@ final class Runs {
 
   private void note(String program, List<String> arguments, Via via, Alias.Kind kind) {
     String text = Names.fold(flat(List.of(program, String.join(" ", arguments))));
-    characters += text.length() + 1;
-    int unknown = text.indexOf(UNKNOWN);
+    int unknown = ShellScript.firstUnknown(text);
     Set<Alias> into = via.depth() == 0 ? own : others;
     for (String before : via.sudo() ? List.of("", "sudo ") : List.of("")) {
       into.add(new Alias(before + (unknown < 0 ? text : text.substring(0, unknown).strip()), kind));

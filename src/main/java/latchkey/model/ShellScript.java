@@ -13,10 +13,16 @@ final class ShellScript {
   /** Stands for any text, of any number of words. No command holds this character. */
   static final char UNKNOWN = '\0';
 
+  /** The same inside double quotes, where it cannot become several words. */
+  static final char UNKNOWN_IN_QUOTES = '\1';
+
   private static final List<String> ANY_COMMAND = List.of(String.valueOf(UNKNOWN));
   private static final Pattern ASSIGNMENT = Pattern.compile("\\w++\\+?=");
   private static final Pattern WORDS_AFTER_A_REDIRECT =
       Pattern.compile(">++ *+[^ ;&|)]++ ++[^;&|)]");
+  private static final Pattern MANY_WORDS = Pattern.compile("\\{?+!?+\\w{0,64}+\\[?+@");
+  private static final Pattern BEFORE_A_KEYWORD =
+      Pattern.compile("time(?: -p)?(?: --)?|(?:for|select|function) \\S+");
   private static final Set<String> KEYWORDS =
       Set.of("if", "then", "else", "elif", "fi", "do", "done", "while", "until", "!", "coproc");
 
@@ -31,7 +37,9 @@ final class ShellScript {
   private final List<String> words = new ArrayList<>();
   private final StringBuilder word = new StringBuilder();
   private boolean inWord;
+  private boolean quoted;
   private boolean redirected;
+  private boolean inArray;
   private int at;
 
   private ShellScript(String text, int at, int nesting, List<List<String>> commands) {
@@ -41,10 +49,15 @@ final class ShellScript {
     this.commands = commands;
   }
 
+  /** The place of the first unknown text of either kind, or -1. */
+  static int firstUnknown(String text) {
+    return text.replace(UNKNOWN_IN_QUOTES, UNKNOWN).indexOf(UNKNOWN);
+  }
+
   /** Each is its words, and none is empty. */
   static List<List<String>> commandsIn(String script) {
     var commands = new ArrayList<List<String>>();
-    if (script.indexOf(UNKNOWN) >= 0) {
+    if (firstUnknown(script) >= 0) {
       commands.add(ANY_COMMAND);
     }
     new ShellScript(script, 0, 0, commands).read(false);
@@ -64,7 +77,9 @@ final class ShellScript {
         case ' ' -> endWord();
         case ';', '|', '(', ')' -> {
           open += c == '(' ? 1 : c == ')' ? -1 : 0;
+          boolean opensArray = c == '(' && ASSIGNMENT.matcher(word).matches() && !quoted;
           endCommand();
+          inArray = opensArray;
         }
         case '&' -> ampersand();
         case '<', '>' -> redirect();
@@ -87,7 +102,7 @@ final class ShellScript {
   }
 
   private void redirect() {
-    if (inWord && word.chars().allMatch(Character::isDigit)) {
+    if (inWord && !quoted && word.chars().allMatch(Character::isDigit)) {
       word.setLength(0);
       inWord = false;
     }
@@ -101,19 +116,20 @@ final class ShellScript {
   private void partOfAWord(char c) {
     boolean first = !inWord;
     boolean alone = first && (at == text.length() || " ;&|)".indexOf(text.charAt(at)) >= 0);
-    if (c == '#' && first) {
-      at = text.length();
-    } else if ((c == '{' || c == '}') && alone) {
+    // Shells disagree about where a comment can begin, so its text is read as commands too.
+    if ((c == '#' && first) || ((c == '{' || c == '}') && alone)) {
       endCommand();
     } else {
       inWord = true;
+      quoted |= c == '\'' || c == '"' || c == '\\';
       switch (c) {
         case '\'' -> word.append(until('\''));
         case '"' -> doubleQuoted();
         case '\\' -> word.append(at < text.length() ? text.charAt(at++) : c);
-        case '*', '?', '{' -> word.append(UNKNOWN);
+        case '*', '?' -> word.append(UNKNOWN);
+        case '{' -> word.append(text.startsWith("}", at) ? c : UNKNOWN);
         case '[' -> word.append(alone || text.startsWith("[ ", at) || isTest() ? c : UNKNOWN);
-        default -> letterOrExpansion(c);
+        default -> letterOrExpansion(c, UNKNOWN);
       }
     }
   }
@@ -131,24 +147,45 @@ final class ShellScript {
       if (c == '\\' && at < text.length() && "$`\"\\".indexOf(text.charAt(at)) >= 0) {
         word.append(text.charAt(at++));
       } else {
-        letterOrExpansion(c);
+        boolean many = c == '$' && MANY_WORDS.matcher(text).region(at, text.length()).lookingAt();
+        letterOrExpansion(c, many ? UNKNOWN : UNKNOWN_IN_QUOTES);
       }
     }
   }
 
-  private void letterOrExpansion(char c) {
-    word.append(c == '$' || c == '`' ? UNKNOWN : c);
+  private void letterOrExpansion(char c, char unknown) {
+    word.append(c == '$' || c == '`' ? unknown : c);
     if (c == '`') {
       String inner = until('`');
       if (inner.contains("\\")) {
         commands.add(ANY_COMMAND);
       }
       new ShellScript(inner, 0, nesting + 1, commands).read(false);
+    } else if (c == '$' && text.startsWith("((", at)) {
+      at = new ShellScript(text, at + 2, nesting + 1, commands).readArithmetic();
     } else if (c == '$' && text.startsWith("(", at)) {
       at = new ShellScript(text, at + 1, nesting + 1, commands).read(true);
     } else if (c == '$' && quotesInItsOwnWay()) {
       commands.add(ANY_COMMAND);
     }
+  }
+
+  /** Only its substitutions run anything, unless it turns out to be a substitution itself. */
+  private int readArithmetic() {
+    int open = 0;
+    while (at < text.length() && nesting <= MAX_NESTING) {
+      char c = text.charAt(at++);
+      open += c == '(' ? 1 : c == ')' ? -1 : 0;
+      if (open < 0 && text.startsWith(")", at)) {
+        return at + 1;
+      }
+      if (open < 0 || "'\"\\;".indexOf(c) >= 0) {
+        break;
+      }
+      letterOrExpansion(c, UNKNOWN);
+    }
+    commands.add(ANY_COMMAND);
+    return text.length();
   }
 
   /** Shells disagree about the quotes in {@code ${a:-"b"}}, and about {@code $'a\'b'}. */
@@ -171,16 +208,19 @@ final class ShellScript {
       return;
     }
     String done = word.toString();
-    if (KEYWORDS.contains(done) && words.equals(List.of("time"))) {
+    if (KEYWORDS.contains(done)
+        && words.size() <= 3
+        && BEFORE_A_KEYWORD.matcher(String.join(" ", words)).matches()) {
       words.clear();
     }
     boolean beforeProgram =
         words.isEmpty() && (KEYWORDS.contains(done) || ASSIGNMENT.matcher(done).lookingAt());
-    if (!redirected && !beforeProgram) {
+    if (!redirected && !beforeProgram && !inArray) {
       words.add(done);
     }
     word.setLength(0);
     inWord = false;
+    quoted = false;
     redirected = false;
   }
 

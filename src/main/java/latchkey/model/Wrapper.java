@@ -32,7 +32,12 @@ record Wrapper(String withValue, String flags, int operands) {
           Map.entry("command", new Wrapper("vV", "p", 0)),
           Map.entry("builtin", OF_ANY_OPTIONS),
           Map.entry("nohup", OF_ANY_OPTIONS),
-          Map.entry("setsid", OF_ANY_OPTIONS),
+          Map.entry("setsid", new Wrapper("", "cfw", 0)),
+          Map.entry("prlimit", OF_ANY_OPTIONS),
+          Map.entry("setpriv", OF_ANY_OPTIONS),
+          Map.entry("cgexec", OF_ANY_OPTIONS),
+          Map.entry("numactl", OF_ANY_OPTIONS),
+          Map.entry("setarch", AFTER_ONE_OPERAND),
           Map.entry("busybox", OF_ANY_OPTIONS),
           Map.entry("runuser", OF_ANY_OPTIONS),
           Map.entry("pkexec", OF_ANY_OPTIONS),
@@ -42,11 +47,30 @@ record Wrapper(String withValue, String flags, int operands) {
           Map.entry("systemd-run", OF_ANY_OPTIONS),
           Map.entry("chroot", AFTER_ONE_OPERAND),
           Map.entry("chrt", AFTER_ONE_OPERAND),
-          Map.entry("flock", AFTER_ONE_OPERAND),
-          Map.entry("taskset", AFTER_ONE_OPERAND));
+          Map.entry("flock", new Wrapper("Ew", "Fnosux", 1)),
+          Map.entry("taskset", new Wrapper("", "ac", 1)));
 
   private static final List<String> LONG_WITH_VALUE =
       List.of("--user", "--group", "--host", "--prompt", "--chdir", "--unset", "--signal");
+
+  private static final List<String> LONG_FLAGS =
+      List.of(
+          "--foreground",
+          "--preserve-status",
+          "--verbose",
+          "--non-interactive",
+          "--set-home",
+          "--stdin",
+          "--login",
+          "--preserve-env",
+          "--background",
+          "--ignore-environment",
+          "--null",
+          "--no-run-if-empty",
+          "--nonblock");
+
+  /** These take variables' values before the program, and {@code env} under any name. */
+  private static final List<String> WITH_SETTINGS = List.of("env", "sudo", "time");
 
   private enum Value {
     NONE,
@@ -60,6 +84,7 @@ record Wrapper(String withValue, String flags, int operands) {
 
   /** The places in this command at which the other program may be named. */
   List<Integer> programsIn(List<String> words) {
+    String name = Programs.nameOf(words.getFirst());
     var places = new ArrayList<Integer>();
     int sure = 0;
     int perhaps = 0;
@@ -68,7 +93,7 @@ record Wrapper(String withValue, String flags, int operands) {
       String word = words.get(at);
       Value was = due;
       due = was != Value.NEXT_WORD && word.startsWith("-") ? valueOf(word) : Value.NONE;
-      if (was == Value.NEXT_WORD || word.startsWith("-") || isSetting(word)) {
+      if (was == Value.NEXT_WORD || word.startsWith("-") || isSetting(word, name)) {
         continue;
       }
       if (sure + perhaps >= operands) {
@@ -80,13 +105,16 @@ record Wrapper(String withValue, String flags, int operands) {
     return places;
   }
 
-  /** As in {@code env A=b x}, which takes any name for the variable. */
-  private static boolean isSetting(String word) {
-    return word.indexOf('=') > 0 && !word.startsWith("/");
+  private static boolean isSetting(String word, String wrapper) {
+    return WITH_SETTINGS.contains(wrapper)
+        && word.contains("=")
+        && (wrapper.equals("env") || !word.startsWith("/"));
   }
 
   private Value valueOf(String option) {
-    if (option.equals("--") || (option.startsWith("--") && option.contains("="))) {
+    if (option.equals("--")
+        || LONG_FLAGS.contains(option)
+        || (option.startsWith("--") && option.contains("="))) {
       return Value.NONE;
     }
     if (option.startsWith("--")) {

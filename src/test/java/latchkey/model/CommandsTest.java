@@ -284,6 +284,14 @@ class CommandsTest {
         "show .*\\| include .*secret.* :: ios show run | include secret",
         "show .* > .* :: nxos show run > bootflash:a",
         "do reload :: ios do reload",
+        "reload|do write erase :: ios do write erase",
+        "reload | write erase :: ios reload",
+        "reload| write erase :: ios write erase",
+        "reload (<cr>|in .*) :: ios reload",
+        "write erase\\n :: ios write erase",
+        "show .* \\| include .*secret.* :: ios show run | i secret",
+        "show .* > .* :: nxos show run >bootflash:a",
+        "/sbin/reboot( .*)? :: linux /usr/bin/sudo reboot",
         "/sbin/reboot( .*)? :: linux /sbin/reboot",
         "/sbin/reboot( .*)? :: linux /usr/bin/sudo /usr/sbin/reboot now",
         ".*/reboot :: linux /usr/sbin/reboot"
@@ -304,7 +312,8 @@ class CommandsTest {
   void aDenyThatNamesNoSignOrPathIsNotTriedOnAFilterOrADirectory() {
     assertThat(permits("ios show log | include reload", role("-.*reload.*", "-.*;.*", "+.*")))
         .isTrue();
-    assertThat(permits("linux /usr/bin/ls", role("-.*bin.*", "+.*"))).isTrue();
+    assertThat(permits("linux /usr/bin/ls", role("-.*bin.*", "-/usr/local/bin/.*", "+.*")))
+        .isTrue();
   }
 
   @Test

@@ -40,6 +40,15 @@ class LinuxCommandsTest {
         /bin/sh -c -- reboot
         /bin/bash -c -o pipefail reboot
         /usr/bin/systemctl halt ''
+        /usr/bin/env -S '-u X reboot'
+        /usr/bin/env -S 'reboot\\_now'
+        /usr/bin/env /a=b reboot
+        /usr/bin/flock lock=1 reboot
+        /usr/bin/find -exec env -u + reboot ;
+        /usr/bin/sg staff reboot
+        /usr/bin/su root -- -c reboot
+        /usr/local/bin/show interfaces status '$(reboot)'
+        /usr/local/bin/show interfaces status 'x; if true; then "reboot"; fi'
         sh -c 'LANG=C reboot'
         """
         .lines();
@@ -85,6 +94,21 @@ class LinuxCommandsTest {
         sh <<< reboot
         alias r=reboot; r
         sh -c "$1"
+        cat <(true)#; reboot
+        (( 1 #)); reboot
+        echo $((reboot) )
+        echo $(( $(reboot) + 1 ))
+        a=($(reboot))
+        a=(b); reboot
+        echo reboot | bash -euo pipefail
+        echo reboot | sh /proc/self/fd/0
+        source <(echo reboot)
+        for x do reboot; done
+        eval -- reboot
+        time -p ! reboot
+        timeout "5">/dev/null reboot
+        sudo -u $user ls
+        sudo -u "$@"
         """
         .lines();
   }
@@ -111,6 +135,13 @@ class LinuxCommandsTest {
         if [ -f /tmp/a ] && [[ -d /tmp ]]; then systemctl status $unit; fi
         command -v reboot
         sh /tmp/install.sh
+        . "$HOME/.profile"; bash --version; bash check.sh -s eth0 -c 'link.*down' "$HOME"
+        find . -exec sh -c 'wc "$1"' sh {} \\;
+        ls | xargs -I{} echo {}
+        echo $((60*60)) $(($i+1)) $(( $(date +%s) - 60 )); a=(./*)
+        env PATH="$PATH:/opt/bin" sudo -u "$USER" ls
+        flock lock grep -c 'link.*down' f
+        timeout --foreground 5 taskset -c 0 last reboot
         """
         .lines();
   }
@@ -201,6 +232,16 @@ class LinuxCommandsTest {
       assertThat(NO_REBOOT.permits(ArgumentLists.spell(List.of("/bin/sh", "-c", script))))
           .isFalse();
     }
+  }
+
+  @Test
+  void allThePartsOfALineShareOneBoundOnWork() {
+    String part = "watch -z watch -z watch -z x;";
+    Rights rights = rights("+.*");
+
+    assertThat(rights.permits(ArgumentLists.spell(List.of("/bin/show", "x;", part)))).isTrue();
+    assertThat(rights.permits(ArgumentLists.spell(List.of("/bin/show", "x;", part.repeat(200)))))
+        .isFalse();
   }
 
   private static Rights rights(String... rules) {

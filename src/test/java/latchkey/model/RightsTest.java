@@ -157,6 +157,6 @@ class RightsTest {
 
   private static Rights rights(Platform platform, Role... roles) {
     return new Rights(
-        Stream.of(roles).map(Rights.Compiled::of).toList(), Shipped.named(platform.label()));
+        Stream.of(roles).map(Rights::compile).toList(), Shipped.named(platform.label()));
   }
 }

@@ -48,11 +48,13 @@ final class CommandSecrets {
                       .toArray(String[]::new))
           .toArray(String[][]::new);
 
-  /** A password in a URL, an assignment, or a crypt hash. The group that matched is the secret. */
+  /** A password in a URL. Its {@code @} shows where it ends, whatever signs it holds. */
+  private static final Pattern IN_A_URL = Pattern.compile("://[^\\s:/]*+:([^\\s]{1,256})@");
+
+  /** An assignment, or a crypt hash. The group that matched is the secret. */
   private static final Pattern INSIDE_A_WORD =
       Pattern.compile(
-          "://[^\\s:/]*+:([^\\s]{1,256})@"
-              + "|(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])"
+          "(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])"
               + "(\"[^\"]*+\"|'[^']*+'|(?:[^\\s\"&;]|;(?=\\S))++)"
               + "|(\\$(?:[0-9][a-z]?|y|sha1)\\$[^\\s\"']++)");
 
@@ -79,12 +81,13 @@ final class CommandSecrets {
         };
     var wordEnds = new BitSet();
     hideIn(commands, ProgramSecrets.feedsPasswords(Names.fold(value)), hidden, wordEnds);
+    IN_A_URL.matcher(value).results().forEach(url -> hidden.set(url.start(1), url.end(1)));
     Matcher found = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
     for (int from = 0, to; from < value.length(); from = to) {
       int wordEnd = wordEnds.nextSetBit(from + 1);
       to = wordEnd < 0 ? value.length() : wordEnd;
       for (found.region(from, to); found.find(); ) {
-        int group = found.start(1) >= 0 ? 1 : found.start(2) >= 0 ? 2 : 3;
+        int group = found.start(1) >= 0 ? 1 : 2;
         hidden.set(found.start(group), found.end(group));
       }
     }

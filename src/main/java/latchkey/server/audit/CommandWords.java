@@ -28,9 +28,13 @@ final class CommandWords {
     /** The lines that it holds in quotes, for a shell or another program to run. */
     final List<List<Command>> scripts = new ArrayList<>();
 
-    private boolean namesAShell;
+    private String lastOperand = "";
     private boolean runsALine;
     private boolean endsInAScriptOption;
+
+    private boolean callsAShell() {
+      return endsInAScriptOption && POSIX_SHELLS.contains(lastOperand);
+    }
   }
 
   private static final Set<String> SEPARATORS =
@@ -48,13 +52,15 @@ final class CommandWords {
   /** Where no word is a password as it stands, a sign ends a word as it does in a shell. */
   private static final Pattern SHELL_WORD =
       Pattern.compile(
-          "[;|&`]|\\$\\(|<cr>|>*+(?:[^\\s\"';|&`>$]++|\\$(?!\\()|\"[^\"]*+\"?|'[^']*+'?)++|>++");
+          "[;|&`]|\\$\\(|<cr>|>*+(?:\\\\\\S?|[^\\s\"';|&`>$\\\\]++|\\$(?!\\()|\"[^\"]*+\"?|'[^']*+'?)++|>++");
 
   private static final Set<String> WITH_SHELL_WORDS = Set.of("echo", "printf", "show");
 
   /** These programs hand their arguments to a shell. */
   private static final Set<String> SHELLS =
       MaskedCommand.setOf("sh bash dash rbash zsh su ssh watch show");
+
+  private static final Set<String> POSIX_SHELLS = MaskedCommand.setOf("sh bash dash rbash zsh");
 
   /** These need no option before a line. */
   private static final Set<String> RUNNING_A_LINE = Set.of("ssh", "watch", "eval");
@@ -191,13 +197,14 @@ final class CommandWords {
       addScript(command, start, end);
     }
     String name = text.substring(text.lastIndexOf('/') + 1);
-    command.endsInAScriptOption = BEFORE_A_SCRIPT.matcher(text).matches();
+    command.endsInAScriptOption =
+        BEFORE_A_SCRIPT.matcher(text).matches() && !command.lastOperand.endsWith("grep");
     command.runsALine |= RUNNING_A_LINE.contains(name);
-    command.namesAShell |= SHELLS.contains(name) || command.runsALine;
+    command.lastOperand = text.startsWith("-") ? command.lastOperand : name;
     inShell |=
         grammar.hasUnixSigns()
             && (grammar.sendsArgumentLists()
-                ? command.namesAShell && command.endsInAScriptOption
+                ? command.callsAShell()
                 : command.words.isEmpty() && text.equals("bash"));
     command.words.add(new Word(start, end, text, typed));
   }
@@ -205,8 +212,10 @@ final class CommandWords {
   private void addScript(Command command, int start, int end) {
     char quote = value.charAt(start);
     if ((quote == '"' || quote == '\'') && end - start > 1) {
-      var inner = new CommandWords(value, command.namesAShell ? OF_A_SHELL : Grammar.NONE);
-      inner.inShell = command.namesAShell;
+      var inner =
+          new CommandWords(
+              value, command.callsAShell() || command.runsALine ? OF_A_SHELL : Grammar.NONE);
+      inner.inShell = command.callsAShell();
       inner.nesting = nesting + 1;
       inner.addWords(start + 1, value.charAt(end - 1) == quote ? end - 1 : end);
       command.scripts.add(inner.commands);

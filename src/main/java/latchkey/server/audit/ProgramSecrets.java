@@ -31,10 +31,10 @@ final class ProgramSecrets {
           entry("radius", setOf("-k")),
           entry("snmp", setOf("-c --comm -A -X")));
 
-  /** In those programs these options take no value, so another may follow in the same word. */
-  private static final String FLAGS = "sSkLvfiIgGOJNmrM46";
+  /** These options take no value, so another may follow in the same word. */
+  private static final Map<String, String> FLAGS =
+      Map.of("curl", "sSkLvfiIgGOJNq46", "useradd", "mrMN", "sshpass", "v");
 
-  private static final Set<String> SCHEMES = setOf("bearer basic token digest negotiate apikey");
   private static final Set<String> TAKING_PORTS = setOf("ssh scp sftp");
 
   /** These go on with another program's name. */
@@ -98,27 +98,31 @@ final class ProgramSecrets {
   /** An option counts from its program's name on, and its value may touch it. */
   private static void hideOptions(MaskedCommand command) {
     var options = new HashSet<String>();
+    String flags = "";
     for (int at = 0; at < command.size(); at++) {
       String word = command.asTyped(at);
-      int length = optionIn(word, options);
+      int length = optionIn(word, options, flags);
+      boolean header = length > 0 && word.substring(0, length).matches("-\\w*H|--header=?");
       if (length == word.length()) {
-        at = pastHeader(command, command.hide(at + 1) - 1);
+        at = command.hide(at + 1) - 1;
+        at = header ? pastHeader(command, at) : at;
       } else if (length > 0) {
         command
             .hidden()
             .set(command.words().get(at).start() + length, command.words().get(at).end());
-        at = pastHeader(command, at);
+        at = header ? pastHeader(command, at) : at;
       } else if (TAKING_PORTS.contains(nameAt(command, at))) {
         options.clear();
       } else {
         String name = nameAt(command, at);
+        flags = FLAGS.getOrDefault(name, flags);
         options.addAll(OPTIONS.getOrDefault(name.startsWith("snmp") ? "snmp" : name, Set.of()));
       }
     }
   }
 
   /** The length of the word's start that gives one of these options, or 0. */
-  private static int optionIn(String word, Set<String> options) {
+  private static int optionIn(String word, Set<String> options, String flags) {
     if (word.startsWith("--")) {
       int equals = word.indexOf('=');
       String name = equals < 0 ? word : word.substring(0, equals);
@@ -128,7 +132,7 @@ final class ProgramSecrets {
       if (options.contains("-" + word.charAt(at))) {
         return at + 1;
       }
-      if (FLAGS.indexOf(word.charAt(at)) < 0) {
+      if (flags.indexOf(word.charAt(at)) < 0) {
         break;
       }
     }
@@ -137,12 +141,16 @@ final class ProgramSecrets {
 
   /** An HTTP header was one argument, but its words were joined with the others. Gives its last. */
   private static int pastHeader(MaskedCommand command, int first) {
+    String name = command.word(first);
+    int last =
+        first
+            + (name.endsWith(":") ? 1 : 0)
+            + (name.contains("authorization:") && !name.matches(".*[\"']") ? 1 : 0);
     int at = first;
-    while (at + 1 < command.size()
+    while (at < last
+        && at + 1 < command.size()
         && !command.isRedirect(at + 1)
-        && (at == first
-            ? command.word(at).endsWith(":") && !command.word(at + 1).contains("://")
-            : SCHEMES.contains(command.word(at)))) {
+        && !command.word(at + 1).matches("-.*|.*://.*")) {
       at++;
       command.hidden().set(command.words().get(at - 1).end(), command.words().get(at).end());
     }

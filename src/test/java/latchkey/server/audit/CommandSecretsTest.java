@@ -30,6 +30,15 @@ class CommandSecretsTest {
         neighbor PEER-GROUP password {Canary}
         neighbor description password {Canary}
         username term secret {Canary}
+        copy ftp://bob:{Can;ary}@h/x flash:
+        /bin/sh -c curl ftp://bob:{Can\\&ary}@h/x
+        /bin/sh -c sshpass -p {Can\\&ary} ssh h
+        /bin/bash x.sh -c site.conf --password {Can&ary}
+        /usr/bin/ssh -c aes128-ctr r1 username x password {Can&ary}
+        bash FastCli -p 15 -c "username x secret {Can&ary}"
+        /usr/bin/curl -H {Authorization: Splunk Canary} -qu {bob:} example.com
+        /usr/bin/curl -H {Authorization:Bearer Canary} https://h/
+        /usr/sbin/usermod -Gpower bob
         standby 1 authentication {keyCanary}
         ip nhrp authentication {Canarymd5}
         service unsupported-transceiver Kestrel {0123abcd}
