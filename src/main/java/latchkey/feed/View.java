@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.Account;
 import latchkey.model.Edit;
@@ -149,9 +150,14 @@ public record View(
   }
 
   private Estate raisedTo(int to) {
-    return Feature.HAND_OVER_BY_BOX.isOnAt(to) && !Feature.HAND_OVER_BY_BOX.isOnAt(level)
-        ? estate.with(Lineages.raised(estate, index + 1, to))
-        : estate;
+    Predicate<Feature> begins = feature -> feature.isOnAt(to) && !feature.isOnAt(level);
+    Estate raised =
+        begins.test(Feature.HAND_OVER_BY_BOX)
+            ? estate.with(Lineages.raised(estate, index + 1, to))
+            : estate;
+    return begins.test(Feature.WHOLE_LISTINGS)
+        ? raised.with(raised.lineages().withTrueSuccessors())
+        : raised;
   }
 
   private Step edited(EstateEditor editor, Map<Long, List<List<Edit>>> stillStaged) {

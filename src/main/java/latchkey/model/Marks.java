@@ -160,6 +160,13 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
         revokedAt(Subject.device(device)), credentials.indexOf(ownerId(principal, device)));
   }
 
+  /**
+   * The newer of those two: that of the last mark which may hit a login of the one on the other.
+   */
+  public long newestOnLogins(String principal, String device) {
+    return Math.max(newestOnSignIns(principal), newestOnTokens(principal, device));
+  }
+
   /** Notes whose credentials the marks name, for shards that no longer know them one by one. */
   public Marks withOwnersOf(List<Mark> marks, long index) {
     List<String> owners =

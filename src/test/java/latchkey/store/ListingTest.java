@@ -101,7 +101,6 @@ class ListingTest {
   }
 
   @Test
-  @latchkey.testing.KnownIssue
   void theUpgradeBringsBackARemovedRecordThatNobodyInheritedFrom() {
     var old = new Shard(3);
     for (int i = 1; i <= 2; i++) {

@@ -129,10 +129,7 @@ final class Ledger {
     if (device == null) {
       return null;
     }
-    long mark =
-        Math.max(
-            view.marks().newestOnSignIns(line.user()),
-            view.marks().newestOnTokens(line.user(), line.device()));
+    long mark = view.marks().newestOnLogins(line.user(), line.device());
     List<Due> owed = dues.stream().filter(due -> isOwed(due, device, mark, nowMs)).toList();
     boolean isNew = owed.stream().anyMatch(due -> !attempts.containsKey(due.key()));
     if (owed.isEmpty() || (!isNew && ++retries > RETRIES_PER_PASS)) {
