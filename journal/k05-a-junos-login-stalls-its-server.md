@@ -30,3 +30,5 @@ A role past the bound denies more on Junos than it did. Junos has room for only 
 ## The tests
 
 `JunosPatternsTest.theRulesPastTheBoundOnWorkAreNamedAndPermitNothing`, and `fiveHundredOrdinaryRulesAreWithinTheBound` for the other side.
+
+A model tester of this fix found that a hundred ordinary denies already passed the bound (`denial-junos-long-role-loses-its-last-permit.py`). Each deny was charged for comparisons with the other denies, which are never made. It no longer is.

@@ -38,3 +38,5 @@ A deny such as `.*\|.*` now denies every line with a bar, as it says. A file wit
 A model tester of this fix, with `permit-more-denies-that-never-match.py`, found fourteen more. `reload | write erase` has a space at the edge of each half, which a check of the whole pattern's ends does not see.
 A deny with such a space is now also tried on the command with a space at either end. We did not do that for every deny, or `reload .*` would have begun to match a bare `reload`.
 `deny: /sbin/reboot` missed `sudo reboot`, so a deny with a slash is tried with each system directory, unless it would match any program there. The ruling moved from `Rights` to `CompiledRole`.
+
+The first version dropped every line break, which made `[^]*` of a stored `[^\n]*`. That does not compile, so the role denied everything (`denial-stored-deny-loses-its-line-break.py`). A break is now dropped only at the end of the pattern or of an alternative.

@@ -12,8 +12,11 @@ public record Role(
   public static final int MAX_RULES = 500;
   public static final int MAX_PATTERN_LENGTH = 500;
   private static final int MAX_ADDITIONS = 32;
+
+  /** At the end of a pattern or of an alternative. Inside a class a line break is harmless. */
   private static final Pattern LINE_END =
-      Pattern.compile("(?i)[\\r\\n]| ?\\\\?<cr\\\\?>|(?<!\\\\)(?:\\\\[rn])++(?=\\$?+$)");
+      Pattern.compile(
+          "(?i)(?<![\\\\^])(?:[\\r\\n]|\\\\[rn])++(?=\\$?+$|[|)][^]]*+$)|(?<=\\|)[\\r\\n]++| ?\\\\?<cr\\\\?>");
 
   /** An RE2 pattern, matched against a whole command without regard to case. */
   public record Rule(boolean permit, String pattern) {

@@ -79,6 +79,7 @@ class CommandsTest {
         eos show log | grep -A 2 'Eth.*up' | tail -5
         eos show version | json
         junos show configuration | display set | match "a|b;" | no-more
+        linux /usr/local/bin/show interfaces status Ethernet0
         sros show router bgp summary | match "a|b" | count
         vrp show interface brief | include up|down | count
         asa show conn | grep -v 192.0.2.1
@@ -306,6 +307,15 @@ class CommandsTest {
   @Test
   void aStoredDenyThatEndsInALineBreakHolds() {
     assertThat(permits("ios reload", role("-reload( .*)?\n", "+.*"))).isFalse();
+  }
+
+  @Test
+  void aLineBreakInAClassIsLeftAsItIs() {
+    for (String pattern :
+        List.of("reload[^\n]*", "reload[^\r\n]*", "reload[^\n|]*", "reload[^|\n]*")) {
+      assertThat(permits("ios reload in 5", role("-" + pattern, "+.*"))).isFalse();
+      assertThat(permits("ios show clock", role("-" + pattern, "+.*"))).isTrue();
+    }
   }
 
   @Test

@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
  * field, so nothing here trusts one to be present. What is not valid throws {@link Refused}.
  */
 final class Specs {
+  private static final Pattern CLASS_OR_ESCAPE =
+      Pattern.compile("\\\\[^ \\p{Cntrl}]|\\[\\^?+]?+[^]]*+]");
   private static final Pattern LOOSE_SPACE = Pattern.compile("(?:^| ) (?![*?{])| $");
 
   private static final int MAX_REQUEST_ID_LENGTH = 200;
@@ -258,11 +260,12 @@ final class Specs {
       throw Refused.invalid("A rule has either 'permit' or 'deny'.");
     }
     String pattern = requireNonNullElse(spec.permit(), spec.deny());
-    if (pattern.chars().anyMatch(Character::isISOControl)) {
+    String outsideClasses = CLASS_OR_ESCAPE.matcher(pattern).replaceAll("x");
+    if (outsideClasses.chars().anyMatch(Character::isISOControl)) {
       throw Refused.invalid(
           "A pattern holds a line break or another control character, which no command does. In YAML, write it on one line, and not as a block after > or |.");
     }
-    if (LOOSE_SPACE.matcher(pattern).find()) {
+    if (LOOSE_SPACE.matcher(outsideClasses).find()) {
       throw Refused.invalid(
           "A pattern starts or ends with a space, or has two in a row, which no command does.");
     }

@@ -24,8 +24,9 @@ class PatternSpecsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {" *reload", "write  *erase", "reload( .*)?"})
-  void aSpaceThatIsOptionalIsTaken(String pattern) {
+  @ValueSource(
+      strings = {" *reload", "write  *erase", "reload( .*)?", "reload[^\r\n]*", "reload[ \t].*"})
+  void whatIsOptionalOrInAClassIsTaken(String pattern) {
     assertThat(Specs.rule(new RoleSpec.Rule(null, pattern)).pattern()).isEqualTo(pattern);
   }
 }

@@ -124,7 +124,7 @@ final class Translation {
         branches.stream()
             .mapToLong(it -> !rule.permit() && it.branch().start().isEmpty() ? Branch.MAX_FORKS : 1)
             .sum();
-    long others = (long) allowed.size() + holes.size() + denies.size();
+    long others = holes.size() + (rule.permit() ? (long) allowed.size() + denies.size() : 0);
     if (!affords(forks * WORK_PER_CHARACTER * rule.pattern().length() + branches.size() * others)) {
       return false;
     }

@@ -110,6 +110,15 @@ class JunosPatternsTest {
   }
 
   @Test
+  void soAreAHundredDeniesWithSeveralGroupsEach() {
+    String port = "-(no |default )?(interface|int) (gi|te|hu)0/0/%d( .*)?";
+    Stream<String> rules =
+        Stream.concat(IntStream.range(0, 100).mapToObj(port::formatted), Stream.of("+show .*"));
+
+    assertThat(patterns(rules.toArray(String[]::new)).lets("show version")).isTrue();
+  }
+
+  @Test
   void aLowerRoleAddsItsPermits() {
     JunosPatterns junos = JunosPatterns.of(List.of(role("+clear .*"), role("+show .*")));
 
