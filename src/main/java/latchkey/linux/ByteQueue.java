@@ -18,6 +18,11 @@ public final class ByteQueue {
     return end - start;
   }
 
+  /** The memory that it takes, which may be much more than its size. */
+  public int heldBytes() {
+    return bytes.length;
+  }
+
   public boolean isEmpty() {
     return start == end;
   }

@@ -74,6 +74,16 @@ public final class Connection {
     return phase != Phase.FINISHING || exchanges.hasPrompts();
   }
 
+  /** The sender, or the device that a balancer has named. */
+  InetAddress address() {
+    return address;
+  }
+
+  /** The most memory that its open prompts take. */
+  long heldBytes() {
+    return exchanges.promptBytes();
+  }
+
   /** Nothing more will come. Replies that are owed still go out. */
   public void endOfInput() {
     phase = Phase.DEAF;

@@ -27,6 +27,7 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   private final Connection connection;
   private final ByteQueue unread = new ByteQueue();
   private final ByteQueue unsent = new ByteQueue();
+  private long heldBytes;
   private long waitedMs;
   private boolean inputEnded;
   private boolean closing;
@@ -127,6 +128,10 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     } catch (RuntimeException e) {
       fail(e);
     }
+    // Replies mostly leave in this turn, and are counted if they do not.
+    if (!unread.isEmpty() || connection.heldBytes() > 0) {
+      account();
+    }
   }
 
   /** The last reply is left to {@link #write}, to share a packet with the close. */
@@ -153,6 +158,22 @@ final class DeviceSocket implements Transport, Poller.Watcher {
       closed = true;
       worker.admission.release(sender);
       worker.poller.close(fd);
+    }
+    account();
+  }
+
+  /** Notes what this connection holds, and closes connections until the thread is within bounds. */
+  private void account() {
+    long bytes = closed ? 0 : connection.heldBytes() + unread.heldBytes() + unsent.heldBytes();
+    if (bytes == heldBytes) {
+      return;
+    }
+    heldBytes = bytes;
+    worker.holdings.set(this, connection.address(), bytes);
+    while (!closed && worker.holdings.surplus() instanceof DeviceSocket surplus) {
+      worker.clients.complain(surplus.connection.address(), "its connections hold too much memory");
+      surplus.close();
+      surplus.write();
     }
   }
 

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.security.MessageDigest;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import latchkey.tacacs.AuthenticationReply.Status;
@@ -36,6 +36,9 @@ final class Exchanges {
   private static final long WAY_BACK_MS = 200;
   private static final long LEAST_TRY_MS = 1000;
 
+  /** With the longest user name, port and remote address. */
+  private static final long PROMPT_BYTES = 2048;
+
   private record Prompt(Dialogue.Asking asking, int nextSequence, byte[] key, long expiresMs) {}
 
   private record Opened(Body body, byte[] key) {}
@@ -43,7 +46,7 @@ final class Exchanges {
   private final Transport transport;
   private final Runnable afterReply;
 
-  /** Made at the first prompt, which most connections never have. */
+  /** Made at the first prompt, which most connections never have. A tree shrinks as they end. */
   private Map<Integer, Prompt> prompts = Collections.emptyMap();
 
   private final int[] deciding = new int[Header.ACCOUNTING + 1];
@@ -63,6 +66,10 @@ final class Exchanges {
 
   boolean hasPrompts() {
     return !prompts.isEmpty();
+  }
+
+  long promptBytes() {
+    return prompts.size() * PROMPT_BYTES;
   }
 
   void dropPromptsDueBy(long monotonicMs) {
@@ -188,7 +195,7 @@ final class Exchanges {
       }
       case Dialogue.Asking asking -> {
         long expiresMs = transport.monotonicMs() + PROMPT_MS;
-        prompts = prompts.isEmpty() ? new HashMap<>() : prompts;
+        prompts = prompts.isEmpty() ? new TreeMap<>() : prompts;
         prompts.put(header.sessionId(), new Prompt(asking, header.sequence() + 2, key, expiresMs));
         yield completedFuture(asking.prompt());
       }

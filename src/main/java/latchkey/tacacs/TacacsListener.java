@@ -35,6 +35,19 @@ public final class TacacsListener implements AutoCloseable {
   public static TacacsListener open(
       InetSocketAddress address, Clients clients, int maxConnections, int threads)
       throws IOException {
+    return open(address, clients, maxConnections, threads, Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  /**
+   * @param maxHeldBytes for all unfinished packets, open prompts and unsent replies together
+   */
+  static TacacsListener open(
+      InetSocketAddress address,
+      Clients clients,
+      int maxConnections,
+      int threads,
+      long maxHeldBytes)
+      throws IOException {
     var admission = new Admission(clients, maxConnections);
     var sockets = new Sockets();
     var opened = new ArrayList<Integer>();
@@ -49,7 +62,7 @@ public final class TacacsListener implements AutoCloseable {
       }
       for (int i = 0; i < threads; i++) {
         List<Integer> own = opened.subList(i * each, (i + 1) * each);
-        workers.add(new Worker("tacacs-" + i, own, clients, admission));
+        workers.add(new Worker("tacacs-" + i, own, clients, admission, maxHeldBytes / threads));
       }
       return new TacacsListener(workers, port);
     } catch (UncheckedIOException e) {

@@ -43,6 +43,7 @@ final class Worker {
   final Deadlines deadlines = new Deadlines();
   final Clients clients;
   final Admission admission;
+  final Holdings<DeviceSocket> holdings;
   private final List<Door> doors;
   private final PollingThread thread;
   private long sampleAtMs = monotonicMs();
@@ -53,10 +54,16 @@ final class Worker {
   private long allRepliesDueMs = Long.MAX_VALUE;
   private long sweepAtMs = monotonicMs() + SWEEP_MS;
 
-  Worker(String name, List<Integer> listening, Clients clients, Admission admission) {
+  Worker(
+      String name,
+      List<Integer> listening,
+      Clients clients,
+      Admission admission,
+      long maxHeldBytes) {
     this.doors = listening.stream().map(Door::new).toList();
     this.clients = clients;
     this.admission = admission;
+    this.holdings = new Holdings<>(maxHeldBytes);
     doors.forEach(door -> door.watch(true));
     thread = new PollingThread(name, poller, this::turn, batch::close);
     thread.start();
