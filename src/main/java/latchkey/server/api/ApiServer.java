@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import latchkey.audit.ClusterSearch;
 import latchkey.link.CertifiedKey;
+import latchkey.linux.Capacity;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.HttpsListener;
@@ -56,7 +57,12 @@ public final class ApiServer implements AutoCloseable {
         changes,
         reads,
         new HttpsListener(
-            address, certificate, endpoints, Limits.DEFAULT, broker.pressure()::throttle, metrics));
+            address,
+            certificate,
+            endpoints,
+            Limits.of(Capacity.ofThisProcess().https()),
+            broker.pressure()::throttle,
+            metrics));
   }
 
   private static Endpoint timed(Endpoint endpoint, RequestMetrics.@Nullable Wait wait) {

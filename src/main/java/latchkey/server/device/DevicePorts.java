@@ -6,7 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import latchkey.linux.Linux;
+import latchkey.linux.Capacity;
 import latchkey.radius.RadiusListener;
 import latchkey.radius.Responder;
 import latchkey.server.Broker;
@@ -29,15 +29,15 @@ public final class DevicePorts implements AutoCloseable {
       Predicate<InetAddress> balancers,
       int threads) {}
 
-  private static final int MAX_CONNECTIONS = 65_536;
-
   private final TacacsListener tacacs;
   private final List<RadiusListener> radius = new ArrayList<>();
 
   private DevicePorts(Options options, Broker broker, RequestMetrics metrics) throws IOException {
     var clients = new Inventory.OverTacacs(broker, metrics, options.balancers());
     try {
-      tacacs = TacacsListener.open(options.tacacs(), clients, maxConnections(), options.threads());
+      tacacs =
+          TacacsListener.open(
+              options.tacacs(), clients, Capacity.ofThisProcess().tacacs(), options.threads());
     } catch (IOException e) {
       throw cannotListen("TACACS+", options.tacacs(), e);
     }
@@ -83,10 +83,5 @@ public final class DevicePorts implements AutoCloseable {
       String protocol, InetSocketAddress address, IOException cause) {
     return new IOException(
         "cannot listen for " + protocol + " on " + address + ": " + cause.getMessage(), cause);
-  }
-
-  /** Devices may not use up the files that the links, the API and the audit log need. */
-  private static int maxConnections() {
-    return Math.clamp(Linux.openFileLimit() / 10 * 9L, 1, MAX_CONNECTIONS);
   }
 }

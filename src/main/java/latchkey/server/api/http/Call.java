@@ -1,7 +1,6 @@
 package latchkey.server.api.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -11,6 +10,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +26,9 @@ public final class Call {
 
   /** A command's sign-in and its handshakes count toward its age, and take less than this. */
   private static final long OLD_MS = 2000;
+
+  /** A smaller one is joined to the next, since each array costs 20 bytes beyond its contents. */
+  private static final int SMALL_CHUNK_BYTES = 256;
 
   private final QueryStringDecoder target;
   private final @Nullable String authorization;
@@ -123,6 +126,12 @@ public final class Call {
 
   void append(ByteBuf chunk) {
     bodyBytes += chunk.readableBytes();
-    chunks.add(ByteBufUtil.getBytes(chunk));
+    byte[] start =
+        !chunks.isEmpty() && chunks.getLast().length < SMALL_CHUNK_BYTES
+            ? chunks.removeLast()
+            : new byte[0];
+    byte[] joined = Arrays.copyOf(start, start.length + chunk.readableBytes());
+    chunk.getBytes(chunk.readerIndex(), joined, start.length, chunk.readableBytes());
+    chunks.add(joined);
   }
 }

@@ -7,5 +7,8 @@ package latchkey.server.api.http;
  * @param idleMs between a reply and the next request
  */
 public record Limits(int connections, long requestMs, long idleMs) {
-  public static final Limits DEFAULT = new Limits(10_000, 10_000, 300_000);
+  /** The usual times. */
+  public static Limits of(int connections) {
+    return new Limits(connections, 10_000, 300_000);
+  }
 }

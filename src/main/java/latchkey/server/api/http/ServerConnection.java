@@ -203,7 +203,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     turnAway(
         call,
         Router.replyTo(
-            Refused.invalid("The request is not HTTP/1.1, or its headers are too long.")));
+            Refused.invalid(
+                "The request is not HTTP/1.1, or its headers are too long or too many.")));
     finish();
   }
 

@@ -52,6 +52,25 @@ class HttpsListenerTest {
   }
 
   @Test
+  void headersAndTrailersAreLimitedInNumber() throws Exception {
+    start(PATIENT);
+    String closing = ECHO + "Connection: close\r\n";
+    String chunked = closing + "Transfer-Encoding: chunked\r\n\r\n0\r\n";
+
+    assertThat(converse(closing + "a:\r\n".repeat(98) + "\r\n")).startsWith("HTTP/1.1 200");
+    assertThat(converse(closing + "a:\r\n".repeat(99) + "\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(converse(chunked + "a:\r\n".repeat(101) + "\r\n")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void aBodyInTinyChunksArrivesWhole() throws Exception {
+    start(PATIENT);
+    String head = ECHO + "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+
+    assertThat(converse(head + "1\r\na\r\n2\r\nbc\r\n1\r\nd\r\n0\r\n\r\n")).endsWith("\nabcd");
+  }
+
+  @Test
   void aConnectionIsKeptThroughAnswersAndRejections() throws Exception {
     start(PATIENT);
     try (var transport = transportTrusting(AUTHORITY)) {

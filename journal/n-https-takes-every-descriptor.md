@@ -1,0 +1,24 @@
+# HTTPS connections take every descriptor
+
+**Found by** a model tester of clients and connectors, with `denial-https-connections-take-every-descriptor.py`.
+
+## How it showed
+
+Under an open-file limit of 4,096, one address held every descriptor through the API's port. A revoked shell's command met silence.
+
+## The cause
+
+TACACS+ was allowed nine tenths of the limit and HTTPS a fixed 10,000, each as if it were alone.
+
+## The fix
+
+`Capacity` divides the limit once. HTTPS gets at most a quarter, a quarter or 4,096 is kept for files and links, and TACACS+ gets the rest.
+
+## The cost, and what is left
+
+Under a limit of about 80,000, TACACS+ holds fewer connections than before: half of the limit at worst. A connection is counted just after it is accepted, so a burst can
+reach into the reserve for a moment.
+
+## The tests
+
+`CapacityTest`. The script exits 0.

@@ -1,0 +1,23 @@
+package latchkey.linux;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CapacityTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1024, 4096, 10_000, 65_536, 75_536})
+  void bothPortsTogetherLeaveDescriptorsOver(int openFiles) {
+    Capacity capacity = Capacity.of(openFiles, 4L << 30);
+
+    assertThat(openFiles - capacity.https() - capacity.tacacs()).isGreaterThanOrEqualTo(256);
+  }
+
+  @Test
+  void aSmallHeapHoldsFewerHttpsConnections() {
+    assertThat(Capacity.of(1 << 20, 4L << 30)).isEqualTo(new Capacity(10_000, 65_536));
+    assertThat(Capacity.of(1 << 20, 256 << 20).https()).isEqualTo(2048);
+  }
+}
