@@ -3,6 +3,7 @@ package latchkey.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import latchkey.link.LogQueue;
 import latchkey.link.Tls;
 import latchkey.node.MemberNode;
 import latchkey.node.ServerNode;
@@ -26,6 +27,7 @@ final class ProcessCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      LogQueue.install();
       Tls.preload();
       run();
       return 0;

@@ -9,11 +9,15 @@ public final class Halt {
 
   private Halt() {}
 
-  /** Logs the cause and exits at once, without running shutdown hooks. */
+  /**
+   * Logs the cause and exits once that is written or a second has passed, without running shutdown
+   * hooks.
+   */
   public static void because(Throwable cause) {
     try {
       LoggerFactory.getLogger(Halt.class)
           .error("This process stops: {}", cause.getMessage(), cause);
+      LogQueue.finish();
     } finally {
       Runtime.getRuntime().halt(EXIT_STATUS);
     }

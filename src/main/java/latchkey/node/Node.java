@@ -14,6 +14,7 @@ import latchkey.consensus.CurrentLayout;
 import latchkey.consensus.Surroundings;
 import latchkey.link.Credentials;
 import latchkey.link.Halt;
+import latchkey.link.LogQueue;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,7 @@ final class Node {
       Thread.currentThread().interrupt();
     }
     LOG.info("{} has stopped", id());
+    LogQueue.finish();
   }
 
   synchronized void closeParts() {
