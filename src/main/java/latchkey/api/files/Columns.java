@@ -37,6 +37,7 @@ final class Columns {
   private static final List<String> INTERFACE_ADDRESSES =
       List.of("ipaddress", "primaryip", "ipv4address", "primaryip4", "ipv6address", "primaryip6");
 
+  private static final List<String> DASHES = List.of("—", "&mdash;");
   private static final List<String> GROUPED_BY = List.of("role", "site");
 
   private final List<String> names;
@@ -101,14 +102,20 @@ final class Columns {
     cell(row, "nofallback").ifPresent(text -> device.put("no_fallback", truth(text)));
     var groups = device.putArray("groups");
     cell(row, "groups").stream().flatMap(BETWEEN_GROUPS::splitAsStream).forEach(groups::add);
-    cell(row, "tags").stream()
-        .flatMap(BETWEEN_TAGS::splitAsStream)
-        .map(this::slug)
-        .forEach(groups::add);
-    for (String column : GROUPED_BY) {
-      cell(row, column).ifPresent(text -> groups.add(slug(column + " " + text)));
+    if (exported) {
+      exportedGroups(row).forEach(groups::add);
     }
     return Optional.of(device);
+  }
+
+  /** A tag with no letter or digit names no group. */
+  private Stream<String> exportedGroups(List<String> row) {
+    return Stream.concat(
+            cell(row, "tags").stream().flatMap(BETWEEN_TAGS::splitAsStream),
+            GROUPED_BY.stream()
+                .flatMap(column -> cell(row, column).map(it -> column + " " + it).stream()))
+        .map(this::slug)
+        .filter(group -> !group.isEmpty());
   }
 
   private @Nullable String reasonToSkip(List<String> row) {
@@ -168,11 +175,12 @@ final class Columns {
 
   /** NetBox's tables show a dash for a value that is not set. */
   private boolean isDash(String column, String text) {
-    return exported && text.equals("—") && !VERBATIM.containsKey(column);
+    return exported && DASHES.contains(text) && !VERBATIM.containsKey(column);
   }
 
   private Optional<String> platform(String text) {
-    return platforms.computeIfAbsent(text, _ -> estate.how.platformOf(text, estate::isOwnPlatform));
+    return platforms.computeIfAbsent(
+        text, _ -> estate.how.platformOf(text, exported, estate::isOwnPlatform));
   }
 
   private static String truth(String text) {

@@ -1,5 +1,7 @@
 package latchkey.api.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -25,6 +27,7 @@ final class CsvInventory {
   private @Nullable Columns columns;
   private int line = 1;
   private int rowsRead;
+  private boolean lastRowIsShort;
 
   private CsvInventory(Path file, EstateFiles estate) {
     this.file = file;
@@ -50,6 +53,11 @@ final class CsvInventory {
       while ((columns != null || line <= HEADER_WITHIN_LINES) && rows.nextToken() != null) {
         row(cells(rows));
       }
+      if (lastRowIsShort && !endsWithLineEnd()) {
+        estate.error(
+            new Origin(file, line),
+            "The file seems cut short: its last row has fewer cells than the header, and no line end.");
+      }
     } catch (JacksonException e) {
       if (columns != null) {
         estate.error(
@@ -58,6 +66,14 @@ final class CsvInventory {
       }
     }
     return columns != null;
+  }
+
+  /** In UTF-16 a zero may follow it. */
+  private boolean endsWithLineEnd() throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(Files.size(file) - 2);
+      return new String(in.readAllBytes(), ISO_8859_1).matches("(?s).[\r\n]|[\r\n]\0");
+    }
   }
 
   private List<String> cells(JsonParser rows) {
@@ -73,6 +89,7 @@ final class CsvInventory {
 
   private void row(List<String> cells) {
     var origin = new Origin(file, line);
+    lastRowIsShort = columns != null && cells.size() < columns.count();
     if (columns == null) {
       columns = Columns.in(cells, estate);
       if (columns != null) {

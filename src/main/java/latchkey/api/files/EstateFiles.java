@@ -85,7 +85,7 @@ public final class EstateFiles {
     return estate;
   }
 
-  private static String ending(Path file) {
+  static String ending(Path file) {
     String name = file.toString().toLowerCase(Locale.ROOT);
     return name.substring(name.lastIndexOf('.') + 1);
   }

@@ -43,10 +43,14 @@ public record Import(
         site, regions.getOrDefault(region, regions.getOrDefault(OTHERS, region)));
   }
 
-  /** An own platform comes before a guess, which would take {@code ios-switch} for {@code ios}. */
-  Optional<String> platformOf(String name, Predicate<String> isOwn) {
+  /**
+   * An own platform comes before a guess, which would take {@code ios-switch} for {@code ios}. Only
+   * in an export may a name have unknown words. Elsewhere it may be an own platform, misspelt.
+   */
+  Optional<String> platformOf(String name, boolean exported, Predicate<String> isOwn) {
     String slug = Slugs.of(name);
-    Optional<String> guess = PlatformNames.platformOf(name);
+    Optional<String> guess =
+        PlatformNames.platformOf(name).filter(it -> exported || PlatformNames.namesOnly(it, name));
     return Optional.ofNullable(platforms.get(slug))
         .or(() -> guess.filter(slug::equals))
         .or(() -> Optional.of(slug).filter(it -> !it.isEmpty() && isOwn.test(it)))

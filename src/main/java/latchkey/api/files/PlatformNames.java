@@ -11,7 +11,11 @@ final class PlatformNames {
 
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^a-z0-9]+");
 
-  /** The first that matches counts, so IOS XR comes before IOS. A version may touch a name. */
+  private static final Pattern MAKER_OR_VERSION =
+      Pattern.compile(
+          "|cisco|arista|juniper|networks?|nokia|huawei|aruba|fortinet|paloalto|f5|os|v?[0-9]\\w*");
+
+  /** A version may touch a name. */
   private static final List<Known> KNOWN =
       List.of(
           known("", "apple|iphone|ipad|android|screenos|aireos|srl|sr linux"),
@@ -22,7 +26,7 @@ final class PlatformNames {
           known("fortios", "fortios|fortigate|fortinet$"),
           known("panos", "pan ?os|palo ?alto$"),
           known("bigip", "big ?ip|tmos|f5 (ltm|tmsh)"),
-          known("iosxr", "(ios ?)?xrv?"),
+          known("iosxr", "(ios ?)?xr[vd]?"),
           known("nxos", "nx ?osv?|nexus"),
           known("ios", "ios( ?xe|v)?|xe|catalyst"),
           known("eos", "[cv]?eos|arista$"),
@@ -33,13 +37,29 @@ final class PlatformNames {
 
   private PlatformNames() {}
 
+  /** Empty if the text names no platform, or more than one. */
   static Optional<String> platformOf(String text) {
-    String words = BETWEEN_WORDS.matcher(text.toLowerCase(Locale.ROOT)).replaceAll(" ").strip();
+    String words = words(text);
+    List<String> named =
+        KNOWN.stream().filter(it -> it.words().matcher(words).find()).map(Known::platform).toList();
+    return named.size() == 1 || named.equals(List.of("iosxr", "ios"))
+        ? Optional.of(named.getFirst()).filter(it -> !it.isEmpty())
+        : Optional.empty();
+  }
+
+  /** Whether the text holds nothing but this platform's names, its maker and a version. */
+  static boolean namesOnly(String platform, String text) {
     return KNOWN.stream()
-        .filter(it -> it.words().matcher(words).find())
-        .findFirst()
-        .map(Known::platform)
-        .filter(it -> !it.isEmpty());
+        .filter(it -> it.platform().equals(platform))
+        .flatMap(it -> BETWEEN_WORDS.splitAsStream(it.words().matcher(words(text)).replaceAll(" ")))
+        .allMatch(MAKER_OR_VERSION.asMatchPredicate());
+  }
+
+  /** Outside Arista's names, "(EOS)" means end of support. */
+  private static String words(String text) {
+    String lower = text.toLowerCase(Locale.ROOT);
+    String name = lower.contains("arista") ? lower : lower.replace("(eos)", "");
+    return BETWEEN_WORDS.matcher(name).replaceAll(" ").strip();
   }
 
   private static Known known(String platform, String words) {

@@ -2,6 +2,7 @@ package latchkey.api.files;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.function.BiConsumer;
 import latchkey.api.Quotes;
 import latchkey.api.RecordKind;
 import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
 import org.snakeyaml.engine.v2.events.AliasEvent;
 import org.snakeyaml.engine.v2.events.Event;
@@ -68,7 +70,9 @@ final class YamlEstate {
     this.file = file;
     this.estate = estate;
     var settings = LoadSettings.builder().setCodePointLimit(Integer.MAX_VALUE).build();
-    events = new Parse(settings).parseInputStream(in).iterator();
+    Reader text = new YamlUnicodeReader(in);
+    boolean isJson = EstateFiles.ending(file).equals("json");
+    events = new Parse(settings).parseReader(isJson ? new JsonWithoutTabs(text) : text).iterator();
   }
 
   static void read(Path file, EstateFiles estate) throws IOException {

@@ -38,6 +38,45 @@ class EstateFilesTest {
   private Import how = Import.PLAIN;
 
   @Test
+  void ourOwnCsvSkipsOtherColumnsAndLeavesAMisspeltPlatformToBeRefused() throws IOException {
+    String wider = CSV.replace("secret", "secret,tags,role,site").replace("0123", "0123,a,b,c");
+
+    assertThat(request("a.csv", wider).devices()).containsExactly(R1);
+    assertThat(request("a.csv", CSV.replace("ios", "Cisco IOS 15.2")).devices())
+        .containsExactly(R1);
+    assertThat(request("a.csv", CSV.replace("ios", "ios-swich")).devices())
+        .extracting(DeviceSpec::platform)
+        .containsExactly("ios-swich");
+  }
+
+  @Test
+  void dashesAndSignsMakeNoGroups() throws IOException {
+    String export =
+        "Name,Platform,Region,IP Address,Role,Tags\nr1,ios,west,192.0.2.1,&mdash;,\"+,a\"";
+
+    assertThat(request("a.csv", export).devices().getFirst().groups()).containsExactly("a");
+  }
+
+  @Test
+  void aTableThatIsCutShortInsideARowIsRefused() throws IOException {
+    String cut = CSV + "r2,192.0.2.2";
+
+    assertThat(errors("a.csv", cut))
+        .singleElement()
+        .asString()
+        .startsWith("a.csv:3: The file seems cut short");
+    assertThat(errors("a.csv", cut + "\n")).isEmpty();
+    assertThat(errors("a.csv", CSV.strip())).isEmpty();
+  }
+
+  @Test
+  void jsonMayBeIndentedWithTabs() throws IOException {
+    String json = "{\n\t\"devices\":\t[{\"secret\": \"a\\\"\tb\",\n\t\t\"name\": \"r1\"}]\n}";
+
+    assertThat(request("a.json", json).devices().getFirst().secret()).isEqualTo("a\"\tb");
+  }
+
+  @Test
   void yamlGivesEveryList() throws IOException {
     ChangesRequest request =
         request(
@@ -264,11 +303,16 @@ class EstateFilesTest {
     "FortiOS, fortios",
     "paloalto_panos, panos",
     "F5 BIG-IP 17, bigip",
+    "Cisco IOS XRd, iosxr",
+    "Junos 12.3 (EOS), junos",
+    "Arista 7050 (EOS), eos",
+    "Junos or EOS,",
     "Apple iOS,",
     "Juniper ScreenOS,"
   })
   void aPlatformIsKnownByItsUsualNames(String name, @Nullable String platform) {
-    assertThat(Import.PLAIN.platformOf(name, _ -> false)).isEqualTo(Optional.ofNullable(platform));
+    assertThat(Import.PLAIN.platformOf(name, true, _ -> false))
+        .isEqualTo(Optional.ofNullable(platform));
   }
 
   @Test

@@ -1,0 +1,23 @@
+# A table that was cut short is applied
+
+**Found by** a model tester of clients and connectors, with `denial-csv-cut-short-moves-and-prunes-devices.py`.
+
+## How it showed
+
+An export that ended inside an address moved that device to half of its address, and `--prune` removed the rows that were lost.
+
+## The cause
+
+Missing cells were taken for empty ones.
+
+## The fix
+
+A last row with fewer cells than the header and no line end refuses the file. Other short rows stay legal: editors trim trailing tabs, and a cut leaves no line end.
+
+## The cost, and what is left
+
+A cut inside the last column, or between rows, gives a valid table. Nothing in a CSV file shows that, and only the limit on pruning guards against it.
+
+## The tests
+
+`EstateFilesTest.aTableThatIsCutShortInsideARowIsRefused`. The script exits 0.
