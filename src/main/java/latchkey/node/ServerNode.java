@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -44,6 +45,7 @@ public final class ServerNode {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final int CPUS = Runtime.getRuntime().availableProcessors();
   private static final int MOST_DEVICE_THREADS = 8;
+  private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
   /** Turned off by the JVM flags for servers with little load. */
   private static final boolean WARMS_UP = !Boolean.getBoolean("latchkey.start_cold");
@@ -127,9 +129,9 @@ public final class ServerNode {
   }
 
   /** The snapshots may be old, so the broker serves this only under a lease (P9). */
-  private Mirror restoreMirror() {
+  private Mirror restoreMirror() throws InterruptedException {
     var mirror = Mirror.ofServer();
-    mirror.jumpTo(restored.join());
+    mirror.jumpTo(snapshots.await(restored, SNAPSHOT_PATIENCE));
     Executor writer =
         Executors.newSingleThreadExecutor(
             Priority.lowered(Thread.ofPlatform().daemon().name("snapshots").factory()));

@@ -1,12 +1,19 @@
 package latchkey.server.snapshot;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.feed.Image;
@@ -34,6 +41,7 @@ public final class Snapshots {
   private final Counter failures;
   private final Counter skipped;
   private final Unwritten unwritten = new Unwritten();
+  private final AtomicLong pagesRead = new AtomicLong();
   private volatile boolean writing;
 
   public Snapshots(Storage storage, Seal seal, PrometheusRegistry metrics) {
@@ -51,7 +59,7 @@ public final class Snapshots {
   public View restore() {
     View view = View.EMPTY;
     try {
-      Union union = Union.of(storage, seal);
+      Union union = Union.of(storage, seal, pagesRead::incrementAndGet);
       view = union.view();
       LOG.info("snapshots reach mark index {}", view.index());
       skipped.inc(union.unopened().size() + union.beyondGap().size());
@@ -66,6 +74,23 @@ public final class Snapshots {
       failed(e);
     }
     return view;
+  }
+
+  /** What a {@link #restore} on another thread gives, or nothing if it stands still for so long. */
+  public View await(Future<View> restoring, Duration patience) throws InterruptedException {
+    long before;
+    do {
+      before = pagesRead.get();
+      try {
+        return restoring.get(patience.toMillis(), MILLISECONDS);
+      } catch (TimeoutException _) {
+        // Large snapshots take longer.
+      } catch (ExecutionException e) {
+        throw new CompletionException(e.getCause());
+      }
+    } while (pagesRead.get() > before);
+    failed(new IOException("it has not answered for " + patience.toSeconds() + " s"));
+    return View.EMPTY;
   }
 
   /** Call this on the loop that changes the mirror. The writer runs one task at a time at most. */

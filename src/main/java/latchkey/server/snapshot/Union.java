@@ -26,10 +26,16 @@ import latchkey.wire.MalformedException;
  */
 public record Union(View view, Map<String, String> unopened, List<String> beyondGap) {
   public static Union of(Storage storage, Seal seal) throws IOException {
+    return of(storage, seal, () -> {});
+  }
+
+  static Union of(Storage storage, Seal seal, Runnable onPage) throws IOException {
     var mirror = Mirror.ofServer();
     var unopened = new TreeMap<String, String>();
     Consumer<Span> read =
-        span -> read(span, storage, seal, mirror).ifPresent(why -> unopened.put(span.name(), why));
+        span ->
+            read(span, storage, seal, mirror, onPage)
+                .ifPresent(why -> unopened.put(span.name(), why));
     var spans = Span.allIn(storage).navigableKeySet();
 
     // No older base can lead further than the newest that opens: its history passes through this.
@@ -54,9 +60,16 @@ public record Union(View view, Map<String, String> unopened, List<String> beyond
   }
 
   /** Says why, if the snapshot did not take the mirror to its end. */
-  private static Optional<String> read(Span span, Storage storage, Seal seal, Mirror mirror) {
+  private static Optional<String> read(
+      Span span, Storage storage, Seal seal, Mirror mirror, Runnable onPage) {
     try (InputStream in = storage.open(span.name())) {
-      seal.read(span, in, mirror::accept);
+      seal.read(
+          span,
+          in,
+          page -> {
+            mirror.accept(page);
+            onPage.run();
+          });
       return mirror.index() == span.through() ? Optional.empty() : Optional.of("it is cut short");
     } catch (EOFException e) {
       return Optional.of("it is cut short");

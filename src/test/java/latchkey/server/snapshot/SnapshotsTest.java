@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.feed.Delta;
 import latchkey.feed.Image;
@@ -79,6 +80,16 @@ class SnapshotsTest {
     assertThat(Union.of(storage, SEAL).view().index())
         .as("one interval mends it")
         .isEqualTo(mirror.index());
+  }
+
+  @Test
+  void aFolderThatHangsIsCountedAndTheServerStartsWithoutIt() throws InterruptedException {
+    metrics = new PrometheusRegistry();
+    var snapshots = new Snapshots(storage, SEAL, metrics);
+
+    assertThat(snapshots.await(new CompletableFuture<>(), Duration.ofMillis(1)))
+        .isSameAs(View.EMPTY);
+    assertThat(Series.scrape(metrics)).contains("latchkey_snapshot_failures_total 1.0");
   }
 
   @Test
