@@ -1,5 +1,7 @@
 package latchkey.consensus.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import latchkey.consensus.Position;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.disk.Snapshot;
@@ -36,6 +39,8 @@ final class SnapshotAdapter implements SnapshotStorage {
   /** The snapshots that followers have been told to copy. */
   private final Map<Long, Snapshot> offers = new ConcurrentHashMap<>();
 
+  private final AtomicBoolean verifying = new AtomicBoolean();
+
   SnapshotAdapter(String self, List<String> members, Storage storage, Link link) {
     this.self = self;
     this.members = members;
@@ -52,6 +57,9 @@ final class SnapshotAdapter implements SnapshotStorage {
     Snapshot offered = offers.get(piece.offer());
     try {
       if (offered != null) {
+        if (piece.offset() == 0 && !verifying.getAndSet(true)) {
+          Thread.ofPlatform().daemon().name("snapshot-check").start(this::verify);
+        }
         return CompletableFuture.completedFuture(
             offered.piece(piece.offset(), SnapshotCopy.PIECE_BYTES));
       }
@@ -59,6 +67,17 @@ final class SnapshotAdapter implements SnapshotStorage {
       return CompletableFuture.failedFuture(e);
     }
     return CompletableFuture.failedFuture(new LinkException("that offer has ended"));
+  }
+
+  /** Stops this member if its snapshot is damaged. It would otherwise offer that one for hours. */
+  private void verify() {
+    storage.write(
+        () -> {
+          try (Snapshot newest = snapshots.open()) {
+            requireNonNull(newest).verify();
+          }
+        });
+    verifying.set(false);
   }
 
   @Override

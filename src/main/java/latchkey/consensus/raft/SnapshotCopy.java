@@ -110,7 +110,10 @@ final class SnapshotCopy extends SnapshotCopier {
         snapshots.verify(draft);
         copied = true;
       }
-    } catch (CompletionException | DamagedFileException e) {
+    } catch (DamagedFileException _) {
+      LoggerFactory.getLogger(SnapshotCopy.class)
+          .warn("The snapshot that {} sent is damaged. See that member's log", leader);
+    } catch (CompletionException e) {
       LoggerFactory.getLogger(SnapshotCopy.class)
           .warn("Could not copy the snapshot of {}: {}", leader, e.getMessage());
     }

@@ -34,6 +34,28 @@ class RaftLogTest {
   }
 
   @Test
+  void aLeaderWhoseSnapshotIsDamagedStopsAndTheThirdMemberRefills() throws Exception {
+    var leader = group.leader();
+    String fresh = others(leader.id).getFirst();
+    while (Files.exists(group.data(leader.id).resolve("00000000000000000001.log"))) {
+      group.write(50);
+    }
+    group.kill(fresh);
+    group.wipe(fresh);
+    Path snapshot = group.data(leader.id).resolve("snapshot");
+    byte[] bytes = Files.readAllBytes(snapshot);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(snapshot, bytes);
+
+    group.start(fresh);
+
+    TestGroup.await("the leader to stop", leader.failure::isDone);
+    assertThat(leader.failure.get()).hasMessageContaining(snapshot + " is damaged");
+    group.kill(leader.id);
+    TestGroup.await("a refill", () -> group.member(fresh).lines().containsAll(group.confirmed));
+  }
+
+  @Test
   void entriesAreAppliedEverywhereInTheOrderOffered() throws Exception {
     var leader = group.leader();
     List<String> lines =
