@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import latchkey.api.LevelReply;
 import latchkey.api.UpgradeRequest;
+import latchkey.wire.Level;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,13 +26,21 @@ final class UpgradeCommand implements Callable<Integer> {
       LevelReply level =
           Connection.await(
               connection.client().upgrade(connection.credential(), new UpgradeRequest(dryRun)));
-      output.report(
-          level,
-          level.committed() == level.supported()
-              ? "Feature level %d is committed.".formatted(level.committed())
-              : "Every process supports feature level %d. This was a dry run, so the cluster stays at %d."
-                  .formatted(level.supported(), level.committed()));
+      output.report(level, describe(level));
     }
     return 0;
+  }
+
+  /** A server knows of no level beyond its own, so an old one finds nothing in the way. */
+  static String describe(LevelReply level) {
+    if (level.supported() < Level.NEWEST) {
+      throw new IllegalStateException(
+          "feature level %d cannot be committed, since the server that answered supports only level %d. Ask an upgraded server, which names every process in the way"
+              .formatted(Level.NEWEST, level.supported()));
+    }
+    return level.committed() == level.supported()
+        ? "Feature level %d is committed.".formatted(level.committed())
+        : "Every process supports feature level %d. This was a dry run, so the cluster stays at %d."
+            .formatted(level.supported(), level.committed());
   }
 }

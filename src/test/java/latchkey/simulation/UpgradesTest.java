@@ -28,7 +28,9 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Tampering;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
 
 /** The commit of a feature level. */
 class UpgradesTest {
@@ -53,6 +55,17 @@ class UpgradesTest {
     world.runFor(ofSeconds(2));
     assertThat(levels(world)).containsOnly(Level.NEWEST);
     assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  @KnownIssue
+  void aLevelWaitsForAServerThatWasDownThroughAChangeOfLeader() {
+    World world = atTheFirstLevel(1);
+    world.servers(EAST).getLast().kill();
+    world.leaderOf(world.witness(EAST)).restart();
+    world.runFor(ofSeconds(15));
+
+    assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
   }
 
   @InWorlds
