@@ -47,14 +47,15 @@ public final class Init {
   }
 
   /**
-   * Writes a folder for each of these members that has none. They must be of shards that have never
-   * been added, since a formatted data directory passes for that of a member that has lost nothing.
+   * Writes these members' folders, and keeps only their data. They must be of shards that have
+   * never been added, since a formatted data directory passes for that of a member that has lost
+   * nothing.
    */
   public static void writeNewMembers(Topology topology, List<String> ids, ClusterFolder cluster)
       throws IOException {
     for (String id : ids) {
+      Issuer.write(topology, cluster, List.of(id), cluster);
       if (!Files.exists(cluster.dataDir(id), NOFOLLOW_LINKS)) {
-        Issuer.write(topology, cluster, List.of(id), cluster);
         RaftLog.format(cluster.dataDir(id), Charter.read(cluster.charter()).cluster(), id);
       }
     }

@@ -25,6 +25,21 @@ class InitTest {
   }
 
   @Test
+  void aNewMembersFolderFollowsACorrectedAddressAndKeepsItsData() throws IOException {
+    String corrected = Files.readString(TopologyTest.EXAMPLE).replace("a.east.", "z.east.");
+    Topology topology = Topology.read(Files.writeString(dir.resolve("topology.yaml"), corrected));
+    Path data = Files.writeString(cluster.dataDir("east-store-0-0").resolve("kept"), "");
+
+    Init.writeNewMembers(topology, List.of("east-store-0-0"), cluster);
+
+    assertThat(cluster.config("east-store-0-0"))
+        .content()
+        .contains("z.east.")
+        .doesNotContain("a.east.");
+    assertThat(data).exists();
+  }
+
+  @Test
   void aProcessFolderWorksWhereverItIsMoved() throws IOException {
     Path moved = Files.move(cluster.of("east-server-1"), dir.resolve("elsewhere"));
 
