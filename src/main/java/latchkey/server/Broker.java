@@ -55,6 +55,7 @@ public final class Broker {
   private final Core core;
   private final LineCache cache;
   private final Hashing passwords;
+  private final KeyFit keyFit;
   private final BooleanSupplier portsOpen;
   private final SignIns signIns;
   private final Mints mints;
@@ -84,6 +85,7 @@ public final class Broker {
     this.cache = cache;
     this.passwords = passwords;
 
+    keyFit = new KeyFit(core.keyring, () -> core.view().estate());
     arrivals = new Arrivals(core.loop);
     var lastAdmin = new LastAdmin(core, () -> localLocking().everywhere());
     signIns = new SignIns(core, passwords, lastAdmin);
@@ -95,7 +97,7 @@ public final class Broker {
     localLocking = new LocalLocking(core, signIns);
     changes = new Changes(core, localLocking, lastAdmin);
     backups = new Backups(core, changes);
-    enrolments = new Enrolments(core, signIns, changes);
+    enrolments = new Enrolments(core, signIns, changes, keyFit);
     roster = new Roster(core, signIns, cache);
   }
 
@@ -205,6 +207,10 @@ public final class Broker {
 
   public Keyring keyring() {
     return core.keyring;
+  }
+
+  public KeyFit keyFit() {
+    return keyFit;
   }
 
   public View view() {
@@ -345,11 +351,11 @@ public final class Broker {
   }
 
   private Standing reportedStanding() {
-    return portsOpen.getAsBoolean() ? core.lease.standing() : Standing.UNSURE;
+    return portsOpen.getAsBoolean() && keyFit.fits() ? core.lease.standing() : Standing.UNSURE;
   }
 
   private void follow() {
-    var wellness = new Wellness(core.loop, core.lease, core.mirror);
+    var wellness = new Wellness(core.loop, core.lease, core.mirror, keyFit::fits);
     wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
     new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
     onStall(OPEN_ANYWAY_MS, () -> opening.complete(null));

@@ -43,11 +43,13 @@ public final class Enrolments {
   private final Core core;
   private final SignIns signIns;
   private final Changes changes;
+  private final KeyFit keyFit;
 
-  Enrolments(Core core, SignIns signIns, Changes changes) {
+  Enrolments(Core core, SignIns signIns, Changes changes, KeyFit keyFit) {
     this.core = core;
     this.signIns = signIns;
     this.changes = changes;
+    this.keyFit = keyFit;
   }
 
   /** Changes nothing: a password that the engineer has works until the invitation is used. */
@@ -132,6 +134,7 @@ public final class Enrolments {
 
   private CompletableFuture<Saved> enrol(Invitation invitation, Choice choice, String[] fields) {
     core.requireRoom();
+    keyFit.require();
     Passwords.checkNew(choice.password());
     byte[] secret = Totp.parseSecret(choice.codeSecret());
     if (!Totp.isCode(choice.code())) {

@@ -1,5 +1,6 @@
 package latchkey.server;
 
+import java.util.function.BooleanSupplier;
 import latchkey.feed.Mirror;
 import latchkey.feed.Want;
 import latchkey.runtime.HealthLog;
@@ -19,15 +20,17 @@ final class Wellness {
   private final Loop loop;
   private final Lease lease;
   private final Mirror mirror;
+  private final BooleanSupplier keyFits;
   private Want wanted;
   private long renewedAtMs = Long.MIN_VALUE / 2;
   private long movedAtMs = Long.MIN_VALUE / 2;
   private boolean diverged;
 
-  Wellness(Loop loop, Lease lease, Mirror mirror) {
+  Wellness(Loop loop, Lease lease, Mirror mirror, BooleanSupplier keyFits) {
     this.loop = loop;
     this.lease = lease;
     this.mirror = mirror;
+    this.keyFits = keyFits;
     wanted = mirror.want();
   }
 
@@ -47,10 +50,16 @@ final class Wellness {
 
   /** Null if there is none. */
   @Nullable String trouble() {
+    if (lease.standing().serves() && !keyFits.getAsBoolean()) {
+      return "its " + KeyFit.TROUBLE;
+    }
     return switch (lease.standing()) {
       case CURRENT -> null;
       case CUT -> "its region is cut off from the directory. It serves from the marks that it has";
-      case STALE -> "its region has been cut off for longer than the ceiling, so it refuses";
+      case STALE ->
+          ConfirmationAge.isNever(lease.confirmationAgeMs())
+              ? "its region has not heard from the directory yet, so it refuses"
+              : "its region has been cut off for longer than the ceiling, so it refuses";
       case UNSURE -> "it has no lease, so it refuses. " + whyNoLease();
     };
   }

@@ -2,6 +2,7 @@ package latchkey.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +19,21 @@ class WellnessTest {
   private final StillLoop loop = new StillLoop(0);
   private final Lease lease = new Lease(loop, Settings.parse(Map.of("staleness_ceiling", "60s")));
   private final Mirror mirror = new Mirror();
-  private final Wellness wellness = new Wellness(loop, lease, mirror);
+  private boolean keyFits = true;
+  private final Wellness wellness = new Wellness(loop, lease, mirror, () -> keyFits);
+
+  @Test
+  void aNewRegionIsNotSaidToBePastTheCeiling() {
+    renew(1700, Duration.ofDays(57 * 365).toMillis(), true);
+    assertThat(wellness.trouble()).contains("not heard from the directory yet");
+  }
+
+  @Test
+  void aServerThatLacksTheSealingKeySaysSo() {
+    renew(1700, 0, false);
+    keyFits = false;
+    assertThat(wellness.trouble()).contains("keyring does not open");
+  }
 
   @Test
   void aServerWithALeaseIsWellOrCutOffOrStale() {

@@ -144,6 +144,9 @@ final class ChangeEndpoints implements AutoCloseable {
     ChangesRequest request = Bodies.read(body, ChangesRequest.class);
     Digest content = Digest.of(body.getMessageDigest().digest());
     String requestId = Specs.requestId(request.requestId());
+    if (request.devices() != null && !request.devices().isEmpty()) {
+      broker.keyFit().require();
+    }
     var specs =
         new Specs(
             broker.keyring(),
