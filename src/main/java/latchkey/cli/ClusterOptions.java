@@ -58,7 +58,7 @@ final class ClusterOptions {
       List<LabFile.Server> known =
           labRegion == null ? lab.get().servers() : lab.get().region(labRegion).servers();
       List<URI> urls = known.stream().map(server -> URI.create(server.api())).toList();
-      return new Connection(
+      return where.connectOr(
           urls, Path.of(lab.get().ca()), key().orElseGet(() -> labKey.apply(lab.get())));
     }
     if (labRegion != null) {

@@ -31,6 +31,12 @@ final class ServerOptions {
     return new Connection(servers(Optional.empty()), ca(Optional.empty()), key);
   }
 
+  /** With these servers and this authority, unless the options name others. */
+  Connection connectOr(List<URI> usual, Path usualCa, String key) throws IOException {
+    return new Connection(
+        servers == null ? usual : servers(Optional.empty()), ca == null ? usualCa : ca, key);
+  }
+
   /** By default, to the servers that gave this sign-in. */
   Connection connectFor(SavedSignIn signIn) throws IOException {
     return new Connection(servers(Optional.of(signIn)), ca(Optional.of(signIn)), null);

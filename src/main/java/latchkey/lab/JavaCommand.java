@@ -64,6 +64,10 @@ public final class JavaCommand {
     return command;
   }
 
+  private static Path jar() {
+    return jar(System.getProperty("java.class.path"));
+  }
+
   /** The jar names its libraries itself, and the cache beside it fits no other class path. */
   private static List<String> classes(Cache cache) {
     Path jar = jar();
@@ -78,7 +82,14 @@ public final class JavaCommand {
             .collect(Collectors.joining(File.pathSeparator)));
   }
 
-  private static Path jar() {
+  /**
+   * An ahead-of-time cache remembers where the jar was when it was made, so the path comes first.
+   */
+  static Path jar(String classPath) {
+    Path only = Path.of(classPath);
+    if (only.endsWith("latchkey.jar") && Files.isRegularFile(only)) {
+      return only.toAbsolutePath();
+    }
     var source = JavaCommand.class.getProtectionDomain().getCodeSource().getLocation();
     return Path.of(URI.create(source.toString()));
   }

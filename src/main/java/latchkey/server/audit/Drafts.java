@@ -1,5 +1,7 @@
 package latchkey.server.audit;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -89,7 +91,8 @@ final class Drafts {
       PENS.remove(); // It is in the middle of an object.
       throw e;
     }
-    byte[] bytes = pen.out.toByteArray();
+    // Jackson takes DEL for printable.
+    byte[] bytes = pen.out.toString(US_ASCII).replace("\177", "\\u007F").getBytes(US_ASCII);
     pen.out.reset();
     return bytes;
   }

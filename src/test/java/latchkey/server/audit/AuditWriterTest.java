@@ -42,7 +42,7 @@ class AuditWriterTest {
 
   @Test
   void aUsersTextStaysOneValueOnOnePrintableLine() throws IOException {
-    String text = "a\"},\n{\"event\":\"mark\"}\r\u001b[2J\u009b\u2028é\ud800";
+    String text = "a\"},\n{\"event\":\"mark\"}\r\u001b[2J\177\u009b\u2028é\ud800";
     try (var audit = open()) {
       audit.record("account", "user", text).join();
     }
