@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -131,7 +133,7 @@ public record Lineages(
         .flatMap(heir -> heir.origins().stream().filter(it -> !heir.hasTheLinesOf(it.from())))
         .filter(origin -> origin.boxes().contains(origin.from().place().prefix()))
         .map(Lineage.Origin::from)
-        .filter(from -> of(from.place().name()) instanceof Lineage last && last.hasTheLinesOf(from))
+        .filter(from -> requireNonNullElse(of(from.place().name()), from).hasTheLinesOf(from))
         .forEach(from -> inherited.add(from.place().name()));
     var corrected = byName.edit();
     byName
