@@ -126,11 +126,7 @@ class SureCopiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aRegionIsNamedUntilAServerThatDiedWithAMembersDiskIsBack(long seed) {
-    region = new SimulatedRegion(seed, Map.of());
-    Host searcher = region.addServer();
-    region.load(region.scheduler.between(6000, 7000));
-    region.server.machine.process().kill();
-    region.members.getFirst().destroy();
+    Host searcher = loseAServerAndItsMembersDisk(seed);
     region.scheduler.runFor(region.scheduler.between(0, 90_000));
     region.members.getFirst().start();
     region.scheduler.runFor(30_000);
@@ -148,11 +144,7 @@ class SureCopiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void soItIsThoughTheOtherMembersRestartThenOrLater(long seed) {
-    region = new SimulatedRegion(seed, Map.of());
-    Host searcher = region.addServer();
-    region.load(region.scheduler.between(6000, 7000));
-    region.server.machine.process().kill();
-    region.members.getFirst().destroy();
+    Host searcher = loseAServerAndItsMembersDisk(seed);
     if (region.scheduler.oneIn(2)) {
       region.members.getFirst().start();
       region.scheduler.runFor(10_000);
@@ -270,6 +262,16 @@ class SureCopiesTest {
             SimulatedRegion.LAYOUT.membersIn("west").stream()
                 .filter(id -> settle(cluster(region.server).isSilent(id))))
         .containsExactly(region.members.getFirst().id);
+  }
+
+  /** Gives another server, to search from. */
+  private Host loseAServerAndItsMembersDisk(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.load(region.scheduler.between(6000, 7000));
+    region.server.machine.process().kill();
+    region.members.getFirst().destroy();
+    return searcher;
   }
 
   private boolean isOnAMember(Stored record) {
