@@ -25,11 +25,11 @@ public final class LocalLockRules {
     var savable = new ArrayList<LocalLock>();
     var onAdmins = new ArrayList<LocalLock>();
     for (LocalLock lock : locks) {
-      // A saved lock would be on the whole network.
-      if (view.marks().settles(lock)
-          || lock.boxes().isPresent()
-          || !stillMayLock(lock.by(), view)) {
+      if (view.marks().settles(lock) || !stillMayLock(lock.by(), view)) {
         continue;
+      }
+      if (lock.boxes().isPresent()) {
+        continue; // A saved lock would be on the whole network.
       }
       if (isOnAnAdmin(lock, view)) {
         onAdmins.add(lock);
