@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -23,7 +24,10 @@ public final class EstateEditor {
   private final Table<String, Device>.Editor devices;
   private final Table<Prefix, Device>.Editor byPrefix;
   private final Map<String, Role> roles;
-  private final Map<String, Grant> grants;
+
+  /** What was put, or with no value removed. An estate may have tens of thousands of others. */
+  private final Map<String, Optional<Grant>> editedGrants = new HashMap<>();
+
   private final Map<String, PlatformProfile> ownPlatforms;
   private final Map<Platform, Integer> deviceCounts;
   private final Set<Integer> lengths = new TreeSet<>(Comparator.reverseOrder());
@@ -43,7 +47,6 @@ public final class EstateEditor {
     this.devices = before.devices().edit();
     this.byPrefix = before.byPrefix.edit();
     this.roles = new TreeMap<>(before.policy().roles());
-    this.grants = new TreeMap<>(before.policy().grants());
     this.ownPlatforms = new TreeMap<>(before.platforms().own());
     this.deviceCounts = new HashMap<>(before.deviceCounts);
     Arrays.stream(before.prefixLengths).forEach(lengths::add);
@@ -56,11 +59,11 @@ public final class EstateEditor {
       case Edit.PutKeys(String name, List<JobKey.Stored> keys) -> rekey(name, keys);
       case Edit.PutDevice(Device device) -> put(device);
       case Edit.PutRole(Role role) -> roles.put(role.name(), role);
-      case Edit.PutGrant(Grant grant) -> grants.put(grant.name(), grant);
+      case Edit.PutGrant(Grant grant) -> editedGrants.put(grant.name(), Optional.of(grant));
       case Edit.RemovePrincipal(String name) -> removePrincipal(name);
       case Edit.RemoveDevice(String name) -> removeDevice(name);
       case Edit.RemoveRole(String name) -> roles.remove(name);
-      case Edit.RemoveGrant(String name) -> grants.remove(name);
+      case Edit.RemoveGrant(String name) -> editedGrants.put(name, Optional.empty());
       case Edit.PutPlatform(PlatformProfile profile) -> ownPlatforms.put(profile.name(), profile);
       case Edit.RemovePlatform(String name) -> ownPlatforms.remove(name);
       case Edit.ResealCodeSecret reseal -> reseal(reseal);
@@ -102,12 +105,20 @@ public final class EstateEditor {
         }
       }
     }
-    for (Grant grant : grants.values()) {
-      if (!roles.containsKey(grant.role())) {
-        throw conflict("Grant " + grant.name() + " needs role " + grant.role() + ".");
-      }
-    }
     Policy policy = before.policy();
+    SortedMap<String, Grant> grants = grantsAfter(policy.grants());
+    boolean keepsEveryRole = roles.keySet().containsAll(policy.roles().keySet());
+    Stream<Grant> doubtful =
+        keepsEveryRole
+            ? editedGrants.values().stream().flatMap(Optional::stream)
+            : grants.values().stream();
+    doubtful
+        .filter(grant -> !roles.containsKey(grant.role()))
+        .min(Comparator.comparing(Grant::name))
+        .ifPresent(
+            grant -> {
+              throw conflict("Grant " + grant.name() + " needs role " + grant.role() + ".");
+            });
     Platforms platforms =
         ownPlatforms.equals(before.platforms().own())
             ? before.platforms()
@@ -119,12 +130,22 @@ public final class EstateEditor {
         byPrefix.done(),
         lengths.stream().mapToInt(Integer::intValue).toArray(),
         Map.copyOf(deviceCounts),
-        roles.equals(policy.roles())
-                && grants.equals(policy.grants())
-                && platforms == policy.platforms()
+        roles.equals(policy.roles()) && editedGrants.isEmpty() && platforms == policy.platforms()
             ? policy
             : new Policy(roles, grants, platforms),
         before.lineages());
+  }
+
+  private SortedMap<String, Grant> grantsAfter(SortedMap<String, Grant> old) {
+    editedGrants
+        .entrySet()
+        .removeIf(it -> it.getValue().equals(Optional.ofNullable(old.get(it.getKey()))));
+    if (editedGrants.isEmpty()) {
+      return old;
+    }
+    var grants = new TreeMap<>(old);
+    editedGrants.forEach((name, grant) -> grants.compute(name, (_, _) -> grant.orElse(null)));
+    return grants;
   }
 
   /** So a device gets other rules for its lines only by being put, which hands its lines over. */

@@ -6,13 +6,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Every role, grant and platform. Immutable, and safe to share between threads. */
 public final class Policy {
-  public static final Policy EMPTY = new Policy(Map.of(), Map.of(), Platforms.SHIPPED);
+  public static final Policy EMPTY = new Policy(Map.of(), new TreeMap<>(), Platforms.SHIPPED);
   public static final int NO_ROLE = -1;
 
   private record Held(Set<String> roles, String platform) {}
@@ -21,24 +22,35 @@ public final class Policy {
       Comparator.comparingInt(Role::privilege).reversed().thenComparing(Role::name);
 
   private final Map<String, Role> roles;
-  private final Map<String, Grant> grants;
+  private final SortedMap<String, Grant> grants;
   private final Platforms platforms;
-  private final GrantIndex index;
   private final Map<String, CompiledRole> compiled = new ConcurrentHashMap<>();
   private final Map<Held, Rights> rights = new ConcurrentHashMap<>();
 
-  Policy(Map<String, Role> roles, Map<String, Grant> grants, Platforms platforms) {
+  /** Made on first use, since a catch-up passes through many policies that nobody asks. */
+  private volatile @Nullable GrantIndex index;
+
+  /** It keeps {@code grants}, which nobody may change afterward. */
+  Policy(Map<String, Role> roles, SortedMap<String, Grant> grants, Platforms platforms) {
     this.platforms = platforms;
     this.roles = Collections.unmodifiableMap(new TreeMap<>(roles));
-    this.grants = Collections.unmodifiableMap(new TreeMap<>(grants));
-    index = new GrantIndex(grants.values());
+    this.grants = Collections.unmodifiableSortedMap(grants);
+  }
+
+  private GrantIndex index() {
+    GrantIndex known = index;
+    if (known == null) {
+      known = new GrantIndex(grants.values());
+      index = known;
+    }
+    return known;
   }
 
   public Map<String, Role> roles() {
     return roles;
   }
 
-  public Map<String, Grant> grants() {
+  public SortedMap<String, Grant> grants() {
     return grants;
   }
 
@@ -49,7 +61,7 @@ public final class Policy {
   /** The highest privilege level granted, or {@link #NO_ROLE}. Compiles no pattern. */
   int privilege(Principal principal, Device device) {
     int highest = NO_ROLE;
-    for (String role : index.roles(principal, device)) {
+    for (String role : index().roles(principal, device)) {
       highest = Math.max(highest, requireNonNull(roles.get(role)).privilege());
     }
     return highest;
@@ -57,7 +69,7 @@ public final class Policy {
 
   /** Null if no grant gives the principal a role on the device. */
   public @Nullable Rights rights(Principal principal, Device device) {
-    Set<String> held = index.roles(principal, device);
+    Set<String> held = index().roles(principal, device);
     return held.isEmpty()
         ? null
         : rights.computeIfAbsent(new Held(held, device.platform().label()), this::combine);
