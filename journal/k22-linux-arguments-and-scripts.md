@@ -49,4 +49,4 @@ A model tester of this fix compared it with real shells. The first version had b
 | `denial-linux-good-commands-read-as-any-command.py` | Every word after `-c` was read as a script, `{}` as a brace expansion, and arithmetic as a command. A quoted variable could shift the program | Only the first operand is the script. Unknown text in quotes is one word |
 | `permit-show-argument-is-not-read-as-a-script.py` | The arguments of `show` were split, but not read as a script | They are both |
 
-`[[ a && $x == b ]]` is still denied under a role with a deny, since `dash` would run `$x` there.
+`[[ a && $x == b ]]` is one test only behind `bash`, since `dash` would run `$x` there.

@@ -1,11 +1,10 @@
 package latchkey.consensus;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import latchkey.link.Lane;
 import latchkey.link.Link;
@@ -68,7 +67,8 @@ final class Detours implements Link {
   /** The way to one process. */
   private final class Way {
     final String target;
-    final Set<CompletableFuture<byte[]>> pending = new LinkedHashSet<>();
+    final Map<Long, CompletableFuture<byte[]>> pending = new LinkedHashMap<>();
+    long calls;
 
     /** Null while the way is direct. */
     @Nullable String through;
@@ -89,12 +89,13 @@ final class Detours implements Link {
 
     CompletableFuture<byte[]> call(Lane lane, byte[] request, long timeoutMs) {
       var result = new CompletableFuture<byte[]>();
-      pending.add(result);
+      long number = calls++;
+      pending.put(number, result);
       silentSinceMs = Math.min(silentSinceMs, loop.monotonicMs());
       send(through, lane, request, timeoutMs)
           .whenComplete(
               (reply, failure) -> {
-                pending.remove(result);
+                pending.remove(number);
                 if (failure == null) {
                   heard();
                   result.complete(reply);
@@ -184,11 +185,13 @@ final class Detours implements Link {
       List<CompletableFuture<byte[]>> stranded = List.of();
       if (!Objects.equals(peer, through)) {
         through = peer;
-        stranded = isSilent() ? List.copyOf(pending) : stranded;
+        if (isSilent()) {
+          stranded = List.copyOf(pending.values());
+          pending.clear();
+        }
         LOG.info(
             "This member now reaches {} {}", target, peer == null ? "directly" : "through " + peer);
       }
-      stranded.forEach(pending::remove);
       heard();
       var why = new LinkException(target + ": the way to it fell silent");
       stranded.forEach(call -> call.completeExceptionally(why));

@@ -17,9 +17,9 @@ import latchkey.model.Commands.Alias;
  */
 final class Runs {
   /** How a program came to be run. */
-  private record Via(int depth, boolean sudo, boolean script) {
+  private record Via(int depth, boolean sudo, boolean script, String parent) {
     Via through(String program) {
-      return new Via(depth + 1, sudo || program.equals("sudo"), script);
+      return new Via(depth + 1, sudo || program.equals("sudo"), script, program);
     }
   }
 
@@ -69,7 +69,7 @@ final class Runs {
   static Runs of(List<String> words, Budget budget) {
     var runs = new Runs(budget);
     runs.unreadable = words.isEmpty();
-    runs.read(words, new Via(0, false, false));
+    runs.read(words, new Via(0, false, false, ""));
     return runs;
   }
 
@@ -246,8 +246,10 @@ final class Runs {
 
   private void readScript(String script, Via via) {
     for (List<String> command :
-        unreadable ? List.<List<String>>of() : ShellScript.commandsIn(script)) {
-      read(command, new Via(via.depth(), via.sudo(), true));
+        unreadable
+            ? List.<List<String>>of()
+            : ShellScript.commandsIn(script, via.parent().equals("bash"))) {
+      read(command, new Via(via.depth(), via.sudo(), true, via.parent()));
     }
   }
 

@@ -40,6 +40,12 @@ final class ShellScript {
   private boolean quoted;
   private boolean redirected;
   private boolean inArray;
+
+  /** Whether this shell has {@code [[ ]]}, and whether one could open here, or is open. */
+  private boolean hasTests;
+
+  private boolean pastKeywords;
+  private boolean inTest;
   private int at;
 
   private ShellScript(String text, int at, int nesting, List<List<String>> commands) {
@@ -54,13 +60,19 @@ final class ShellScript {
     return text.replace(UNKNOWN_IN_QUOTES, UNKNOWN).indexOf(UNKNOWN);
   }
 
-  /** Each is its words, and none is empty. */
-  static List<List<String>> commandsIn(String script) {
+  /**
+   * Each is its words, and none is empty.
+   *
+   * @param hasTests whether the shell is known to read {@code [[ a && b ]]} as one test
+   */
+  static List<List<String>> commandsIn(String script, boolean hasTests) {
     var commands = new ArrayList<List<String>>();
     if (firstUnknown(script) >= 0) {
       commands.add(ANY_COMMAND);
     }
-    new ShellScript(script, 0, 0, commands).read(false);
+    var reader = new ShellScript(script, 0, 0, commands);
+    reader.hasTests = hasTests;
+    reader.read(false);
     return commands;
   }
 
@@ -73,6 +85,10 @@ final class ShellScript {
     int open = 0;
     while (at < text.length() && (open >= 0 || !substitution)) {
       char c = text.charAt(at++);
+      if (inTest && (c == '&' || c == '|')) {
+        endWord();
+        c = inTest ? ' ' : c;
+      }
       switch (c) {
         case ' ' -> endWord();
         case ';', '|', '(', ')' -> {
@@ -215,6 +231,11 @@ final class ShellScript {
     }
     boolean beforeProgram =
         words.isEmpty() && (KEYWORDS.contains(done) || ASSIGNMENT.matcher(done).lookingAt());
+    inTest =
+        inTest
+            ? !done.equals("]]")
+            : hasTests && !pastKeywords && !quoted && !redirected && done.equals("[[");
+    pastKeywords |= quoted || redirected || !KEYWORDS.contains(done);
     if (!redirected && !beforeProgram && !inArray) {
       words.add(done);
     }
@@ -227,6 +248,8 @@ final class ShellScript {
   private void endCommand() {
     endWord();
     redirected = false;
+    pastKeywords = false;
+    inTest = false;
     if (!words.isEmpty()) {
       commands.add(UNREADABLE.contains(words.getFirst()) ? ANY_COMMAND : List.copyOf(words));
       words.clear();

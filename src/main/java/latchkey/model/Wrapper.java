@@ -46,7 +46,7 @@ record Wrapper(String withValue, String flags, int operands) {
           Map.entry("strace", OF_ANY_OPTIONS),
           Map.entry("systemd-run", OF_ANY_OPTIONS),
           Map.entry("chroot", AFTER_ONE_OPERAND),
-          Map.entry("chrt", AFTER_ONE_OPERAND),
+          Map.entry("chrt", new Wrapper("DPT", "abdfioRrv", 1)),
           Map.entry("flock", new Wrapper("Ew", "Fnosux", 1)),
           Map.entry("taskset", new Wrapper("", "ac", 1)));
 

@@ -153,6 +153,23 @@ class LinuxCommandsTest {
   }
 
   @Test
+  void onlyBashReadsTwoBracketsAsOneTest() {
+    String test = "[[ -f /a && $x == b ]] && echo y";
+    assertThat(NO_REBOOT.permits(ArgumentLists.spell(List.of("/bin/bash", "-c", test)))).isTrue();
+    assertThat(NO_REBOOT.permits(ArgumentLists.spell(List.of("/bin/sh", "-c", test)))).isFalse();
+
+    for (String script :
+        List.of(
+            "[[ a ]]&&reboot",
+            "A=b [[ a || reboot ]]",
+            "'[[' a || reboot ]]",
+            "[[ -f <(reboot) ]]")) {
+      assertThat(NO_REBOOT.permits(ArgumentLists.spell(List.of("/bin/bash", "-c", script))))
+          .isFalse();
+    }
+  }
+
+  @Test
   void aBlankArgumentShowsAndASpacedOneIsItsWords() {
     Rights rights = rights("+grep [^ -][^ ]*", "+vtysh -c show .*");
 
