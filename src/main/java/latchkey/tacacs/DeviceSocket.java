@@ -170,7 +170,11 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     }
     heldBytes = bytes;
     worker.holdings.set(this, connection.address(), bytes);
-    while (!closed && worker.holdings.surplus() instanceof DeviceSocket surplus) {
+    while (!closed) {
+      DeviceSocket surplus = worker.holdings.surplus();
+      if (surplus == null) {
+        return;
+      }
       worker.clients.complain(surplus.connection.address(), "its connections hold too much memory");
       surplus.close();
       surplus.write();
