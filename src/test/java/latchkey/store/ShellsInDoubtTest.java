@@ -63,6 +63,24 @@ class ShellsInDoubtTest {
     assertThat(first.command()).isPresent();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateStartBringsBackALoginWhosePlaceAnUnaskedSessionTook(boolean markFirst) {
+    Session stolen = logInFrom("home");
+    sessionFrom("home").start().stop();
+    if (markFirst) {
+      shard.revoke(stolen.token());
+    }
+    shard.runFor(10_000);
+    shard.restart();
+    assertThat(logInFrom("home").start().command()).isEmpty();
+
+    stolen.start();
+    shard.revoke(stolen.token());
+
+    assertThat(stolen.command()).isPresent();
+  }
+
   @Test
   void aLookUpGivesNoRights() {
     Session only = logInFrom("home").start();

@@ -27,14 +27,15 @@ public record LineState(
     long expiresAtMs,
     long lastMint,
     long grewAtMs,
-    @Since(4) ClosedLogins setAside) {
+    @Since(4) ClosedLogins setAside,
+    @Since(4) EndedLogins ended) {
 
   public static final LineState EMPTY = new LineState(LineLogins.NONE, ShellCount.NONE, 0, 0, 0);
 
   /** Of a line that no admin has closed. */
   public LineState(
       LineLogins logins, ShellCount count, long expiresAtMs, long lastMint, long grewAtMs) {
-    this(logins, count, expiresAtMs, lastMint, grewAtMs, ClosedLogins.NONE);
+    this(logins, count, expiresAtMs, lastMint, grewAtMs, ClosedLogins.NONE, EndedLogins.NONE);
   }
 
   /**
@@ -60,7 +61,10 @@ public record LineState(
 
   /** Whether there is nothing left to remember. */
   public boolean isEmpty() {
-    return !mayHaveShells() && count.shells().isEmpty() && count.earlyStops().isEmpty();
+    return !mayHaveShells()
+        && ended.isEmpty()
+        && count.shells().isEmpty()
+        && count.earlyStops().isEmpty();
   }
 
   /** Also if they are only those that an admin has closed. */
@@ -106,10 +110,11 @@ public record LineState(
   public LineState after(NewMarks marks) {
     LineLogins checked = logins.after(marks);
     ClosedLogins closed = setAside.after(marks);
-    if (checked.equals(logins) && closed.equals(setAside)) {
+    EndedLogins lately = ended.after(marks);
+    if (checked.equals(logins) && closed.equals(setAside) && lately.equals(ended)) {
       return this;
     }
-    LineState after = with(checked).with(closed);
+    LineState after = with(checked).with(closed).with(lately);
     return closed.logins().anyRevoked() ? after.reopened() : after;
   }
 
@@ -129,7 +134,8 @@ public record LineState(
         Math.max(before.expiresAtMs, untilMs),
         opening.lastMint(),
         nowMs,
-        setAside);
+        setAside,
+        ended);
   }
 
   /**
@@ -159,12 +165,17 @@ public record LineState(
         Math.max(expiresAtMs, other.expiresAtMs),
         lastMint,
         grewAtMs,
-        setAside);
+        setAside,
+        ended);
   }
 
   /** A shell that starts where none is counted is that of some login which was forgotten. */
   public LineState start(LineKind kind, Report start, Doubts doubts) {
-    LineState after = recorded(count.start(start, expiresAtMs, here(kind, doubts)), start);
+    LineState after =
+        recorded(count.start(start, expiresAtMs, here(kind, doubts)), start, kind, doubts);
+    if (!ended.isEmpty() && hasLogins() && after.count.open() > count.open()) {
+      return after.with(ended.logins().joining(after.logins)).with(EndedLogins.NONE);
+    }
     if (hasLogins() || !after.hasShells()) {
       return after;
     }
@@ -181,7 +192,7 @@ public record LineState(
       return this;
     }
     ShellCount left = count.stop(stop, expiresAtMs, here(kind, doubts));
-    LineState after = recorded(left, stop);
+    LineState after = recorded(left, stop, kind, doubts);
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
       after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));
     }
@@ -250,7 +261,10 @@ public record LineState(
   public LineState tidied(long nowMs) {
     ShellCount kept = count.tidied(nowMs);
     ClosedLogins closed = setAside.tidied(nowMs);
-    return kept.equals(count) && closed.equals(setAside) ? this : with(closed).counted(kept, nowMs);
+    EndedLogins lately = ended.tidied(nowMs);
+    return kept.equals(count) && closed.equals(setAside) && lately.equals(ended)
+        ? this
+        : with(closed).with(lately).counted(kept, nowMs);
   }
 
   /** Keeps less of the logins and shells that expired before this time, and forgets none. */
@@ -261,7 +275,8 @@ public record LineState(
         expiresAtMs,
         lastMint,
         grewAtMs,
-        setAside);
+        setAside,
+        ended);
   }
 
   /**
@@ -276,7 +291,8 @@ public record LineState(
         Math.max(expiresAtMs, other.expiresAtMs),
         newestMint,
         nowMs,
-        setAside);
+        setAside,
+        ended);
   }
 
   /** With the shells that the same record had on this line at another address, and their rights. */
@@ -289,7 +305,8 @@ public record LineState(
             Math.max(expiresAtMs, other.expiresAtMs),
             Math.max(lastMint, other.lastMint),
             Math.max(grewAtMs, other.grewAtMs),
-            setAside.joining(other.setAside));
+            setAside.joining(other.setAside),
+            ended);
   }
 
   /** There may be shells here that are not counted, of any of the principal's credentials. */
@@ -356,17 +373,25 @@ public record LineState(
   }
 
   private LineState with(LineLogins changed) {
-    return new LineState(changed, count, expiresAtMs, lastMint, grewAtMs, setAside);
+    return new LineState(changed, count, expiresAtMs, lastMint, grewAtMs, setAside, ended);
+  }
+
+  private LineState with(EndedLogins changed) {
+    return new LineState(logins, count, expiresAtMs, lastMint, grewAtMs, setAside, changed);
   }
 
   private LineState with(ClosedLogins changed) {
-    return new LineState(logins, count, expiresAtMs, lastMint, grewAtMs, changed);
+    return new LineState(logins, count, expiresAtMs, lastMint, grewAtMs, changed, ended);
   }
 
   /** A shell that leaves the count at a start or a stop has had both, even if it was closed. */
-  private LineState recorded(ShellCount next, Report record) {
+  private LineState recorded(ShellCount next, Report record, LineKind kind, Doubts doubts) {
+    long nowMs = record.arrivedAtMs();
+    boolean mayBeEarly =
+        doubts.exact() && kind == LineKind.SHARED && next.open() == 0 && count.lacksAnExec();
     return with(setAside.ending(count.shells(), it -> !next.keeps(it.id())))
-        .counted(next, record.arrivedAtMs());
+        .with(mayBeEarly ? ended.plus(logins, nowMs) : ended)
+        .counted(next, nowMs);
   }
 
   /** A closed login can open a shell beside a newer one, so it is kept while any is counted. */
@@ -374,8 +399,14 @@ public record LineState(
     int open = next.open();
     ClosedLogins owing = setAside.owed().isEmpty() ? ClosedLogins.NONE : setAside;
     return open == 0
-        ? new LineState(LineLogins.NONE, next.endingAll(nowMs), 0, lastMint, grewAtMs, owing)
+        ? new LineState(LineLogins.NONE, next.endingAll(nowMs), 0, lastMint, grewAtMs, owing, ended)
         : new LineState(
-            logins, next, expiresAtMs, lastMint, open > count.open() ? nowMs : grewAtMs, setAside);
+            logins,
+            next,
+            expiresAtMs,
+            lastMint,
+            open > count.open() ? nowMs : grewAtMs,
+            setAside,
+            ended);
   }
 }

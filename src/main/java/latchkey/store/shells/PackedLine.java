@@ -23,7 +23,8 @@ final class PackedLine {
   /**
    * What can be read without unpacking.
    *
-   * @param allOpen it has shells, and keeps none that has gone, no stop record and no closed login
+   * @param allOpen it has shells, and keeps none that has gone, no stop record and no closed or
+   *     ended login
    */
   record Head(
       long number,
@@ -61,7 +62,9 @@ final class PackedLine {
         return false;
       }
     }
-    return tracked.state().count().earlyStops().isEmpty() && tracked.state().setAside().isEmpty();
+    return tracked.state().count().earlyStops().isEmpty()
+        && tracked.state().setAside().isEmpty()
+        && tracked.state().ended().isEmpty();
   }
 
   static Head headOf(TrackedLine tracked) {
@@ -77,7 +80,8 @@ final class PackedLine {
         state.hasShells()
             && count.open() == count.untracked() + count.shells().size()
             && count.earlyStops().isEmpty()
-            && state.setAside().isEmpty(),
+            && state.setAside().isEmpty()
+            && state.ended().isEmpty(),
         state.isBarred());
   }
 

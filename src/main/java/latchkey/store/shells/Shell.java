@@ -51,7 +51,7 @@ public record Shell(
    * A start record is sent at once. Waiting longer for one that was lost would let a shell that is
    * gone take the records of each later one.
    */
-  private static final long LATEST_START_MS = 120_000;
+  static final long LATEST_START_MS = 120_000;
 
   /** In place of the exec permit of a shell that started at level 1, which kept none. */
   public static final long FIRST_LEVEL_EXEC = -1;

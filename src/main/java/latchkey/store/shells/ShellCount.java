@@ -140,6 +140,10 @@ public record ShellCount(
     return at == NOWHERE ? this : having(Lists.without(shells, at));
   }
 
+  boolean lacksAnExec() {
+    return find(it -> it.counts() && it.exec() == 0) != NOWHERE;
+  }
+
   /** Whether a login has yet to ask for its first shell. */
   boolean awaitsAFirstExec() {
     return find(it -> it.isOpenWithNoStart() && it.exec() == 0) != NOWHERE;
