@@ -27,6 +27,9 @@ The doubt ends when records have ended each closed shell.
 | Bring back one untracked shell at a mark | The first draft. A shell whose stop was merely late would then have cost its name until another close |
 | Hand closed logins over as closed | A mark on a token touches only its own device's name, so a renamed device would not have looked |
 
+Seed 13 then found that a line which a mark had reopened had lost its expiry, and was coarsened while its stop record was still due. Seed 42 found that on a device with no start records, the stop of a shell that was closed while open
+can be taken for a newer one's. We left that guess as it is, and the checker allows it.
+
 **What is left.** Logins that a line no longer names are set aside only until they expire, and the close of a coarse record or of a device sets nothing aside. Any of the principal's marks may hit those,
 so keeping them would undo every close for good. For a row with no token the admin must therefore find no such shell at all. A close that names no listing vouches for what there is when it arrives.
 

@@ -252,7 +252,7 @@ public record LineState(
         : new LineState(
             setAside.logins().joining(logins),
             count.reopening(setAside.owed()),
-            expiresAtMs,
+            Math.max(expiresAtMs, setAside.expiresAtMs()),
             lastMint,
             grewAtMs);
   }

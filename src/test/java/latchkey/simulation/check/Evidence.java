@@ -81,7 +81,18 @@ record Evidence(History history) {
   /** Whether an admin may have closed the line by then, beside this shell. */
   boolean mayBeCutOff(Shell shell, long byMs) {
     return closesOf(shell.login())
-        .anyMatch(it -> it.spared().contains(shell.login()) && it.attempt().sentMs() <= byMs);
+        .anyMatch(
+            it ->
+                (it.spared().contains(shell.login()) || mayTakeAStopOf(it.spared(), shell, byMs))
+                    && it.attempt().sentMs() <= byMs);
+  }
+
+  /** The stop of a shell that was closed while open may be taken for one that has no start. */
+  private static boolean mayTakeAStopOf(List<Login> closed, Shell shell, long byMs) {
+    return closed.stream()
+        .flatMap(login -> login.shells.stream())
+        .map(other -> firstSentMs(other.stops))
+        .anyMatch(stopMs -> stopMs <= byMs && stopMs <= acknowledgedMs(shell.starts));
   }
 
   /** The start record of a shell that was closed without one may still come, and look like any. */

@@ -61,11 +61,13 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
         && row().filter(row -> row.where().address().equals(address)).isPresent();
   }
 
-  /** The ids of the tokens that are listed as revoked, or else of the others. */
+  /**
+   * The ids of the tokens that are listed as revoked by more than a local lock, or else as good.
+   */
   public List<String> tokens(boolean revoked) {
     return attempt.value().parts().stream()
         .flatMap(part -> part.page().logins().stream())
-        .filter(row -> row.revoked() == revoked)
+        .filter(row -> revoked ? row.revoked() && row.seen().barred() : !row.revoked())
         .map(row -> row.login().token().subject().id())
         .toList();
   }
