@@ -301,7 +301,7 @@ class CommandsTest {
     Role role = role("-" + pattern, "+.*");
 
     assertThat(permits(example, role)).isFalse();
-    assertThat(permits(example.split(" ")[0] + " show version | include up", role)).isTrue();
+    assertThat(permits(example.split(" ", 2)[0] + " show version | include up", role)).isTrue();
   }
 
   @Test

@@ -14,7 +14,6 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import latchkey.model.Device;
 import latchkey.model.Standing;
@@ -29,16 +28,13 @@ import latchkey.simulation.world.World;
 
 /** What only a shard's leader fails to hear is no cut of its region (P6, P12). */
 class FalseCutsTest {
-  /** All but the stores and servers of the west. */
-  private static final Predicate<Machine> OUTSIDE = other -> !other.id().startsWith("west-s");
-
   @InWorlds
   void aRevocationIsEnforcedInTimeThoughTheWitnesssLeaderCannotLeaveItsShard(long seed) {
     var world = World.threeRegions(seed);
     Client west = world.region(WEST);
     Shell revoked = west.logIn(BACKUP, ROUTER);
     Shell good = west.logIn(MONITOR, ROUTER);
-    leaderOfWest(world).isolate(OUTSIDE, true, false);
+    leaderOfWest(world).isolate(FalseCutsTest::isOutside, true, false);
 
     assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
@@ -57,14 +53,14 @@ class FalseCutsTest {
       var world = World.threeRegions(seed);
       Machine leader = leaderOfWest(world);
       List<Member> followers = world.witness(WEST).stream().filter(it -> !it.leads()).toList();
-      leader.isolate(OUTSIDE, true, true);
+      leader.isolate(FalseCutsTest::isOutside, true, true);
       world.runFor(ofSeconds(3));
 
       followers.get(first).kill();
       assertAMarkArrivesInTime(world, BOB);
 
       leader.rejoin();
-      followers.get(1 - first).machine().isolate(OUTSIDE, true, true);
+      followers.get(1 - first).machine().isolate(FalseCutsTest::isOutside, true, true);
       assertAMarkArrivesInTime(world, BACKUP);
     }
   }
@@ -104,7 +100,7 @@ class FalseCutsTest {
 
     for (Member member : world.witness(WEST)) {
       member.machine().setLinkDelay(70);
-      member.machine().setLinkLag(OUTSIDE, 600_000);
+      member.machine().setLinkLag(FalseCutsTest::isOutside, 600_000);
     }
     world.heal();
     world.runFor(ofSeconds(10));
@@ -148,6 +144,11 @@ class FalseCutsTest {
       assertThat(server.view().index()).isGreaterThanOrEqualTo(index);
       assertThat(server.status().standing()).isEqualTo(Standing.CURRENT);
     }
+  }
+
+  /** All but the stores and servers of the west. */
+  private static boolean isOutside(Machine machine) {
+    return !machine.id().startsWith("west-s");
   }
 
   private static Machine leaderOfWest(World world) {
