@@ -49,7 +49,7 @@ class LocalLockIT {
       assertThat(inWest(0, "revoke", "group:vendors"))
           .contains("Saved", "principal:job-2 principal:job-3", "latchkey lock job-2 job-3");
       assertThat(fleet.logIn("job-2", router, "tty1")).isEqualTo("yes");
-      aRetryMarksWhoeverHasJoinedTheGroup(operator);
+      aRetryGetsItsFirstAnswerWhoeverHasJoinedTheGroup(operator);
 
       lab.cut("west");
       assertThat(inWest(3, "lock", "job-2")).contains("latchkey lock --here");
@@ -94,12 +94,13 @@ class LocalLockIT {
     }
   }
 
-  private void aRetryMarksWhoeverHasJoinedTheGroup(Operator operator) throws Exception {
+  private void aRetryGetsItsFirstAnswerWhoeverHasJoinedTheGroup(Operator operator) throws Exception {
     Object[] revoke = {"revoke", "group:interns", "--retry", "0123456789abcdef", "--no-report"};
-    assertThat(inWest(0, revoke)).contains("principal:job-6").doesNotContain("job-7");
+    String first = inWest(0, revoke);
+    assertThat(first).contains("Saved", "principal:job-6").doesNotContain("job-7");
     String joiner = "principals: [{name: job-7, kind: job, groups: [interns]}]";
     operator.run("apply", Files.writeString(dir.resolve("joiner.yaml"), joiner), "--lab", dir);
-    assertThat(inWest(0, revoke)).contains("Saved", "principal:job-6 principal:job-7");
+    assertThat(inWest(0, revoke)).isEqualTo(first);
   }
 
   private String removeAsTheSync(Lab lab, String device) throws IOException, InterruptedException {
