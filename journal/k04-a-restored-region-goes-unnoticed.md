@@ -16,7 +16,8 @@ region was cut off first, or all three regions went down, the shard counts a los
 far as shells go. And a region that is restored inside a cut lacks the marks since its backup until the heal: it could refuse only by refusing after every power loss in a cut.
 
 **Tests.** `RestoresTest.noSpentTokenComesBackInsideACut`, `norIsOneIfTheOtherDirectoryMembersHaveRestarted` and `norIsOneIfTheBackupAndTheShellWereBothInsideACut`. Three checks promised the opposite, and
-changed: `aPowerLossDuringACutNeedsAnOperatorsWordAndThenCostsOnlyUnspentTokens`, the independent check's `region_starts_cold`, and the simulation's checker, whose `Blackouts` allows these refusals and no permit.
+changed: `aPowerLossDuringACutNeedsAnOperatorsWordAndThenCostsOnlyUnspentTokens`, the independent check's `region_starts_cold`, and the simulation's checker, whose `Blackouts` allows these refusals.
+It also allows one permit, of a login that nobody revoked: on a shared line with no start records, a stop may pass for a lost shell's, so the login keeps its rights until it expires.
 
 **What we tried.** We wanted to keep tokens when a member vouches for the shard. That is unsound. Take a backup, cut the region off, spend the token and restore: every disk and every note is then as after a power loss
 at the time of the backup. Notes on disk fail in the same way, and so does the rule that any note from before the outage will do. We also planned to hold all requests until the verdict, with a time-out

@@ -6,7 +6,7 @@ import latchkey.simulation.world.Login;
 
 /**
  * What a shard may refuse once it has gone on from disks that nobody could show to be current. It
- * cannot tell a loss of power from a restore. Nothing here excuses a permit.
+ * cannot tell a loss of power from a restore. Nothing here excuses a revoked shell.
  */
 record Blackouts(Judge judge) {
   /** Such a shard's first entry comes this soon after the group's first commit. */
@@ -31,6 +31,13 @@ record Blackouts(Judge judge) {
         && (hasMoved
             || judge.revocations().mayConcern(principal, box, 0, byMs)
             || byMs >= judge.world().settings().markLifetime().toMillis());
+  }
+
+  /** Whether a stop with no start may by then pass for that of a lost shell, and end no rights. */
+  boolean mayKeepRights(Login login, long byMs) {
+    return !login.box().hasOwnPorts()
+        && !login.box().habits().sendsStarts()
+        && timesIn(login.mint().device().region()).anyMatch(atMs -> atMs <= byMs);
   }
 
   private Stream<Long> timesIn(String region) {
