@@ -93,8 +93,8 @@ public final class LockHeirs {
       return null;
     }
     Prefix there = common(boxes, had);
-    boolean narrows = there != null && !single && step.heirs().contains(there);
-    return new Step(origin.from(), boxes, narrows ? there : step.heirs());
+    Prefix heirs = there != null && !single && step.heirs().contains(there) ? there : step.heirs();
+    return new Step(origin.from(), boxes, heirs);
   }
 
   /** A lock on some boxes of a record holds the whole of it once it is a single device. */
