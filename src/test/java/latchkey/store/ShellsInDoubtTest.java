@@ -125,8 +125,8 @@ class ShellsInDoubtTest {
 
   @Test
   void aSessionUnderAnotherLoginsAddressIsBarredByAMarkOnItsOwn() {
-    logInFrom("unknown").start();
-    Session stolen = logInFrom("home").start();
+    shard.logIn(shard.signIn("alice"), host, "unknown").start();
+    Session stolen = shard.logIn(shard.signIn("alice"), host, "home").start();
     Session further = sessionFrom("unknown").start();
     stolen.stop();
 
