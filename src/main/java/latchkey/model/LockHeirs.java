@@ -53,7 +53,7 @@ public final class LockHeirs {
         .filter(heir -> estate.devices().get(heir.place().name()) != null)
         .filter(heir -> !heir.equals(earlier.of(heir.place().name())))
         .flatMap(heir -> locksOf(heir).stream())
-        .sorted(Comparator.comparing(LocalLock::number))
+        .sorted(Comparator.comparingLong(LocalLock::number))
         .toList();
   }
 

@@ -94,7 +94,8 @@ class LocalLockIT {
     }
   }
 
-  private void aRetryGetsItsFirstAnswerWhoeverHasJoinedTheGroup(Operator operator) throws Exception {
+  private void aRetryGetsItsFirstAnswerWhoeverHasJoinedTheGroup(Operator operator)
+      throws Exception {
     Object[] revoke = {"revoke", "group:interns", "--retry", "0123456789abcdef", "--no-report"};
     String first = inWest(0, revoke);
     assertThat(first).contains("Saved", "principal:job-6").doesNotContain("job-7");

@@ -125,7 +125,7 @@ public final class ShellListing {
             .filter(place -> filter.wants(place.name()))
             .map(place -> new Due(AWAITED | Digest.of(place.name()).high() & (AWAITED - 1), place))
             .filter(it -> it.cursor() >= cursor)
-            .sorted(Comparator.comparing(Due::cursor))
+            .sorted(Comparator.comparingLong(Due::cursor))
             .toList();
     for (Due it : due) {
       boolean unasked = filter.onlyUnstoppable() || neverAsks(it.place());
