@@ -123,7 +123,8 @@ public final class ShellListing {
         ground.awaited().stream()
             .map(Lineage::place)
             .filter(place -> filter.wants(place.name()))
-            .map(place -> new Due(AWAITED | Digest.of(place.name()).high() & (AWAITED - 1), place))
+            .map(
+                place -> new Due(AWAITED | (Digest.of(place.name()).high() & (AWAITED - 1)), place))
             .filter(it -> it.cursor() >= cursor)
             .sorted(Comparator.comparingLong(Due::cursor))
             .toList();
