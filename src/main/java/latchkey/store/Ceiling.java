@@ -31,6 +31,7 @@ final class Ceiling {
   // Another shard has these from its witness. The time is on the monotonic clock.
   private long confirmedAtMs;
   private long toldInReign = -1;
+  private boolean toldOfDivergence;
 
   Ceiling(
       Surroundings around, Layout.Shard shard, Replica<StoreCommand> replica, StoreState state) {
@@ -45,6 +46,7 @@ final class Ceiling {
   void renewed(Renewal renewal, long sentAtMs) {
     confirmedAtMs = sentAtMs - renewal.confirmationAgeMs();
     toldInReign = replica.reign();
+    toldOfDivergence = renewal.timeMs() - renewal.confirmationAgeMs() < Divergence.CONFIRMED_AT_MS / 2;
     progressed();
   }
 
@@ -73,6 +75,11 @@ final class Ceiling {
   /** Whether a server of this standing may have a token decided by it. */
   boolean backs(Standing standing) {
     return standing != Standing.STALE || isPassed();
+  }
+
+  /** The region's index then says nothing of which marks it has. */
+  boolean hasDiverged() {
+    return ofWitness ? state.confirmedAtMs() < 0 : toldInReign == replica.reign() && toldOfDivergence;
   }
 
   private boolean isPassed() {

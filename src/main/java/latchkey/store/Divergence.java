@@ -16,6 +16,9 @@ import latchkey.wire.Feature;
  * takes a cut for leave to serve, and the region serves again only once a round confirms.
  */
 final class Divergence {
+  /** Dates the newest confirmation, from long before that of a witness which merely has had none. */
+  static final long CONFIRMED_AT_MS = -(1L << 40);
+
   private static final String DIVERGED =
       "its marks have diverged from the directory's, so it gives no leases. See 'Marks that have diverged' in the runbook";
 
@@ -56,7 +59,7 @@ final class Divergence {
     roundsAhead = 0;
   }
 
-  /** A majority has answered, each from further back than the witness can check. */
+  /** A majority has answered, but some of it from further back than the witness can check. */
   void notRuledOut() {
     if (++roundsAhead >= ROUNDS_AHEAD) {
       found();
@@ -65,7 +68,7 @@ final class Divergence {
 
   void found() {
     health.unwell(DIVERGED);
-    if (state.confirmedAtMs() != 0 && Feature.LASTING_DIVERGENCE.isOnAt(mirror.level())) {
+    if (state.confirmedAtMs() >= 0 && Feature.LASTING_DIVERGENCE.isOnAt(mirror.level())) {
       replica.submit(new StoreCommand.Diverged());
     }
   }

@@ -81,7 +81,7 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
   /** Nobody can sign in past the ceiling, so for this one request no sign-in expires there. */
   private long signInTimeMs() {
     long confirmedAtMs = state.confirmedAtMs();
-    return confirmedAtMs == 0
+    return confirmedAtMs <= 0
         ? replica.nowMs()
         : Math.min(replica.nowMs(), confirmedAtMs + ceilingMs);
   }

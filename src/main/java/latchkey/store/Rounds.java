@@ -1,5 +1,7 @@
 package latchkey.store;
 
+import java.util.HashMap;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
@@ -72,6 +74,12 @@ final class Rounds {
   /** A local member that is well has a change within moments of the others. */
   private static final long LOCAL_PATIENCE_MS = 100;
 
+  /** Long enough for the next round to bring newer answers. */
+  private static final long AGREEMENT_PATIENCE_MS = PERIOD_MS + ROUND_TIMEOUT_MS;
+
+  /** A source whose image was refused is left alone for this long, so that it holds up no other. */
+  private static final long UNBACKED_MS = 60_000;
+
   private static final long WATCH_MS = 2000;
   private static final long CATCH_UP_PATIENCE_MS = 10_000;
 
@@ -82,6 +90,7 @@ final class Rounds {
   private final Replica<StoreCommand> replica;
   private final Mirror mirror;
   private final Gate progress;
+  private final Gate agreement;
   private final Runnable onRenewal;
   private final BooleanSupplier nearsCeiling;
   private final DirectoryClient directory;
@@ -102,8 +111,11 @@ final class Rounds {
   private long finished;
   private int misses;
 
-  /** The mirror's index when a witness last had only an image for it. */
-  private long imageRefusedAt = -1;
+  /** The highest index that two directory members have been seen to reach. */
+  private long agreedIndex;
+
+  /** When each source last had an image that went beyond that. */
+  private final Map<String, Long> unbacked = new HashMap<>();
 
   private boolean watching;
   private @Nullable Round last;
@@ -135,6 +147,7 @@ final class Rounds {
     this.replica = replica;
     mirror = state.mirror;
     this.progress = progress;
+    agreement = new Gate(loop);
     directory = new DirectoryClient(around);
     localMember = Layout.directoryMember(around.self().region());
     own = new StoreClient(around, around.layout().witnessOf(around.self().region()));
@@ -148,16 +161,13 @@ final class Rounds {
         witness
             .members()
             .forEach(
-                member -> sources.put(member, (from, want) -> fromAWitness(witness, from, want)));
+                member -> sources.put(member, witness::fetch));
       }
     }
     download =
         new Download(
             mirror,
-            new EraCrossing(
-                mirror,
-                directory,
-                (source, want) -> requireNonNull(sources.get(source)).page(source, want)),
+            new EraCrossing(mirror, directory, this::pageFrom),
             page -> replica.submit(new StoreCommand.Accept(page)),
             localMember);
   }
@@ -176,19 +186,23 @@ final class Rounds {
 
   /**
    * An image cannot be checked against this mirror's history, and its sender may have diverged. So
-   * one is taken from a witness only for want of a directory.
+   * while the directory answers, one is taken only once two of its members have come as far.
    */
-  private CompletableFuture<Page> fromAWitness(StoreClient witness, String member, Want want) {
-    return witness
-        .fetch(member, want)
-        .thenApply(
-            page -> {
-              if (page instanceof Page.Part && misses < MISSES_FOR_A_CUT) {
-                imageRefusedAt = mirror.index();
-                throw new Refused(Refusal.CONFLICT);
-              }
-              return page;
-            });
+  private CompletableFuture<Page> pageFrom(String source, Want want) {
+    return requireNonNull(sources.get(source))
+        .page(source, want)
+        .thenCompose(
+            page ->
+                page instanceof Page.Part part
+                    ? agreement
+                        .await(() -> agreedIndex >= part.index() || misses >= MISSES_FOR_A_CUT, AGREEMENT_PATIENCE_MS)
+                        .thenApply(agreed -> agreed ? page : refuseImageOf(source))
+                    : completedFuture(page));
+  }
+
+  private Page refuseImageOf(String source) {
+    unbacked.put(source, loop.monotonicMs());
+    throw new Refused(Refusal.CONFLICT);
   }
 
   void start() {
@@ -252,10 +266,18 @@ final class Rounds {
             (applied, failure) -> {
               watching = failure == null && replica.isLeader();
               if (watching) {
-                download.offer(localMember, applied.index());
+                offer(localMember, applied.index());
                 watchFrom(Math.max(index, applied.index()));
               }
             });
+  }
+
+  private void offer(String source, long index) {
+    if (unbacked.getOrDefault(source, Long.MIN_VALUE) <= loop.monotonicMs() - UNBACKED_MS
+        || index <= agreedIndex
+        || misses >= MISSES_FOR_A_CUT) {
+      download.offer(source, index);
+    }
   }
 
   private void renew(long untilMs) {
@@ -296,6 +318,9 @@ final class Rounds {
     /** The directory members whose answers count, however they came, with their indexes. */
     final Map<String, Long> answered = new LinkedHashMap<>();
 
+    /** Those among them that would have shown a divergence. */
+    final Set<String> checked = new HashSet<>();
+
     int directAnswers;
 
     /** The highest index that any source gave. */
@@ -305,7 +330,6 @@ final class Rounds {
     long needed;
 
     boolean contradicted;
-    boolean checked;
     boolean listened;
 
     void send(boolean toEverySource) {
@@ -337,14 +361,14 @@ final class Rounds {
       return answered.size() >= 2;
     }
 
+    boolean isDecided() {
+      return checked.size() >= 2;
+    }
+
     void told(String source, long index) {
       if (sentInReign == replica.reign()) {
         heard.add(source);
-        if (imageRefusedAt != mirror.index()
-            || misses >= MISSES_FOR_A_CUT
-            || directory.members().contains(source)) {
-          download.offer(source, index);
-        }
+        offer(source, index);
         reveal(index);
       }
     }
@@ -372,13 +396,18 @@ final class Rounds {
       }
       reveal(applied.index());
       needed = Math.max(needed, applied.index());
-      boolean wasDecided = hasMajority() && checked;
+      boolean wasDecided = isDecided();
       answered.put(member, applied.index());
-      checked |= divergence.isRuledOutBy(applied, sentAtIndex);
+      if (divergence.isRuledOutBy(applied, sentAtIndex)) {
+        checked.add(member);
+      }
       if (hasMajority()) {
         misses = 0;
+        long ofTwo = answered.values().stream().sorted().skip(answered.size() - 2L).findFirst().orElseThrow();
+        agreedIndex = Math.max(agreedIndex, ofTwo);
+        agreement.recheck();
       }
-      if (!wasDecided && hasMajority() && checked) {
+      if (!wasDecided && isDecided()) {
         divergence.ruledOut();
         long index = needed;
         progress
@@ -432,7 +461,7 @@ final class Rounds {
       if (hasMajority() || revealed > mirror.index()) {
         sources.keySet().stream().filter(not(heard::contains)).forEach(download::abandon);
       }
-      if (hasMajority() && !checked) {
+      if (hasMajority() && !isDecided()) {
         divergence.notRuledOut();
       }
       if (hasMajority() || !listened) {

@@ -203,9 +203,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return request instanceof StoreRequest.Fetch;
   }
 
+  /** A region that has diverged offers its marks to nobody, and has caught up with no sender. */
   @Override
   public long markIndex() {
-    return state.mirror.index();
+    return ceiling.hasDiverged() ? 0 : state.mirror.index();
   }
 
   private CompletableFuture<Object> decide(

@@ -106,7 +106,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     return lines.page(request, nowMs);
   }
 
-  /** When the newest confirmed round was sent, in the group's time; 0 if there is none. */
+  /** When the newest confirmed round was sent, in the group's time; 0 or less if there is none. */
   long confirmedAtMs() {
     return confirmedAtMs;
   }
@@ -147,7 +147,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Accept(Page page) -> done(() -> accept(page));
       case StoreCommand.Confirm(long sentAtMs) ->
           done(() -> confirmedAtMs = Math.max(confirmedAtMs, sentAtMs));
-      case StoreCommand.Diverged() -> done(() -> confirmedAtMs = 0);
+      case StoreCommand.Diverged() -> done(() -> confirmedAtMs = Divergence.CONFIRMED_AT_MS);
       case StoreCommand.EndDoubt end -> done(() -> endDoubt(end));
       case StoreCommand.Lost(long entryMs) ->
           done(

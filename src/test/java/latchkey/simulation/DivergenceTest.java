@@ -1,5 +1,6 @@
 package latchkey.simulation;
 
+import java.util.function.Consumer;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -43,11 +44,38 @@ class DivergenceTest {
     assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
   }
 
-  /** Gives a shell in the centre, whose user the directory has locked since. */
+  @InWorlds
+  void norDoesItAnswerAnotherRegionsServerOrOfferItsMarksWhileTheDirectoryIsAway(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = loseWhatTheCentreHas(world, () -> ImagesTest.outrunTheDeltas(world, CENTRAL));
+
+    assertThat(world.region(WEST).run(shell, "show version")).isNotEqualTo(PERMITTED);
+
+    world.directory().get(EAST.number()).kill();
+    world.runFor(ofSeconds(15));
+    assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
+    assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
+  }
+
+  @InWorlds
+  void aDirectoryMemberThatHasTheLostChangesVouchesForNobody(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = loseWhatTheCentreHas(world, () -> ImagesTest.outrunTheDeltas(world, CENTRAL), member -> member.machine().setEstranged(true));
+
+    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
+    assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
+    assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
+  }
+
   private static Shell loseWhatTheCentreHas(World world, Runnable write) {
+    return loseWhatTheCentreHas(world, write, Member::kill);
+  }
+
+  /** Gives a shell in the centre, whose user the directory has locked since. */
+  private static Shell loseWhatTheCentreHas(World world, Runnable write, Consumer<Member> away) {
     Shell shell = world.region(CENTRAL).logIn(DEPLOY, Population.device(CENTRAL, Platform.IOS));
     RestoresTest.restoreWestBesideALaggingEast(world, write);
-    world.directory().get(CENTRAL.number()).kill();
+    away.accept(world.directory().get(CENTRAL.number()));
     Member restored = world.directory().get(WEST.number());
     restored.giveUpLaterEntries();
     restored.vouchForDisk();
