@@ -9,9 +9,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -106,7 +106,7 @@ public final class EstateEditor {
       }
     }
     Policy policy = before.policy();
-    SortedMap<String, Grant> grants = grantsAfter(policy.grants());
+    NavigableMap<String, Grant> grants = grantsAfter(policy.grants());
     boolean keepsEveryRole = roles.keySet().containsAll(policy.roles().keySet());
     Stream<Grant> doubtful =
         keepsEveryRole
@@ -136,7 +136,7 @@ public final class EstateEditor {
         before.lineages());
   }
 
-  private SortedMap<String, Grant> grantsAfter(SortedMap<String, Grant> old) {
+  private NavigableMap<String, Grant> grantsAfter(NavigableMap<String, Grant> old) {
     editedGrants
         .entrySet()
         .removeIf(it -> it.getValue().equals(Optional.ofNullable(old.get(it.getKey()))));

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public final class Policy {
       Comparator.comparingInt(Role::privilege).reversed().thenComparing(Role::name);
 
   private final Map<String, Role> roles;
-  private final SortedMap<String, Grant> grants;
+  private final NavigableMap<String, Grant> grants;
   private final Platforms platforms;
   private final Map<String, CompiledRole> compiled = new ConcurrentHashMap<>();
   private final Map<Held, Rights> rights = new ConcurrentHashMap<>();
@@ -31,10 +31,10 @@ public final class Policy {
   private volatile @Nullable GrantIndex index;
 
   /** It keeps {@code grants}, which nobody may change afterward. */
-  Policy(Map<String, Role> roles, SortedMap<String, Grant> grants, Platforms platforms) {
+  Policy(Map<String, Role> roles, NavigableMap<String, Grant> grants, Platforms platforms) {
     this.platforms = platforms;
     this.roles = Collections.unmodifiableMap(new TreeMap<>(roles));
-    this.grants = Collections.unmodifiableSortedMap(grants);
+    this.grants = Collections.unmodifiableNavigableMap(grants);
   }
 
   private GrantIndex index() {
@@ -50,7 +50,7 @@ public final class Policy {
     return roles;
   }
 
-  public SortedMap<String, Grant> grants() {
+  public NavigableMap<String, Grant> grants() {
     return grants;
   }
 

@@ -156,21 +156,20 @@ public final class Replay {
     String name = record.name();
     Estate estate = mirror.view().estate();
     notes.add("The edit of %s %s could not be made.".formatted(record.kind().word(), name));
-    if (record.kind() == RecordKind.PRINCIPAL) {
-      lockIfKnown(Subject.principal(name), "its record is an old one");
-    } else if (record.kind() == RecordKind.DEVICE) {
-      lockIfKnown(Subject.device(name), "its record is an old one");
-      denyAt(record.addresses(), name);
-    } else if (record.kind() == RecordKind.PLATFORM) {
-      estate
-          .devices()
-          .values()
-          .filter(device -> device.platform().label().equals(name))
-          .forEach(device -> lock(Subject.device(device.name()), "its platform is an old one"));
-    } else if (record.kind() == RecordKind.GRANT) {
-      removeGrants(grant -> grant.name().equals(name));
-    } else if (record.kind() == RecordKind.ROLE) {
-      removeGrants(grant -> grant.role().equals(name));
+    switch (record.kind()) {
+      case PRINCIPAL -> lockIfKnown(Subject.principal(name), "its record is an old one");
+      case DEVICE -> {
+        lockIfKnown(Subject.device(name), "its record is an old one");
+        denyAt(record.addresses(), name);
+      }
+      case PLATFORM ->
+          estate
+              .devices()
+              .values()
+              .filter(device -> device.platform().label().equals(name))
+              .forEach(device -> lock(Subject.device(device.name()), "its platform is an old one"));
+      case GRANT -> removeGrants(grant -> grant.name().equals(name));
+      case ROLE -> removeGrants(grant -> grant.role().equals(name));
     }
   }
 

@@ -46,7 +46,8 @@ final class Ceiling {
   void renewed(Renewal renewal, long sentAtMs) {
     confirmedAtMs = sentAtMs - renewal.confirmationAgeMs();
     toldInReign = replica.reign();
-    toldOfDivergence = renewal.timeMs() - renewal.confirmationAgeMs() < Divergence.CONFIRMED_AT_MS / 2;
+    toldOfDivergence =
+        renewal.timeMs() - renewal.confirmationAgeMs() < Divergence.CONFIRMED_AT_MS / 2;
     progressed();
   }
 
@@ -79,7 +80,9 @@ final class Ceiling {
 
   /** The region's index then says nothing of which marks it has. */
   boolean hasDiverged() {
-    return ofWitness ? state.confirmedAtMs() < 0 : toldInReign == replica.reign() && toldOfDivergence;
+    return ofWitness
+        ? state.confirmedAtMs() < 0
+        : toldInReign == replica.reign() && toldOfDivergence;
   }
 
   private boolean isPassed() {

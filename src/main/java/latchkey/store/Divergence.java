@@ -16,7 +16,9 @@ import latchkey.wire.Feature;
  * takes a cut for leave to serve, and the region serves again only once a round confirms.
  */
 final class Divergence {
-  /** Dates the newest confirmation, from long before that of a witness which merely has had none. */
+  /**
+   * Dates the newest confirmation, from long before that of a witness which merely has had none.
+   */
   static final long CONFIRMED_AT_MS = -(1L << 40);
 
   private static final String DIVERGED =

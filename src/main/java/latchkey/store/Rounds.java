@@ -1,10 +1,10 @@
 package latchkey.store;
 
-import java.util.HashMap;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.function.Predicate.not;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -158,10 +158,7 @@ final class Rounds {
     for (Layout.Region region : around.layout().regions()) {
       if (!region.name().equals(around.self().region())) {
         var witness = new StoreClient(around, around.layout().witnessOf(region.name()));
-        witness
-            .members()
-            .forEach(
-                member -> sources.put(member, witness::fetch));
+        witness.members().forEach(member -> sources.put(member, witness::fetch));
       }
     }
     download =
@@ -195,7 +192,9 @@ final class Rounds {
             page ->
                 page instanceof Page.Part part
                     ? agreement
-                        .await(() -> agreedIndex >= part.index() || misses >= MISSES_FOR_A_CUT, AGREEMENT_PATIENCE_MS)
+                        .await(
+                            () -> agreedIndex >= part.index() || misses >= MISSES_FOR_A_CUT,
+                            AGREEMENT_PATIENCE_MS)
                         .thenApply(agreed -> agreed ? page : refuseImageOf(source))
                     : completedFuture(page));
   }
@@ -403,7 +402,12 @@ final class Rounds {
       }
       if (hasMajority()) {
         misses = 0;
-        long ofTwo = answered.values().stream().sorted().skip(answered.size() - 2L).findFirst().orElseThrow();
+        long ofTwo =
+            answered.values().stream()
+                .sorted()
+                .skip(answered.size() - 2L)
+                .findFirst()
+                .orElseThrow();
         agreedIndex = Math.max(agreedIndex, ofTwo);
         agreement.recheck();
       }

@@ -1,6 +1,5 @@
 package latchkey.simulation;
 
-import java.util.function.Consumer;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -11,6 +10,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Member;
@@ -60,7 +60,11 @@ class DivergenceTest {
   @InWorlds
   void aDirectoryMemberThatHasTheLostChangesVouchesForNobody(long seed) {
     var world = World.threeRegions(seed);
-    Shell shell = loseWhatTheCentreHas(world, () -> ImagesTest.outrunTheDeltas(world, CENTRAL), member -> member.machine().setEstranged(true));
+    Shell shell =
+        loseWhatTheCentreHas(
+            world,
+            () -> ImagesTest.outrunTheDeltas(world, CENTRAL),
+            member -> member.machine().setEstranged(true));
 
     assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
     assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
