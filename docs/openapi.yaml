@@ -316,7 +316,7 @@ paths:
   /v1/closed-lines:
     post:
       operationId: closeLine
-      summary: End the logins on a line, and lift its bar. For admins. A 409 means that it has gained a shell or a bar since it was listed, or that its record has moved. After a 503 it may or may not be closed.
+      summary: End the logins on a line, and lift its bar. For admins. A 409 means that it has changed since it was listed, that its record has moved, or that its hand-over is due. After a 503 it may or may not be closed.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CloseRequest"}}}

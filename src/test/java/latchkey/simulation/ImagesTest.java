@@ -76,10 +76,14 @@ class ImagesTest {
   /** Saves more through this region than a source keeps as deltas, and leaves a small estate. */
   static void outrunTheDeltas(World world, Region region) {
     for (int edit = 0; edit < 45; edit++) {
-      var device = Population.device("bulky", region, Platform.EOS, 200_000 + edit);
-      assertThat(world.region(region).apply(new Edit.PutDevice(device))).isEqualTo(SAVED);
+      saveABulkyEdit(world, region, edit);
     }
     world.runFor(ofSeconds(2));
+  }
+
+  static void saveABulkyEdit(World world, Region region, int number) {
+    var device = Population.device("bulky", region, Platform.EOS, 200_000 + number);
+    assertThat(world.region(region).apply(new Edit.PutDevice(device))).isEqualTo(SAVED);
   }
 
   private static void startFromNothing(Server server) {
