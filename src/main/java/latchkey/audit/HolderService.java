@@ -45,6 +45,9 @@ public final class HolderService implements Service {
         && !(asksOnly(request) && caller.kind() == Identity.Kind.SERVER)) {
       return failedFuture(new IllegalArgumentException(caller.id() + " may not ask for that"));
     }
+    if (own.hasUnreadableFiles() && needsEveryFile(request)) {
+      return failedFuture(new IOException("some audit files cannot be read"));
+    }
     return switch (request) {
       case AuditRequest.Keep(Batch batch, boolean vital) ->
           own.keep(batch, vital).thenApply(_ -> new byte[0]);
@@ -68,8 +71,6 @@ public final class HolderService implements Service {
               .dispels(doubt)
               .thenApply(AuditRequest.Dispelled::new)
               .thenApply(AuditRequest.DISPELLED::encode);
-      case AuditRequest.Describe() when own.hasUnreadableFiles() ->
-          failedFuture(new IOException("some audit files cannot be read"));
       case AuditRequest.Describe() ->
           stock().thenApply(stock -> AuditRequest.HOLDING.encode(copies.holding(stock)));
       case AuditRequest.Look(Search search) -> {
@@ -82,10 +83,15 @@ public final class HolderService implements Service {
   }
 
   private static boolean asksOnly(AuditRequest request) {
+    return needsEveryFile(request)
+        || request instanceof AuditRequest.Dispel
+        || request instanceof AuditRequest.TakeStock;
+  }
+
+  /** An answer to one of these is taken to be for all that this member was ever given. */
+  private static boolean needsEveryFile(AuditRequest request) {
     return request instanceof AuditRequest.Find
         || request instanceof AuditRequest.Look
-        || request instanceof AuditRequest.Dispel
-        || request instanceof AuditRequest.TakeStock
         || request instanceof AuditRequest.Describe;
   }
 

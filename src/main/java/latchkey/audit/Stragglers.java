@@ -51,6 +51,7 @@ final class Stragglers {
 
   void hear(String server, Unshared unshared) {
     writers.heard().add(server);
+    writers.unfinished().add(server);
     Deque<Heard> heard = servers.computeIfAbsent(server, _ -> new ArrayDeque<>());
     heard.add(new Heard(loop.monotonicMs(), unshared));
     if (heard.size() > MOST_KEPT) {
@@ -58,6 +59,7 @@ final class Stragglers {
     }
   }
 
+  /** A server stays finished until it speaks again, since a new member had nothing from it. */
   void holds(Ranges held) {
     this.held = held;
     settleLosses();
@@ -65,8 +67,6 @@ final class Stragglers {
         (server, heard) -> {
           if (members.all.stream().allMatch(it -> isFinishedAt(it, server, heard.getLast()))) {
             writers.unfinished().remove(server);
-          } else {
-            writers.unfinished().add(server);
           }
         });
   }
@@ -92,7 +92,9 @@ final class Stragglers {
     recall();
     servers.forEach(
         (server, heard) -> {
-          if (ofServer.test(server) && !sawAllOf(member, heard.getLast())) {
+          if (writers.unfinished().contains(server)
+              && ofServer.test(server)
+              && !sawAllOf(member, heard.getLast())) {
             lostAtMs.put(new Loss(server, member.holder.id()), loop.monotonicMs());
           }
         });
@@ -114,9 +116,8 @@ final class Stragglers {
   /** The retention takes a server's oldest records first, so it does not look like this. */
   private static boolean hasLostItsNewest(Member member, Ranges now) {
     Ranges before = member.lastHeld();
-    return (member.isSilent() && now.isEmpty())
-        || before.minus(now).list().stream()
-            .anyMatch(lost -> lost.endsAs(before.ofServer(lost.server()).list().getLast()));
+    return before.minus(now).list().stream()
+        .anyMatch(lost -> lost.endsAs(before.ofServer(lost.server()).list().getLast()));
   }
 
   private void settleLosses() {

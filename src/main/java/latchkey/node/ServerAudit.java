@@ -22,6 +22,7 @@ import latchkey.audit.Copies;
 import latchkey.audit.Extent;
 import latchkey.audit.Ranges;
 import latchkey.audit.Trail;
+import latchkey.audit.disk.LastTime;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
@@ -51,6 +52,7 @@ final class ServerAudit implements Trail, Retention {
   private final Channel lane;
   private final Shelf shelf;
   private final Copies copies;
+  private final LastTime lastTime;
   private final int mostFiles;
   private final Exporters exporters;
   private volatile BooleanSupplier levelIsCurrent = () -> false;
@@ -70,6 +72,7 @@ final class ServerAudit implements Trail, Retention {
     } catch (IOException e) {
       throw new IOException("cannot open the audit log in " + dir + ": " + e, e);
     }
+    lastTime = new LastTime(dir, () -> groupTimeMs.getAsLong(), lane.loop()::monotonicMs);
     Channel keeping = AuditLane.open(node, "audit-copies");
     copies = AuditLane.copies(node, () -> groupTimeMs.getAsLong(), keeping, lane, shelf, false);
     node.own(() -> copies.leave().completeOnTimeout(null, LEAVE_PATIENCE_MS, MILLISECONDS).join());
@@ -85,7 +88,7 @@ final class ServerAudit implements Trail, Retention {
                 copies::keep,
                 () -> copies.health().room(),
                 syslog));
-    writer.stampWith(copies::nowMs);
+    writer.stampWith(this::nowMs);
     search = new ClusterSearch(node.around.layouts(), AuditLane.open(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
@@ -141,7 +144,7 @@ final class ServerAudit implements Trail, Retention {
 
   @Override
   public long nowMs() {
-    return copies.nowMs();
+    return lastTime.correct(copies.nowMs());
   }
 
   @Override
@@ -162,6 +165,11 @@ final class ServerAudit implements Trail, Retention {
   @Override
   public boolean hasSegments() {
     return lane.has(Feature.AUDIT_SEGMENTS);
+  }
+
+  @Override
+  public void prepare() throws IOException {
+    lastTime.save();
   }
 
   @Override

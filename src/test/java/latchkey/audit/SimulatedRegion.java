@@ -46,6 +46,7 @@ final class SimulatedRegion {
   /** Whether a call to a process that is not running fails at once, as on a live machine. */
   boolean refusesAtOnce;
 
+  private Layout layout = LAYOUT;
   private final Settings settings;
   private final Network network;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
@@ -67,6 +68,21 @@ final class SimulatedRegion {
     var second = new Host("west-server-1", Identity.Kind.SERVER);
     second.start();
     return second;
+  }
+
+  /** Gives the region a second shard. */
+  void grow() {
+    layout =
+        new Layout(
+            LAYOUT.regions().stream()
+                .map(it -> new Layout.Region(it.name(), it.name().equals("west") ? 2 : 1))
+                .toList());
+    for (String id : layout.membersIn("west")) {
+      if (!hosts.containsKey(id)) {
+        members.add(new Host(id, Identity.Kind.STORE));
+        members.getLast().start();
+      }
+    }
   }
 
   List<Host> hosts() {
@@ -104,7 +120,7 @@ final class SimulatedRegion {
 
   ClusterSearch.Answer searchAll(Host from) {
     var search = new Search(List.of(), Place.before(0), Long.MAX_VALUE, 1000);
-    return settle(new ClusterSearch(() -> LAYOUT, from.channel).search(search, Set.of())).join();
+    return settle(new ClusterSearch(() -> layout, from.channel).search(search, Set.of())).join();
   }
 
   <T> CompletableFuture<T> settle(CompletableFuture<T> result) {
@@ -137,6 +153,7 @@ final class SimulatedRegion {
     boolean loading;
 
     boolean readsHang;
+    boolean hasUnreadableFiles;
 
     /** Whether whatever it acknowledges is soon gone. */
     boolean forgetful;
@@ -162,7 +179,7 @@ final class SimulatedRegion {
           new Copies(
               machine.identity(),
               kernel,
-              () -> LAYOUT,
+              () -> layout,
               settings,
               scheduler::wallMs,
               channel,
@@ -252,7 +269,7 @@ final class SimulatedRegion {
 
     @Override
     public boolean hasUnreadableFiles() {
-      return false;
+      return hasUnreadableFiles;
     }
 
     private <T> CompletableFuture<T> whenReadable(T answer) {

@@ -210,6 +210,56 @@ class SureCopiesTest {
     assertWhole(searcher);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aServerThatHasGoneCausesNoDoubtWhenItsRegionGrows(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.load(6000);
+    if (seed % 2 == 0) {
+      settle(region.server.copies.leave());
+    }
+    region.server.machine.process().kill();
+    region.scheduler.runFor(10_000);
+
+    region.grow();
+    region.scheduler.runFor(15_000);
+    region.refusesAtOnce = true;
+
+    assertWhole(searcher);
+  }
+
+  @Test
+  void norDoesADeadServerIfAMemberReturnsAsEmptyAsItWas() {
+    Host searcher = region.addServer();
+    region.load(6000);
+    Host empty = region.members.getLast();
+    assertThat(empty.disk).isEmpty();
+    empty.machine.process().kill();
+    region.scheduler.runFor(8000);
+    region.server.machine.process().kill();
+    region.scheduler.runFor(4000);
+
+    empty.start();
+    region.scheduler.runFor(15_000);
+    region.refusesAtOnce = true;
+
+    assertWhole(searcher);
+  }
+
+  @Test
+  void aRegionIsNamedIfTwoMembersHaveFilesThatTheyCannotRead() {
+    region.load(6000);
+    region.scheduler.runFor(3000);
+    region.refusesAtOnce = true;
+    region.members.get(0).hasUnreadableFiles = true;
+    assertWhole(region.server);
+
+    region.members.get(1).hasUnreadableFiles = true;
+
+    assertThat(unanswered(region.server)).contains("west");
+  }
+
   @Test
   void aDiskThatHangsForReadsIsReportedAndItsRecordsAreExportedFromMembers() {
     Backlog backlog = region.server.copies.backlog();
