@@ -26,8 +26,21 @@ There were two. The retention was judged by each process's own clock. And repair
 
 ## The cost
 
-A group that cannot tell the time deletes nothing newer than its log allows. A record's `time` is no longer always its server's clock. A server that has yet to get its first lease still stamps by its own.
+A group that cannot tell the time deletes nothing newer than its log allows. A record's `time` is no longer always its server's clock.
 
 ## The tests
 
 `SureCopiesTest.oneWrongClockExpiresNothingAndMisdatesNoRecord` and `aMemberThatKeepsNothingIsPassedOverAndUntilThenTheCopiesAreOwed`.
+
+## What the fix had missed
+
+A model tester of this fix showed it with `loss-server-with-a-slow-clock-and-no-lease.py`. A server takes accounting before it has a lease, as after a power failure, and still dated those
+records by its own clock. With a clock that was behind by more than the retention they counted as expired, no second member got them, and one lost disk lost them.
+
+`LastTime` now keeps the last group time in the name of an empty file, and until its first lease a server dates nothing earlier. It costs one sync of the folder every 30 s. `LastTimeTest` shows it.
+The snapshot has no time to go by, and the live audit file is often empty. Our first version kept the time as a file's date, and the script still failed. We suspect that `faketime` shifts the dates of files too; a careless copy would also change them.
+
+## What is left
+
+A server with such a clock and no lease still misdates its records if it has no such file, or one that is itself older than the retention.
+`SureCopiesTest.aServerWithASlowClockThatKnowsNoGroupTimeMisdatesNoRecord` is expected to fail.

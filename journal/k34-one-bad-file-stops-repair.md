@@ -33,3 +33,11 @@ A search names a region if one of its members is silent or new while one of its 
 
 `SegmentsTest.anOpenSegmentThatIsDamagedIsNotPassedOnAndIsCopiedAgain`, `ShelfTest.aFileThatCannotBeReadIsReportedAndHidesNoOther` and
 `SureCopiesTest.aServerThatHasNotReadItsFilesIsNotTakenForOneThatHasStopped`.
+
+## What the fix broke
+
+A model tester of this fix showed it with `report-search-omits-unreadable-files-and-exits-0.py`. A member now loaded in spite of a file that it could not read, and answered searches as if it were whole.
+With the files of both holders unreadable, a search lacked 199 of 199 records and named no region. Release 0.3.0 had named it.
+
+Such a member now refuses searches, and so counts as silent. The others can vouch for one, and two name the region. The cost is that its readable files are left out too.
+Giving those with a flag would need a new level, and servers of 0.3.0 would not see the flag. `SureCopiesTest.aRegionIsNamedIfTwoMembersHaveFilesThatTheyCannotRead` shows it.

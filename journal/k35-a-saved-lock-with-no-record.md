@@ -29,3 +29,7 @@ does not replay a mark that has only its `asked` record, since it may have been 
 ## The tests
 
 `IntentsTest`.
+
+## What is left
+
+A change has no record if its server's log takes over 0.5 s to keep the `asked` record, and the server then dies. `IntentsTest.aLockHasARecordThoughItsServersLogHangsAndThenItDies` is expected to fail.

@@ -29,9 +29,33 @@ Bounding the doubt to searches that span the time of the crash was dropped. It w
 ## The cost
 
 It needs level 4, which adds the servers that a member has heard from to its report. After such a double fault every search of the region waits 3.5 s a page and exits 4, and `status --wait` fails,
-until a server with the dead one's id has been started once. The loss of a single file, unlike that of a disk, is still forgotten if both other members restart.
+until a server with the dead one's id has been started once.
 
 ## The tests
 
 In `SureCopiesTest`: `aRegionIsNamedUntilAServerThatDiedWithAMembersDiskIsBack` and `soItIsThoughTheOtherMembersRestartThenOrLater`. For the other side,
 `noRegionIsNamedForADeadServerIfTheMemberKeptItsDisk` and `aServerThatHasLongBeenDeadCausesNoDoubtWhenDisksAreLostOrThePowerFails`.
+
+## What the fix broke
+
+A model tester of this fix found three ways in which every search exited 4 for good, though nothing was lost.
+
+- `report-growth-after-a-retired-server-spoils-every-search.py`: a server was retired, and its region later grew. The new members had never heard from it, which looked like lost disks.
+  Whether a server had finished was worked out afresh in each round, against the members of that moment. It now stays finished until it speaks again, and only an unfinished server can be owed a loss.
+  `aServerThatHasGoneCausesNoDoubtWhenItsRegionGrows` shows it.
+- A member that held no copies was down while a server crashed, and came back with its disk. A member that returned empty was taken to have
+  lost its disk. That rule was from the first version, and is deleted, since the servers that a member has heard from tell the two apart. `norDoesADeadServerIfAMemberReturnsAsEmptyAsItWas` shows it.
+- `report-replaced-member-and-a-later-crash-spoil-every-search.py`: a member's disk was lost, and a server crashed long afterwards, but before the member was replaced. From level 4 a server now names the members
+  that it has not heard for 5 s. No loss is noted if its last word named this one, the others have not heard it since either, and they hold all that the word listed.
+  We first thought of going by the other members' view alone, but a member that is cut off from them can still be the one that the server writes to.
+  `noRegionIsNamedIfAServerCrashesLongAfterItMadeGoodTheLossOfAMember` shows it.
+
+While mending the last of those we read that the fix had also broken rolling upgrades. The audit lane wrote and read every message at the newest level, which was harmless until level 4 added a component
+to the report. From then on neither this release nor 0.3.0 could read the other's. A poll now states its level once level 4 is committed, and its report is written at the same one. Until then both are written as 0.3.0 writes them.
+`untilTheNextLevelIsCommittedTheReleaseBeforeCanReadEveryMessage` shows it.
+
+## What is left
+
+- The loss of files, unlike that of a disk, is forgotten if the other members restart. Nor is it seen if they never saw any of those records. `soItIsIfTheMemberLostOnlyFilesAndTheOthersRestart` is expected to fail.
+- A server's last word is kept in memory. If the other members restart before the lost one is replaced, the doubt is raised though nothing may be missing.
+- By reasoning only: a member that has answered nobody's poll for 5 s can still take a batch when the others fail. If it does so in a server's last half second and then loses its disk, no doubt is raised.

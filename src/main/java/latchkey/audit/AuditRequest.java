@@ -7,6 +7,7 @@ import latchkey.wire.Since;
 /** What a store member is asked on the audit lane, which is used from feature level 2 on. */
 sealed interface AuditRequest {
   Codec<AuditRequest> CODEC = Codec.of(AuditRequest.class);
+  Codec<AuditRequest> LABELLED = Codec.labelled(AuditRequest.class);
   Codec<Stock> STOCK = Codec.of(Stock.class);
   Codec<Batch> BATCH = Codec.of(Batch.class);
   Codec<Ranges> RANGES = Codec.of(Ranges.class);
@@ -15,6 +16,23 @@ sealed interface AuditRequest {
   Codec<Holding> HOLDING = Codec.of(Holding.class);
   Codec<Dispelled> DISPELLED = Codec.of(Dispelled.class);
   Codec<Sighting> SIGHTING = Codec.of(Sighting.class);
+
+  /** Up to this level no request states its own, and all are written alike. */
+  int UNLABELLED = 3;
+
+  /** The level of the request, at which a {@link Report} in reply is written too. */
+  static int levelOf(byte[] bytes) {
+    return Math.max(UNLABELLED, Codec.levelOf(bytes));
+  }
+
+  static AuditRequest decode(byte[] bytes) {
+    return levelOf(bytes) > UNLABELLED ? LABELLED.decode(bytes) : CODEC.decode(bytes, UNLABELLED);
+  }
+
+  /** The level must be one that every process supports. */
+  default byte[] encode(int level) {
+    return level > UNLABELLED ? LABELLED.encode(this, level) : CODEC.encode(this, UNLABELLED);
+  }
 
   /** The reply is empty. */
   record Keep(Batch batch, boolean vital) implements AuditRequest {}

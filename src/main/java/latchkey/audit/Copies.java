@@ -61,7 +61,6 @@ public final class Copies {
 
   private volatile Ranges expired = Ranges.NONE;
   private volatile long owed;
-  private boolean hearsOfWriters;
 
   /**
    * @param machine the same for all the processes that one kernel runs
@@ -90,7 +89,7 @@ public final class Copies {
     own = new OwnDisk(loop, disk);
     Supplier<List<String>> regionsMembers = () -> layout.get().membersIn(self.region());
     claims = new Claims(regionsMembers);
-    members = new Members(self, machine, layout, loop, watching.link());
+    members = new Members(self, machine, layout, watching);
     keeper = new Keeper(keeping, disk, members);
     repair = new Repair(watching, own, members, this::oldestKeptMs, this::unexported, searched);
     coverage = new Coverage(members);
@@ -224,10 +223,6 @@ public final class Copies {
     if (idle || !withMembers()) {
       return completedFuture(null);
     }
-    if (searched && !hearsOfWriters && watching.has(Feature.SURE_COPIES)) {
-      hearsOfWriters = true;
-      members.forgetBases();
-    }
     boolean reports = watching.has(Feature.AUDIT_REPORTS);
     return reports && self.kind() == Identity.Kind.SERVER
         ? disclosure.poll(heldByTwo.plus(expired))
@@ -294,9 +289,9 @@ public final class Copies {
   /** What a store member learns from the others. */
   private final class Hearing implements Members.Listener {
     @Override
-    public void remembers(Member member, Report.Base base) {
+    public void remembers(Member member, Report.Base base, int level) {
       base.claims().forEach(claims::recall);
-      if (watching.has(Feature.SURE_COPIES)) {
+      if (Feature.SURE_COPIES.isOnAt(level)) {
         stragglers.remembers(member, Set.copyOf(base.heard()));
       }
     }

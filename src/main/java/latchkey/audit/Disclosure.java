@@ -1,5 +1,6 @@
 package latchkey.audit;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.Members.Member;
@@ -53,8 +54,12 @@ final class Disclosure {
     Ranges recent = recent().minus(settled);
     Ranges unshared = recent.minus(members.heldByTwo(recent));
     return last && needsNoVouching(unshared)
-        ? members.poll(true, Optional.of(new Unshared(unshared, members.ids()))).thenRun(this::end)
-        : members.poll(true, Optional.of(new Unshared(unshared, members.neighbours())));
+        ? tell(unshared, members.ids()).thenRun(this::end)
+        : tell(unshared, members.neighbours());
+  }
+
+  private CompletableFuture<?> tell(Ranges unshared, List<String> unused) {
+    return members.poll(true, Optional.of(new Unshared(unshared, unused, members.absent())));
   }
 
   /** With one member silent already, the silence of another names the region in any case. */

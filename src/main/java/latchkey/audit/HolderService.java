@@ -40,7 +40,7 @@ public final class HolderService implements Service {
 
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] bytes) {
-    AuditRequest request = AuditRequest.CODEC.decode(bytes);
+    AuditRequest request = AuditRequest.decode(bytes);
     if (!caller.region().equals(region)
         && !(asksOnly(request) && caller.kind() == Identity.Kind.SERVER)) {
       return failedFuture(new IllegalArgumentException(caller.id() + " may not ask for that"));
@@ -64,7 +64,8 @@ public final class HolderService implements Service {
                   copies.claims().tell(new Claims.Claim(caller.id(), delivered))));
       case AuditRequest.Compare(long known, Optional<Unshared> unshared) -> {
         unshared.ifPresent(it -> copies.hear(caller.id(), it));
-        yield stock().thenApply(stock -> AuditRequest.REPORT.encode(report(stock, known)));
+        int level = AuditRequest.levelOf(bytes);
+        yield stock().thenApply(stock -> AuditRequest.REPORT.encode(report(stock, known), level));
       }
       case AuditRequest.Dispel(Doubt doubt) ->
           copies

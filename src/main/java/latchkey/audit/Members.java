@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.link.Identity;
-import latchkey.link.Link;
 import latchkey.model.Layout;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class Members {
   /** Is told what members say. */
   interface Listener {
     /** Called when either of the two has started, and now and then besides. */
-    default void remembers(Member member, Report.Base base) {}
+    default void remembers(Member member, Report.Base base, int level) {}
 
     /** Called before the member's new stock replaces its last. */
     default void answered(Member member, Stock stock) {}
@@ -70,6 +69,10 @@ final class Members {
     private long unreadableUntilMs = Long.MIN_VALUE;
     private volatile boolean silent;
     private long baseId;
+
+    /** A new level may add to the base, so the member then has to send it again. */
+    private int baseLevel;
+
     private Ranges base = Ranges.NONE;
     private boolean asking;
 
@@ -147,7 +150,11 @@ final class Members {
     }
 
     private boolean isPlaced() {
-      return hasNamedMachine && !(silent && loop.monotonicMs() - heardAtMs > MAY_MOVE_MS);
+      return hasNamedMachine && !isAbsent();
+    }
+
+    private boolean isAbsent() {
+      return silent && loop.monotonicMs() - heardAtMs > MAY_MOVE_MS;
     }
 
     /** The members of one shard have a machine each, so that much is known before they speak. */
@@ -177,7 +184,7 @@ final class Members {
 
     private CompletableFuture<?> ask(boolean forReport, Optional<Unshared> unshared) {
       asking = true;
-      return (forReport ? holder.compare(baseId, unshared).thenApply(this::take) : holder.stock())
+      return (forReport ? compare(unshared) : holder.stock())
           .whenComplete(
               (answer, failure) -> {
                 asking = false;
@@ -190,11 +197,19 @@ final class Members {
               });
     }
 
-    private Stock take(Report report) {
+    private CompletableFuture<Stock> compare(Optional<Unshared> unshared) {
+      int level = channel.level().getAsInt();
+      return holder
+          .compare(level == baseLevel ? baseId : 0, unshared, level)
+          .thenApply(report -> take(report, level));
+    }
+
+    private Stock take(Report report, int level) {
       if (report.base().isPresent()) {
         base = report.base().get().held();
         baseId = report.baseId();
-        listener.remembers(this, report.base().get());
+        baseLevel = level;
+        listener.remembers(this, report.base().get(), level);
       }
       machine = report.machine();
       spread = machines() >= MACHINES_OF_A_SHARD;
@@ -214,7 +229,7 @@ final class Members {
   private final boolean isStore;
   private final Identity self;
   private final Supplier<Layout> layouts;
-  private final Link link;
+  private final Channel channel;
   private int shardsKnown;
 
   /** It is replaced when the region gains shards. */
@@ -225,13 +240,13 @@ final class Members {
    */
   private volatile boolean spread = true;
 
-  Members(Identity self, String machine, Supplier<Layout> layouts, Loop loop, Link link) {
+  Members(Identity self, String machine, Supplier<Layout> layouts, Channel channel) {
     ownMachine = machine;
     isStore = self.kind() == Identity.Kind.STORE;
-    this.loop = loop;
+    loop = channel.loop();
     this.self = self;
     this.layouts = layouts;
-    this.link = link;
+    this.channel = channel;
     followLayout();
   }
 
@@ -264,7 +279,8 @@ final class Members {
                         .map(
                             id ->
                                 known.computeIfAbsent(
-                                    id, _ -> new Member(new RemoteHolder(link, id), shard))))
+                                    id,
+                                    _ -> new Member(new RemoteHolder(channel.link(), id), shard))))
             .toList();
   }
 
@@ -281,11 +297,6 @@ final class Members {
     }
     return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null);
-  }
-
-  /** Has each member send its base again, for what a new level adds to it. */
-  void forgetBases() {
-    all.forEach(member -> member.baseId = 0);
   }
 
   List<String> ids() {
@@ -310,6 +321,10 @@ final class Members {
 
   List<String> neighbours() {
     return all.stream().filter(Member::isNeighbour).map(it -> it.holder.id()).toList();
+  }
+
+  List<String> absent() {
+    return all.stream().filter(Member::isAbsent).map(it -> it.holder.id()).toList();
   }
 
   private long machines() {

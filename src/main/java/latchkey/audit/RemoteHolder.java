@@ -31,9 +31,10 @@ record RemoteHolder(Link link, String id) {
     return ask(new AuditRequest.Find(search), TIMEOUT_MS).thenApply(AuditRequest.FOUND::decode);
   }
 
-  CompletableFuture<Report> compare(long baseId, Optional<Unshared> unshared) {
-    return ask(new AuditRequest.Compare(baseId, unshared), STOCK_TIMEOUT_MS)
-        .thenApply(AuditRequest.REPORT::decode);
+  CompletableFuture<Report> compare(long baseId, Optional<Unshared> unshared, int level) {
+    byte[] request = new AuditRequest.Compare(baseId, unshared).encode(level);
+    return link.call(id, Lane.AUDIT, request, STOCK_TIMEOUT_MS)
+        .thenApply(reply -> AuditRequest.REPORT.decode(reply, AuditRequest.levelOf(request)));
   }
 
   CompletableFuture<Holding> describe() {
@@ -57,6 +58,6 @@ record RemoteHolder(Link link, String id) {
   }
 
   private CompletableFuture<byte[]> ask(AuditRequest request, long timeoutMs) {
-    return link.call(id, Lane.AUDIT, AuditRequest.CODEC.encode(request), timeoutMs);
+    return link.call(id, Lane.AUDIT, request.encode(AuditRequest.UNLABELLED), timeoutMs);
   }
 }

@@ -35,7 +35,13 @@ final class Stragglers {
   private final Loop loop;
   private final Members members;
   private final Writers writers;
-  private final long startedMs;
+
+  /** Those that were writing when this member stopped may have gone on until it started. */
+  private final Heard recalled;
+
+  /** The members that have said whom they have heard from, since this one started. */
+  private final Set<Member> vetted = new HashSet<>();
+
   private final Map<String, Deque<Heard>> servers = new HashMap<>();
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
   private final Set<Loss> logged = new HashSet<>();
@@ -44,7 +50,8 @@ final class Stragglers {
 
   Stragglers(Loop loop, Members members, Writers writers) {
     this.writers = writers;
-    startedMs = loop.monotonicMs();
+    recalled =
+        new Heard(loop.monotonicMs() - GONE_MS, new Unshared(Ranges.NONE, List.of(), List.of()));
     this.loop = loop;
     this.members = members;
   }
@@ -86,6 +93,7 @@ final class Stragglers {
   /** This shows a lost disk even if this member has restarted too, and never saw it full. */
   void remembers(Member member, Set<String> heard) {
     mayHaveLost(member, server -> !heard.contains(server));
+    vetted.add(member);
   }
 
   private void mayHaveLost(Member member, Predicate<String> ofServer) {
@@ -94,23 +102,36 @@ final class Stragglers {
         (server, heard) -> {
           if (writers.unfinished().contains(server)
               && ofServer.test(server)
-              && !sawAllOf(member, heard.getLast())) {
+              && !isCleared(member, heard.getLast())
+              && !didWithout(member, heard.getLast())) {
             lostAtMs.put(new Loss(server, member.holder.id()), loop.monotonicMs());
           }
         });
     awaitsAServer = !lostAtMs.isEmpty();
   }
 
-  /** Those that were writing when this member stopped may have gone on until it started. */
+  /**
+   * Whether the member had long gone when the server last spoke, and others had taken its place.
+   */
+  private boolean didWithout(Member member, Heard last) {
+    return last.unshared().absent().contains(member.holder.id())
+        && !member.wasHeardAfter(last.atMs())
+        && isHeld(last, List.of(member.holder.id()));
+  }
+
   private void recall() {
-    var last = new Heard(startedMs - GONE_MS, new Unshared(Ranges.NONE, List.of()));
     writers
         .unfinished()
-        .forEach(it -> servers.computeIfAbsent(it, _ -> new ArrayDeque<>(List.of(last))));
+        .forEach(it -> servers.computeIfAbsent(it, _ -> new ArrayDeque<>(List.of(recalled))));
   }
 
   private boolean isFinishedAt(Member member, String server, Heard last) {
-    return sawAllOf(member, last) && !lostAtMs.containsKey(new Loss(server, member.holder.id()));
+    return isCleared(member, last) && !lostAtMs.containsKey(new Loss(server, member.holder.id()));
+  }
+
+  /** A member may start at a level whose reports do not show a disk that was lost meanwhile. */
+  private boolean isCleared(Member member, Heard last) {
+    return sawAllOf(member, last) && (!last.equals(recalled) || vetted.contains(member));
   }
 
   /** The retention takes a server's oldest records first, so it does not look like this. */
@@ -173,8 +194,12 @@ final class Stragglers {
     return heard.stream()
         .filter(it -> it.atMs() > beganMs)
         .skip(1)
-        .map(it -> it.unshared().records().minus(held))
-        .anyMatch(rest -> members.heldByOne(rest, it -> isAsked(it, silent)).containsAll(rest));
+        .anyMatch(it -> isHeld(it, silent));
+  }
+
+  private boolean isHeld(Heard word, List<String> silent) {
+    Ranges rest = word.unshared().records().minus(held);
+    return members.heldByOne(rest, it -> isAsked(it, silent)).containsAll(rest);
   }
 
   private static boolean isAsked(Member member, List<String> silent) {

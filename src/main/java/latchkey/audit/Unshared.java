@@ -1,6 +1,7 @@
 package latchkey.audit;
 
 import java.util.List;
+import latchkey.wire.Since;
 
 /**
  * What a server tells each member as it polls them.
@@ -8,5 +9,6 @@ import java.util.List;
  * @param records those of its own that it has not seen on two members
  * @param neighbours the members to which it sends none: those on its own machine, or all of them
  *     once it is stopping and they hold all that it wrote
+ * @param absent the members that have long been silent, which it turns to only when others fail
  */
-record Unshared(Ranges records, List<String> neighbours) {}
+record Unshared(Ranges records, List<String> neighbours, @Since(4) List<String> absent) {}

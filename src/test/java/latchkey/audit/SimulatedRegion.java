@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.link.Identity;
@@ -45,6 +46,9 @@ final class SimulatedRegion {
 
   /** Whether a call to a process that is not running fails at once, as on a live machine. */
   boolean refusesAtOnce;
+
+  /** Is shown each request that was answered, and its reply. */
+  BiConsumer<byte[], byte[]> tap = (_, _) -> {};
 
   private Layout layout = LAYOUT;
   private final Settings settings;
@@ -100,7 +104,8 @@ final class SimulatedRegion {
   CompletableFuture<Void> write(boolean vital) {
     long startMs = scheduler.nowMs();
     String fields = Records.command("alice", "r1");
-    Stored record = Records.of(server.id, "run", nextSeq++, scheduler.wallMs(), fields);
+    long timeMs = server.knowsGroupTime ? scheduler.wallMs() : server.copies.nowMs();
+    Stored record = Records.of(server.id, "run", nextSeq++, timeMs, fields);
     return server
         .machine
         .process()
@@ -153,6 +158,7 @@ final class SimulatedRegion {
     boolean loading;
 
     boolean readsHang;
+    boolean knowsGroupTime = true;
     boolean hasUnreadableFiles;
 
     /** Whether whatever it acknowledges is soon gone. */
@@ -181,7 +187,7 @@ final class SimulatedRegion {
               kernel,
               () -> layout,
               settings,
-              scheduler::wallMs,
+              () -> knowsGroupTime ? scheduler.wallMs() : 0,
               channel,
               channel,
               this,
@@ -298,6 +304,7 @@ final class SimulatedRegion {
       var reply = new CompletableFuture<byte[]>();
       SimulatedProcess caller = machine.process();
       caller.schedule(timeoutMs, () -> reply.completeExceptionally(new LinkException("timed out")));
+      reply.thenAccept(bytes -> tap.accept(request, bytes));
       Host callee = hosts.get(to);
       if (refusesAtOnce && (callee == null || callee.machine.process().isDead())) {
         caller.schedule(1, () -> reply.completeExceptionally(new LinkException("refused")));

@@ -3,11 +3,13 @@ package latchkey.audit;
 import static latchkey.audit.SimulatedRegion.copiesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,17 @@ class SureCopiesTest {
   }
 
   @Test
+  @KnownIssue
+  void aServerWithASlowClockThatKnowsNoGroupTimeMisdatesNoRecord() {
+    region = new SimulatedRegion(1, Map.of("audit_retention", "30d"));
+    region.server.knowsGroupTime = false;
+    region.server.machine.setClockError(-40 * DAY_MS);
+    region.load(1000);
+
+    assertThat(region.members).noneMatch(it -> it.copies.isExpired(Extent.of(region.acknowledged)));
+  }
+
+  @Test
   void aMemberThatKeepsNothingIsPassedOverAndUntilThenTheCopiesAreOwed() {
     region.load(1000);
     region.scheduler.runFor(3000);
@@ -159,6 +172,39 @@ class SureCopiesTest {
 
     region.server.start();
     region.scheduler.runFor(3000);
+
+    assertWhole(searcher);
+  }
+
+  @Test
+  @KnownIssue
+  void soItIsIfTheMemberLostOnlyFilesAndTheOthersRestart() {
+    Host searcher = region.addServer();
+    region.load(6000);
+    region.server.machine.process().kill();
+    region.members.getFirst().wipe();
+    region.members.forEach(SureCopiesTest::restart);
+    region.scheduler.runFor(30_000);
+    region.refusesAtOnce = true;
+
+    assertThat(unanswered(searcher).contains("west") || isAllOnMembers()).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noRegionIsNamedIfAServerCrashesLongAfterItMadeGoodTheLossOfAMember(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.load(6000);
+    Host lost = region.scheduler.oneOf(region.members);
+    lost.destroy();
+    region.load(region.scheduler.between(8000, 12_000));
+    region.server.machine.process().kill();
+    region.scheduler.runFor(region.scheduler.between(3000, 90_000));
+
+    lost.start();
+    region.scheduler.runFor(30_000);
+    region.refusesAtOnce = true;
 
     assertWhole(searcher);
   }
@@ -314,6 +360,23 @@ class SureCopiesTest {
         .containsExactly(region.members.getFirst().id);
   }
 
+  @Test
+  void untilTheNextLevelIsCommittedTheReleaseBeforeCanReadEveryMessage() {
+    int level = Feature.AUDIT_REPORTS.level();
+    region.level = level;
+    region.hosts().forEach(SureCopiesTest::restart);
+    var exchanges = new ArrayList<Map.Entry<byte[], byte[]>>();
+    region.tap = (request, reply) -> exchanges.add(Map.entry(request, reply));
+
+    region.load(2000);
+
+    assertThat(exchanges)
+        .filteredOn(
+            it -> AuditRequest.CODEC.decode(it.getKey(), level) instanceof AuditRequest.Compare)
+        .map(it -> AuditRequest.REPORT.decode(it.getValue(), level))
+        .anyMatch(it -> it.base().isPresent());
+  }
+
   /** Gives another server, to search from. */
   private Host loseAServerAndItsMembersDisk(long seed) {
     region = new SimulatedRegion(seed, Map.of());
@@ -326,6 +389,10 @@ class SureCopiesTest {
 
   private boolean isOnAMember(Stored record) {
     return copiesOf(record, region.members) > 0;
+  }
+
+  private boolean isAllOnMembers() {
+    return region.acknowledged.stream().allMatch(this::isOnAMember);
   }
 
   private static void restart(Host host) {

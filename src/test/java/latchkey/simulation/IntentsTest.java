@@ -16,6 +16,7 @@ import latchkey.simulation.world.Invitee;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.SimulatedAudit.State;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 
 /** P13 for a server that dies between a change and the record of its outcome. */
 class IntentsTest {
@@ -72,6 +73,22 @@ class IntentsTest {
     world.runFor(ofSeconds(3));
 
     assertThat(server.view().marks().lockOn(JOB)).isPositive();
+  }
+
+  @InWorlds
+  @KnownIssue
+  void aLockHasARecordThoughItsServersLogHangsAndThenItDies(long seed) {
+    var world = World.threeRegions(seed);
+    world.servers().forEach(it -> it.audit().remember("mark"));
+    Server server = world.region(WEST).server();
+    server.audit().become(State.HUNG);
+
+    world.history().marks(List.of(new Mark(Mark.Kind.LOCK, JOB, 0))).sendTo(server);
+    killAtTheNextChange(world, server);
+    world.runFor(ofSeconds(60));
+
+    assertThat(world.servers().stream().flatMap(it -> it.audit().kept.stream()))
+        .anyMatch(it -> JOB.id().equals(it.get("subject")));
   }
 
   private static Server recording(World world, String... events) {

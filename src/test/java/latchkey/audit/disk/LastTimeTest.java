@@ -39,11 +39,11 @@ class LastTimeTest {
   }
 
   @Test
-  void aFirstStartGoesByItsClock() {
+  void aFirstStartGoesByItsClock() throws IOException {
     assertThat(start().correct(THEN_MS)).isEqualTo(THEN_MS);
   }
 
-  private LastTime start() {
+  private LastTime start() throws IOException {
     return new LastTime(folder, () -> groupTimeMs, () -> monotonicMs);
   }
 }
