@@ -37,3 +37,15 @@ so keeping them would undo every close for good. For a row with no token the adm
 A stop record or a logout between the listing and the close is a conflict too.
 
 **Tests.** `ClosesTest`. The simulated admins now close lines with good shells on them, and the checker takes a close as the end of a bar only for logins that were listed as revoked.
+
+## What a second tester found
+
+A model tester of this fix found two gaps.
+
+- `revocation-set-aside-login-under-another-address.py`: on Linux, a login that was set aside opened a session under another address, and was forgotten when its own line emptied. A further shell's line took on only
+  the open logins of its namesakes. It now takes the named ones that are set aside too (`ShellsInDoubtTest.aLoginThatWasSetAsideMayOwnASessionUnderAnotherAddress`).
+- `report-reopened-junos-shell-vanishes.py`: a shell that a mark had reopened has no rights, just like one whose stop was guessed, so any other shell's stop emptied its Junos line. Such a line now waits for that
+  shell's own records, or another close (`ClosesTest.aReopenedJunosShellIsListedUntilItsOwnStop`).
+
+The denial of seed 42 is a real fault, and is still open. A closed shell may be open, so the time of its close does not show that a later stop is another's. But giving each such stop to the closed shell would leave
+a stopped shell its rights after every honest close. `DeniedShellsTest.theStopOfAClosedShellWithNoStartEndsNoNeighboursRights` is expected to fail, and the checker's excuse stays until it passes.

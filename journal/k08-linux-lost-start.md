@@ -22,3 +22,15 @@ The shard gets the same requests as for a plain login. A good further session wh
 So does a host that asks again after the login. That costs a numbered name after the next mark, until a close or a proven restart.
 
 **Tests.** The first four of `ShellsInDoubtTest`, and Linux hosts in the random runs. `RevivedShellsTest` has what is left.
+
+## What a second tester found
+
+A model tester of this fix found three things, and none is mended. Each has a test that is expected to fail.
+
+| Script | What happens | Why it stays |
+|---|---|---|
+| `denial-stray-look-up-never-ends.py` | A mistyped token beside an open shell keeps the line from emptying. A mark on any of its ended logins then denies the good shell that is open, until a close. **The fix caused this**, and we had understated it as a numbered name | A word that is no token never reaches the shard, and a prompt that is abandoned reaches no server. To the shard both look like a session whose start was lost. Dropping such a look-up in time, or undoing the fix, lets a revoked shell run, which is worse |
+| `revocation-token-takes-anothers-look-up.py` | A login that was looked up while its name had no shell takes off a further session's look-up | The cure is to remember look-ups on empty lines, which anybody can cause on any box. We did not try it |
+| `revocation-nxos-lost-start.py` | The first fault, on a box that sends nothing before a second session | The shard gets exactly the records of one plain session |
+
+The first is in `DeniedShellsTest`, and the others in `RevivedShellsTest`.

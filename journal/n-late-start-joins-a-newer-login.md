@@ -18,3 +18,21 @@ Only an exec request for each shell prevents both.
 **Cost.** Such a line stays in memory for up to 2 minutes from its login. A further session that opens in that time is barred if one of those logins is revoked.
 
 **Test.** `ShellsInDoubtTest.aLateStartBringsBackALoginWhosePlaceAnUnaskedSessionTook`.
+
+## What a second tester found
+
+A model tester of this fix found three faults, so the time limit and the cost above no longer hold as written.
+
+| Script | What happened | Why | Now |
+|---|---|---|---|
+| `denial-ended-login-bars-the-next-one.py` | With no fault, a login that had ended and been revoked barred the next login's second session. **The fix caused this** | Every start that added a shell brought the logins back | A login comes back only if some counted shell began no later than its line emptied, by the device's clock |
+| `revocation-late-start-of-an-older-login.py` | A start that was a second late revived a shell whose login was 2 minutes old | We counted the 2 minutes from the login | They count from the emptying |
+| `revocation-late-start-beside-another-address.py` | On Linux the late start went to a newer login's address | The ended logins stayed under their own address | A further shell's line takes on those of its namesakes |
+
+We had dropped the start's own time too soon. Looking at every counted start, and not just the last, covers a late start that comes first. The last stop may itself be late, so the time of the emptying is reckoned from the
+shell's start and the shard's clock, and is never earlier than that stop.
+
+**Still left.** Records give whole seconds. If the next login's first session begins within a second of the emptying, or the device sends no times, its second session is still barred by the ended login. The first script
+runs that fast, so it still fails without a pause. The same records would come from a revoked shell with a late start, so we deny.
+
+**Tests.** `ShellsInDoubtTest.alsoAnOldLoginAndBesideOneFromAnyAddress` and `butNotIfEveryShellBeganAfterItsLineHadEmptied`. `DeniedShellsTest` has what is left.

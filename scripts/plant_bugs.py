@@ -93,7 +93,11 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("server/Lease", "sentAtMs + renewal.leaseMs()", "loop.monotonicMs() + renewal.leaseMs()")
     ],
     "lease-of-three-seconds": [("store/Rounds", "long LEASE_MS = 1700", "long LEASE_MS = 3000")],
-    "one-answer-confirms-a-round": [("store/Rounds", "size() >= 2", "size() >= 1")],
+    "one-answer-confirms-a-round": [
+        ("store/Rounds", "answered.size() >= 2", "answered.size() >= 1"),
+        ("store/Rounds", "checked.size() >= 2;", "checked.size() >= 1;"),
+        ("store/Rounds", "answered.size() - 2L", "answered.size() - 1L"),
+    ],
     "no-lease-in-a-cut": [("store/Rounds", "(misses >= MISSES_FOR_A_CUT)", "(false)")],
     "no-witness-poll": [("server/Lease", "? Standing.UNSURE", "? Standing.CURRENT")],
     "no-barrier-in-a-poll": [

@@ -161,6 +161,20 @@ class ClosesTest {
   }
 
   @Test
+  void aReopenedJunosShellIsListedUntilItsOwnStop() {
+    Device junos = shard.put("edge", "192.0.2.3", Platform.JUNOS);
+    Session stolen = shard.logIn("alice", junos).start();
+    apply(closeAsListed());
+    shard.revoke(stolen.token());
+
+    shard.logIn("alice", junos).start().stop();
+
+    assertThat(shard.page(ALL, 0, 9).logins()).isNotEmpty();
+    stolen.stop();
+    assertThat(shard.page(ALL, 0, 9).logins()).isEmpty();
+  }
+
+  @Test
   void andSoDoesTheDevicesOwnWord() {
     Session ended = shard.logIn("alice", leaf).start();
     StoreCommand.Close close = closeAsListed();

@@ -81,6 +81,55 @@ class ShellsInDoubtTest {
     assertThat(stolen.command()).isPresent();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"home", "office"})
+  void alsoAnOldLoginAndBesideOneFromAnyAddress(String address) {
+    Session stolen = logInFrom("home").start();
+    shard.runFor(10 * LIFETIME_MS);
+    Session late = sessionFrom("home");
+    stolen.stop();
+    shard.runFor(1000);
+    logInFrom(address).start();
+
+    late.start();
+    shard.revoke(stolen.token());
+
+    assertThat(late.command()).contains(Refusal.BARRED);
+  }
+
+  @Test
+  void butNotIfEveryShellBeganAfterItsLineHadEmptied() {
+    Session ended = logInFrom("home").start();
+    ended.stop();
+    shard.revoke(ended.token());
+    shard.runFor(1000);
+
+    Session good = logInFrom("home").start();
+    sessionFrom("home").start();
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  void aLoginThatWasSetAsideMayOwnASessionUnderAnotherAddress() {
+    Session stolen = logInFrom("home").start();
+    shard.runFor(1);
+    LoginPage.Listed listed = shard.page(new LoginQuery("", "", false), 0, 1).logins().getFirst();
+    shard.state.apply(new StoreCommand.Close(stolen.line, Scope.LINE, listed.seen()));
+    logInFrom("office").start();
+    Session other = logInFrom("home").start();
+    lookUp("office");
+    Session further = sessionFrom("office").start();
+    stolen.stop();
+    other.stop();
+    shard.runFor(10 * LIFETIME_MS);
+    logInFrom("office").start();
+
+    shard.revoke(stolen.token());
+
+    assertThat(further.command()).contains(Refusal.BARRED);
+  }
+
   @Test
   void aLookUpGivesNoRights() {
     Session only = logInFrom("home").start();

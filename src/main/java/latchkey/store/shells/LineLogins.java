@@ -57,7 +57,7 @@ public record LineLogins(
       return new Named(token, openedAtMs, expiresAtMs, true, loggedOut, 0);
     }
 
-    private Named after(NewMarks marks) {
+    Named after(NewMarks marks) {
       boolean hit = revoked || marks.hit(token);
       boolean out = loggedOut || marks.logOut(token.signIn());
       return hit == revoked && out == loggedOut

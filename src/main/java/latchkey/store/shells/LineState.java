@@ -169,12 +169,19 @@ public record LineState(
         ended);
   }
 
+  /** The same for the logins that the other line has set aside, or that have just ended there. */
+  LineState sharingFormerLoginsOf(LineState other) {
+    return with(logins.joining(other.setAside.logins().onlyNamed()))
+        .with(ended.joining(other.ended));
+  }
+
   /** A shell that starts where none is counted is that of some login which was forgotten. */
   public LineState start(LineKind kind, Report start, Doubts doubts) {
     LineState after =
         recorded(count.start(start, expiresAtMs, here(kind, doubts)), start, kind, doubts);
     if (!ended.isEmpty() && hasLogins() && after.count.open() > count.open()) {
-      return after.with(ended.logins().joining(after.logins)).with(EndedLogins.NONE);
+      LineLogins back = ended.possiblyAmong(after.count);
+      return back.isEmpty() ? after : after.with(back.joining(after.logins));
     }
     if (hasLogins() || !after.hasShells()) {
       return after;
@@ -200,7 +207,8 @@ public record LineState(
     boolean mayEmpty =
         kind == LineKind.UNASKED
             || (!doubts.cautious() && kind == LineKind.OWN_PORT && logins.named().size() == 1);
-    return mayEmpty && after.count.isAllProbablyStopped()
+    boolean reopened = doubts.exact() && after.count.shells().stream().anyMatch(Shell::isReopened);
+    return mayEmpty && !reopened && after.count.isAllProbablyStopped()
         ? after.closed(stop.arrivedAtMs())
         : after;
   }
@@ -390,7 +398,7 @@ public record LineState(
     boolean mayBeEarly =
         doubts.exact() && kind == LineKind.SHARED && next.open() == 0 && count.lacksAnExec();
     return with(setAside.ending(count.shells(), it -> !next.keeps(it.id())))
-        .with(mayBeEarly ? ended.plus(logins, nowMs) : ended)
+        .with(mayBeEarly ? ended.plus(logins, count, record) : ended)
         .counted(next, nowMs);
   }
 

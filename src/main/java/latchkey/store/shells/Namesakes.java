@@ -59,6 +59,11 @@ final class Namesakes {
       for (TrackedLine tracked : of(device, line)) {
         state = tracked.line().equals(line) ? state : state.sharingLoginsOf(table.stateOf(tracked));
       }
+      for (TrackedLine tracked : withOrWithoutShells(device, line)) {
+        if (state.hasLogins() && !tracked.line().equals(line)) {
+          state = state.sharingFormerLoginsOf(table.stateOf(tracked));
+        }
+      }
     }
     return state;
   }
@@ -85,13 +90,18 @@ final class Namesakes {
 
   /** Those that have shells. None on a platform whose addresses tell lines apart. */
   List<TrackedLine> of(DeviceLines device, Line line) {
+    return Lists.keeping(
+        withOrWithoutShells(device, line),
+        it -> it.state().mayHaveShells() && table.stateOf(it).hasShells());
+  }
+
+  private List<TrackedLine> withOrWithoutShells(DeviceLines device, Line line) {
     if (!spansAddresses(line)) {
       return List.of();
     }
     Predicate<Line> onTheBox = it -> it.box().isEmpty() || it.box().equals(line.box());
     return table.linesOf(device, line.user(), line.number(), line.number() + 1).stream()
         .filter(it -> it.line().kind() == LineKind.SHARED && onTheBox.test(it.line()))
-        .filter(it -> it.state().mayHaveShells() && table.stateOf(it).hasShells())
         .toList();
   }
 

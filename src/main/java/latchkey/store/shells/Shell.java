@@ -246,6 +246,11 @@ public record Shell(
         id, State.PROBABLY_STOPPED, openedAtMs, openedAtMs, exec, started, task, startedAtS);
   }
 
+  /** It then lacks rights though no stop record has come. */
+  boolean isReopened() {
+    return state == State.PROBABLY_STOPPED && untilMs == openedAtMs;
+  }
+
   Shell gone(long nowMs) {
     State next = hasAStop() ? State.GONE_AND_STOPPED : State.GONE;
     return counts()
