@@ -57,11 +57,16 @@ final class Divergence {
         || publisher.knowsChainAt(answer.index());
   }
 
+  /** Whether the last round cast doubt on these marks, or they are known to have diverged. */
+  boolean isSuspected() {
+    return roundsAhead > 0 || state.confirmedAtMs() < 0;
+  }
+
   void ruledOut() {
     roundsAhead = 0;
   }
 
-  /** A majority has answered, but some of it from further back than the witness can check. */
+  /** A majority has answered, but no more than one member is seen to agree, and two are not. */
   void notRuledOut() {
     if (++roundsAhead >= ROUNDS_AHEAD) {
       found();

@@ -328,6 +328,7 @@ final class Rounds {
     /** The highest index among the answers that count toward a majority. */
     long needed;
 
+    boolean decided;
     boolean contradicted;
     boolean listened;
 
@@ -360,8 +361,18 @@ final class Rounds {
       return answered.size() >= 2;
     }
 
-    boolean isDecided() {
+    boolean isCheckedByAMajority() {
       return checked.size() >= 2;
+    }
+
+    /** One member may merely lag. It takes two to cast doubt on the member that agrees. */
+    boolean castsDoubt() {
+      return !isCheckedByAMajority() && (contradicted || answered.size() - checked.size() >= 2);
+    }
+
+    boolean isEnough() {
+      return isCheckedByAMajority()
+          || (hasMajority() && !castsDoubt() && !divergence.isSuspected());
     }
 
     void told(String source, long index) {
@@ -395,7 +406,6 @@ final class Rounds {
       }
       reveal(applied.index());
       needed = Math.max(needed, applied.index());
-      boolean wasDecided = isDecided();
       answered.put(member, applied.index());
       if (divergence.isRuledOutBy(applied, sentAtIndex)) {
         checked.add(member);
@@ -411,8 +421,8 @@ final class Rounds {
         agreedIndex = Math.max(agreedIndex, ofTwo);
         agreement.recheck();
       }
-      if (!wasDecided && isDecided()) {
-        divergence.ruledOut();
+      if (!decided && isEnough()) {
+        decided = true;
         long index = needed;
         progress
             .await(() -> mirror.index() >= index, CATCH_UP_PATIENCE_MS)
@@ -465,8 +475,10 @@ final class Rounds {
       if (hasMajority() || revealed > mirror.index()) {
         sources.keySet().stream().filter(not(heard::contains)).forEach(download::abandon);
       }
-      if (hasMajority() && !isDecided()) {
+      if (hasMajority() && castsDoubt()) {
         divergence.notRuledOut();
+      } else if (hasMajority()) {
+        divergence.ruledOut();
       }
       if (hasMajority() || !listened) {
         return;
