@@ -40,3 +40,4 @@ A deny with such a space is now also tried on the command with a space at either
 `deny: /sbin/reboot` missed `sudo reboot`, so a deny with a slash is tried with each system directory, unless it would match any program there. The ruling moved from `Rights` to `CompiledRole`.
 
 The first version dropped every line break, which made `[^]*` of a stored `[^\n]*`. That does not compile, so the role denied everything (`denial-stored-deny-loses-its-line-break.py`). A break is now dropped only at the end of the pattern or of an alternative.
+The refusal also met stored roles, so that an export of one no longer applied. It now concerns only a new or changed role.

@@ -19,3 +19,8 @@ engineer's sign-in serial are those of its enrolment's version, which a region i
 
 **What we tried.** A random secret for the box inside a network would have met it with silence, and a device that gets no answer may let somebody in by itself. A new component in the sign-in would have changed every
 stored token. Refusing every engineer of a later era was simplest, but denies good logins throughout the cut. Our first comparison also doubted accounts with no enrolment, which refused the simulation's admin.
+
+## What a second tester found
+
+A model tester of this fix, with `denial-restored-device-keeps-a-stand-in-secret.py`: the device now exists after the restore, so a repeated import with `--device-secret-file` called it unchanged, and left it with the stand-in.
+A stand-in now begins with a fixed text inside its seal, and that option replaces it. `DeviceSecretsTest` shows it.

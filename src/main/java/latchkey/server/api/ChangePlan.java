@@ -243,6 +243,7 @@ final class ChangePlan {
       throw policyTooLarge();
     }
     Rights.check(role);
+    role.rules().forEach(rule -> Specs.checkCanMatch(rule.pattern()));
     edits.add(new Edit.PutRole(role));
   }
 

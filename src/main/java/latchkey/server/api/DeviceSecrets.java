@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which secrets a device's record has, and seals them. */
 final class DeviceSecrets {
+  /** Begins the random secret that a restore gives a device whose own is lost. */
+  static final String STAND_IN = "lost-in-a-restore-";
+
   private static final int MAX_BYTES = 255;
 
   private final Keyring keyring;
@@ -31,10 +34,11 @@ final class DeviceSecrets {
    * Secrets that are left out stay, except that a {@code secret} alone ends a rotation.
    *
    * @param stored the device's secrets so far; empty for a new one
-   * @param forNew what a new device gets if it is given none
+   * @param forNew what a new device gets if it is given none, and one that has only a stand-in
    */
   List<Bytes> of(DeviceSpec spec, List<Bytes> stored, @Nullable String forNew) {
-    String first = spec.secret() == null && stored.isEmpty() ? forNew : spec.secret();
+    boolean isNew = stored.isEmpty() || (forNew != null && isAStandIn(keyring, stored.getFirst()));
+    String first = spec.secret() == null && isNew ? forNew : spec.secret();
     if (first == null && stored.isEmpty()) {
       throw Refused.invalid(
           "A new device needs a 'secret'. Give it one, or use --device-secret-file.");
@@ -47,6 +51,13 @@ final class DeviceSecrets {
       secrets.add(seal(spec.secondSecret(), stored));
     }
     return secrets;
+  }
+
+  static boolean isAStandIn(Keyring keyring, Bytes sealed) {
+    return keyring
+        .open(Purpose.DEVICE_SECRET, sealed)
+        .filter(secret -> new String(secret, UTF_8).startsWith(STAND_IN))
+        .isPresent();
   }
 
   private Bytes seal(String secret, List<Bytes> stored) {

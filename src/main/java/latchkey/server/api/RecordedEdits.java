@@ -1,7 +1,5 @@
 package latchkey.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -65,17 +63,14 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
   }
 
   public boolean hasTheStandIn(Device device) {
-    return keyring
-        .open(Keyring.Purpose.DEVICE_SECRET, device.sealedSecrets().getFirst())
-        .filter(secret -> Arrays.equals(secret, standInSecret.getBytes(UTF_8)))
-        .isPresent();
+    return DeviceSecrets.isAStandIn(keyring, device.sealedSecrets().getFirst());
   }
 
   /** Throws {@link Refused} unless they fit this view, all together. */
   public List<Edit> plan(List<Recorded> records, View view) {
     try {
       ObjectNode request = JsonMapper.shared().createObjectNode();
-      request.put("new_device_secret", standInSecret);
+      request.put("new_device_secret", DeviceSecrets.STAND_IN + standInSecret);
       for (Recorded record : records) {
         String list = record.kind().plural();
         if (record.after().isEmpty()) {

@@ -255,11 +255,16 @@ final class Specs {
         Flaws.items("attributes", spec.attributes(), platforms::addition));
   }
 
-  static Role.Rule rule(RoleSpec.Rule spec) {
+  private static Role.Rule rule(RoleSpec.Rule spec) {
     if ((spec.permit() == null) == (spec.deny() == null)) {
       throw Refused.invalid("A rule has either 'permit' or 'deny'.");
     }
     String pattern = requireNonNullElse(spec.permit(), spec.deny());
+    return new Role.Rule(spec.permit() != null, pattern);
+  }
+
+  /** For a new or changed role. A stored one is matched without such text. */
+  static void checkCanMatch(String pattern) {
     String outsideClasses = CLASS_OR_ESCAPE.matcher(pattern).replaceAll("x");
     if (outsideClasses.chars().anyMatch(Character::isISOControl)) {
       throw Refused.invalid(
@@ -269,7 +274,6 @@ final class Specs {
       throw Refused.invalid(
           "A pattern starts or ends with a space, or has two in a row, which no command does.");
     }
-    return new Role.Rule(spec.permit() != null, pattern);
   }
 
   static Grant grant(GrantSpec spec) {

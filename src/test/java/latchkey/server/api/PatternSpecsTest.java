@@ -1,9 +1,8 @@
 package latchkey.server.api;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import latchkey.api.RoleSpec;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,7 +18,7 @@ class PatternSpecsTest {
         "write  erase"
       })
   void aPatternThatNeedsWhatNoCommandHoldsIsRefused(String pattern) {
-    assertThatThrownBy(() -> Specs.rule(new RoleSpec.Rule(null, pattern)))
+    assertThatThrownBy(() -> Specs.checkCanMatch(pattern))
         .hasMessageContaining("which no command does");
   }
 
@@ -27,6 +26,6 @@ class PatternSpecsTest {
   @ValueSource(
       strings = {" *reload", "write  *erase", "reload( .*)?", "reload[^\r\n]*", "reload[ \t].*"})
   void whatIsOptionalOrInAClassIsTaken(String pattern) {
-    assertThat(Specs.rule(new RoleSpec.Rule(null, pattern)).pattern()).isEqualTo(pattern);
+    assertThatCode(() -> Specs.checkCanMatch(pattern)).doesNotThrowAnyException();
   }
 }
