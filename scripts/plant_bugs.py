@@ -150,7 +150,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-late-stop-closes-the-ports-next-shell": [
         (
             "store/shells/LineState",
-            "return mayEmpty && after.count.isAllProbablyStopped()",
+            "return mayEmpty && !reopened && after.count.isAllProbablyStopped()",
             "return kind == LineKind.OWN_PORT || mayEmpty && after.count.isAllProbablyStopped()",
         )
     ],
@@ -172,7 +172,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-stop-ends-a-shared-line": [
         (
             "store/shells/LineState",
-            "return mayEmpty && after.count.isAllProbablyStopped()",
+            "return mayEmpty && !reopened && after.count.isAllProbablyStopped()",
             "return kind == LineKind.SHARED || mayEmpty && after.count.isAllProbablyStopped()",
         )
     ],
