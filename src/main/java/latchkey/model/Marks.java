@@ -146,6 +146,11 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
         || credentials.contains(token.subject());
   }
 
+  /** Whether a mark in force is on the very token with this id. */
+  public boolean namesToken(String id) {
+    return credentials.indexOf(id) != 0;
+  }
+
   /** The index of the newest mark on the principal, or on any of its keys or sign-ins; or 0. */
   public long newestOnSignIns(String principal) {
     return Math.max(
@@ -165,6 +170,11 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
    */
   public long newestOnLogins(String principal, String device) {
     return Math.max(newestOnSignIns(principal), newestOnTokens(principal, device));
+  }
+
+  /** The index of the newest mark on the principal itself or the device itself; or 0. */
+  public long newestOnEveryLogin(String principal, String device) {
+    return Math.max(revokedAt(Subject.principal(principal)), revokedAt(Subject.device(device)));
   }
 
   /** Notes whose credentials the marks name, for shards that no longer know them one by one. */

@@ -25,6 +25,11 @@ public final class RadiusSession {
     return task.startsWith("token:");
   }
 
+  /** The id of the token that a task names, or empty. */
+  public static String tokenIn(String task) {
+    return namesAToken(task) ? task.substring(0, Math.max(0, task.indexOf(' '))) : "";
+  }
+
   /** Whether the task is proven to be that of a shell of this token's. */
   public static boolean isOf(String task, Minted token) {
     return namesAToken(task) && task.startsWith(token.subject().id() + ' ');

@@ -94,8 +94,30 @@ class ListingTest {
         .singleElement()
         .matches(it -> !it.hitWhileOpen());
 
+    shard.revoke(new Subject(Subject.Kind.TOKEN, "alice", "box", 999));
+    assertThat(shard.page(ALICES, 0, 10).unnamed())
+        .singleElement()
+        .matches(it -> !it.hitWhileOpen());
+
     shard.revoke(Subject.principal("alice"));
     assertThat(shard.page(ALICES, 0, 10).unnamed())
+        .singleElement()
+        .matches(it -> it.hitWhileOpen());
+  }
+
+  @Test
+  void aMarkOnOneTokenDisconnectsNoLineOfManyUnnamedShells() {
+    Device device = shard.put("box", "192.0.2.1", JUNOS);
+    for (int i = 0; i < 270; i++) {
+      shard.logIn("alice", device).start();
+    }
+    shard.revoke(new Subject(Subject.Kind.TOKEN, "alice", "box", 999));
+    assertThat(shard.page(ALICES, 0, 1000).unnamed())
+        .singleElement()
+        .matches(it -> it.revoked() && !it.hitWhileOpen());
+
+    shard.revoke(Subject.principal("alice"));
+    assertThat(shard.page(ALICES, 0, 1000).unnamed())
         .singleElement()
         .matches(it -> it.hitWhileOpen());
   }

@@ -32,12 +32,19 @@ final class Ledger {
   record Request(Device device, List<Due> covers, boolean mayWiden) {}
 
   /**
+   * @param first how the shell was listed at the first attempt
    * @param mark the newest that may have hit the shell by then
    * @param refused the device has said, at some time, that it finds no such shell
    * @param waitMs how long after its end the next is due
    */
   private record Attempt(
-      Device device, long mark, boolean ended, boolean refused, long waitMs, long dueAtMs) {}
+      Due first,
+      Device device,
+      long mark,
+      boolean ended,
+      boolean refused,
+      long waitMs,
+      long dueAtMs) {}
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final long FIRST_WAIT_MS = 5000;
@@ -79,7 +86,7 @@ final class Ledger {
   synchronized List<Request> take(LoginPage page, View view, long nowMs) {
     expectsNews |= page.unnamed().stream().anyMatch(row -> row.scope() == Scope.DEVICE);
     var together = new LinkedHashMap<Due.Key, List<Due>>();
-    for (Due due : Due.allIn(page)) {
+    for (Due due : Due.allIn(page, view.marks())) {
       Due.Key key = due.key();
       listed.add(key);
       together
@@ -118,7 +125,8 @@ final class Ledger {
             long waitMs = Math.clamp(2 * it.waitMs(), FIRST_WAIT_MS, longestMs);
             long dueAtMs = result.isAcknowledged() ? NEVER : nowMs + waitMs;
             nextPassMs = Math.min(nextPassMs, nowMs + waitMs);
-            return new Attempt(it.device(), it.mark(), true, it.refused() || nak, waitMs, dueAtMs);
+            return new Attempt(
+                it.first(), it.device(), it.mark(), true, it.refused() || nak, waitMs, dueAtMs);
           });
     }
   }
@@ -135,14 +143,13 @@ final class Ledger {
     if (owed.isEmpty() || (!isNew && ++retries > RETRIES_PER_PASS)) {
       return null;
     }
-    boolean mayWiden = owed.stream().anyMatch(due -> mayEndTheLine(due, device));
+    boolean mayWiden = owed.stream().anyMatch(this::mayEndTheLine);
     for (Due due : owed) {
-      Attempt last = attempts.get(due.key());
+      Attempt last =
+          attempts.getOrDefault(due.key(), new Attempt(due, device, mark, false, false, 0, NEVER));
+      long waitMs = last.device().equals(device) ? last.waitMs() : 0;
       attempts.put(
-          due.key(),
-          last != null && last.device().equals(device)
-              ? new Attempt(device, mark, false, last.refused(), last.waitMs(), NEVER)
-              : new Attempt(device, mark, false, false, 0, NEVER));
+          due.key(), new Attempt(last.first(), device, mark, false, last.refused(), waitMs, NEVER));
     }
     return new Request(device, owed, mayWiden);
   }
@@ -150,23 +157,32 @@ final class Ledger {
   /** A new mark or a corrected record is a reason not to wait. */
   private boolean isOwed(Due due, Device device, long mark, long nowMs) {
     Attempt last = attempts.get(due.key());
+    boolean harmless = !due.key().session().isEmpty() || mayEndTheLine(due);
     if (last == null || !last.ended()) {
-      return last == null;
+      return last == null && harmless;
     }
     if (due.key().token().isEmpty() && mark > last.mark()) {
       return true; // It may have hit another of the logins that have no names.
     }
     return last.dueAtMs() != NEVER
         && (nowMs >= last.dueAtMs() || mark > last.mark() || !device.equals(last.device()))
-        && (!due.key().session().isEmpty() || mayEndTheLine(due, device));
+        && harmless;
   }
 
-  /** A shell that its device could not find is likely gone, and no reason to end a newer one. */
-  private boolean mayEndTheLine(Due due, Device device) {
+  /**
+   * Good shells are ended only to reach a marked one whose session is not known. One that its
+   * device could not find is likely gone, and none is a reason to end a shell that came later.
+   */
+  private boolean mayEndTheLine(Due due) {
+    if (!due.besideGoodLogins()) {
+      return true;
+    }
     Attempt last = attempts.get(due.key());
-    return last == null
-        || !last.refused()
-        || !due.besideGoodLogins()
-        || !last.device().equals(device);
+    return due.key().session().isEmpty()
+        && due.marked()
+        && (last == null
+            || (!last.refused()
+                && last.first().besideGoodLogins()
+                && due.shells() <= last.first().shells()));
   }
 }

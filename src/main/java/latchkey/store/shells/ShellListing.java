@@ -9,6 +9,7 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.LocalLocks;
+import latchkey.model.Marks;
 import latchkey.model.Place;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
@@ -56,8 +57,8 @@ public final class ShellListing {
    * @param line only as much of it as the scope has
    * @param shells how many the line counts in all, or 0 if the scope is wider
    * @param unasked whether the device may never ask about their commands
-   * @param hitWhileOpen false unless it is of one line, and a mark or a lock may be meant for these
-   *     very shells. A start record of no known login counts as revoked by any earlier mark too
+   * @param hitWhileOpen false unless it is of one line, and a mark or a lock is meant for all of
+   *     its shells. A start record of no known login counts as revoked by any earlier mark too
    */
   public record UnnamedRow(
       Line line,
@@ -190,17 +191,42 @@ public final class ShellListing {
     LineLogins logins = state.logins();
     boolean unasked = line.kind() == LineKind.UNASKED;
     boolean revoked = unasked ? logins.unnamedRevoked() : state.isBarred();
-    boolean hit =
-        revoked
-            && (locked
-                || !logins.anyToken()
-                || table
-                    .marksSince(tracked.sinceIndex(), line.user(), line.device())
-                    .mayHitAnyToken());
+    boolean hit = revoked && (locked || isEveryShellHit(tracked, state));
     return (logins.hasUnnamed() || logins.named().isEmpty())
             && (!filter.onlyUnstoppable() || revoked)
         ? new UnnamedRow(line, Scope.LINE, state.count().open(), revoked, unasked, seen, where, hit)
         : null;
+  }
+
+  /**
+   * A mark that only may hit is enough for a bar, but an ended shell does not come back. The one
+   * exception is the last shell of logins that have lost their names, if nothing says whose it is.
+   */
+  private boolean isEveryShellHit(TrackedLine tracked, LineState state) {
+    Line line = tracked.line();
+    LineLogins logins = state.logins();
+    Marks marks = table.mirror.view().marks();
+    if (logins.named().stream().allMatch(LineLogins.Named::revoked)
+        && (marks.newestOnEveryLogin(line.user(), line.device()) > tracked.sinceIndex()
+            || (!logins.anyToken() && logins.signIns().stream().allMatch(marks::names)))) {
+      return true;
+    }
+    if (state.count().open() != 1) {
+      return false;
+    }
+    String token =
+        state.count().shells().stream()
+            .filter(Shell::counts)
+            .map(shell -> RadiusSession.tokenIn(shell.task()))
+            .findFirst()
+            .orElse("");
+    if (!token.isEmpty()) {
+      return marks.namesToken(token);
+    }
+    NewMarks since = table.marksSince(tracked.sinceIndex(), line.user(), line.device());
+    return logins.anyToken()
+        ? !logins.named().isEmpty() && since.mayHitAnyToken()
+        : logins.signIns().stream().anyMatch(since::mayHitATokenOf);
   }
 
   /** Place 0 of a device is its own record, and its principals' follow. */

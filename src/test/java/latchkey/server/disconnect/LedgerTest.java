@@ -120,6 +120,30 @@ class LedgerTest {
   }
 
   @Test
+  void neitherSilenceNorAnEditLetsARetryEndALaterGoodShell() {
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    logins.addAll(List.of(login("box", 1, false), login("heir", 2, false, "A")));
+    assertThat(pass(SILENCE)).hasSize(2);
+
+    logins.clear();
+    logins.addAll(List.of(login("box", 1, true), login("heir", 2, true, "A")));
+    assertThat(runFor(10, NAK)).containsExactly("heir A only");
+
+    edit(device("box", "192.0.2.3"), device("heir", "192.0.2.4"));
+    assertThat(pass(NAK)).containsExactly("heir A only");
+  }
+
+  @Test
+  void goodShellsAreEndedOnlyForAMarkedLoginWhoseSessionIsNotKnown() {
+    logins.addAll(List.of(login("box", 1, true), login("heir", 2, true, "A")));
+    assertThat(pass(NAK)).containsExactly("heir A only");
+
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    assertThat(pass(SILENCE)).containsExactly("box ", "heir A only");
+    assertThat(runFor(6, SILENCE)).contains("box ");
+  }
+
+  @Test
   void aRemovedDeviceIsSentItsRequestsUntilAnotherRecordHasItsAddress() {
     logins.add(login("box", 1, false, "A"));
     edit(new Edit.RemoveDevice("box"));
