@@ -47,3 +47,19 @@ Retries also compete with fresh revocations for 50 requests a second, so a pass 
 Where any device takes disconnects, each shard's lines are read every 30 s with no mark, and once more 5 s after a mark. The cost on a full shard was not measured.
 Each failed attempt writes an audit record. A removed device's sealed secret stays in the directory.
 The ledger is in memory, so a new sender begins every debt again.
+
+## What a tester of this fix found
+
+A model tester of this fix found three ways in which a request without a session id ended good shells. The first two were new with the fix.
+
+| Script | Cause | Now |
+|---|---|---|
+| `denial-disconnect-retry-ends-a-good-shell.py` | The guard against harmful retries needed a NAK, and any edit of the record cleared it. The guess above, that silence means the shell is still there, is wrong for a box that is rebooting | Beside good logins, the request is repeated only if they were there at the first attempt and the line has not grown. An edit forgets nothing |
+| `denial-disconnect-for-one-token-ends-good-shells.py` | Unnamed logins were disconnected for any mark that may hit them, which is the rule for a bar. Revoking one token ended 269 good shells | The mark must hit every shell of the line, or the line must have one shell left that may be the mark's |
+| `denial-disconnect-after-renumbering-ends-a-good-shell.py` | An heir's copy of a login was refused by its id, and asked for again without. 0.3.0 did that too | Beside good logins an id is never left out, and a login with no id needs a mark that names it |
+
+The tests are in `LedgerTest` and `ListingTest`. The cost is that more revoked shells stay `unstoppable`: beside a good login on a device that refuses its own session ids,
+and the unnamed shell of one revoked token among others. Sending the latter by its id needs the listing to carry the tasks of unnamed shells, and there was no time for that.
+
+Two ways to end a good shell are left, both on a device that repeats no Class. A new sender has no memory, and makes a first attempt again.
+And the last shell of a line with unnamed logins is ended for a mark on any of the user's tokens for that device, since nothing tells that case from the one in which the token is its own.

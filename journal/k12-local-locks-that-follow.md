@@ -34,3 +34,12 @@ The listing applies a mark that hits everything to a locked line, without storin
 
 `LockedBoxesTest` and `HeldLocksTest`. While a device is locked locally, each change of the lineages makes the witness read them all.
 A remote server's cached permit lasts up to 5 s. A held lock does not follow a box into another region's shard, though that region enforces the lock once it is saved.
+
+## What a tester of this fix found
+
+A model tester of this fix showed that last limit with `permit-move-escapes-a-held-local-lock.py`: an admin gave a device another region, and it took logins while its lock was still listed.
+Passing the lock on would need one witness to write to another. So a change that gives a box to another region now asks the witnesses first, and is refused as a conflict if the device is under a local lock (`LockHeirsTest` for which changes those are, and the script for the refusal).
+Such a change takes up to a second longer while a region is silent.
+
+It is a check before the change, so three ways are left: the lock's region does not answer, the lock is taken after the check, or the box comes to the other region with no displaced record of its own, as after an earlier removal.
+Refusing every move out of a silent region was rejected, since that is how an admin rescues the devices of a region that is lost.

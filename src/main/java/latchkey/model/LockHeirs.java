@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,20 @@ public final class LockHeirs {
             .filter(lock -> lock.subject().kind() == Subject.Kind.DEVICE)
             .collect(groupingBy(lock -> lock.subject().device()));
     oldest = locks.stream().mapToLong(LockHeirs::since).min().orElse(index);
+  }
+
+  /** The devices of which these edits give a box to another region, where no local lock follows. */
+  public static List<String> leavingTheirRegion(List<Edit> edits, Estate estate) {
+    return edits.stream()
+        .flatMap(
+            edit ->
+                edit instanceof Edit.PutDevice(Device heir)
+                    ? Authority.displacedBy(edit, estate)
+                        .filter(old -> !old.region().equals(heir.region()))
+                    : Stream.empty())
+        .map(Device::name)
+        .distinct()
+        .toList();
   }
 
   /** New locks for the records that have changed since these lineages, in a fixed order. */

@@ -36,6 +36,7 @@ import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Inviter;
+import latchkey.model.LockHeirs;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -226,7 +227,7 @@ final class ChangeEndpoints implements AutoCloseable {
                     .thenCompose(by -> ground(basis, by)));
   }
 
-  /** Local locks bind no admin, who therefore waits for no region that is cut off. */
+  /** Local locks bind an admin only in a move, so other changes wait for no silent region. */
   private CompletableFuture<Ground> ground(Changes.Basis basis, SignIn by) {
     var authority = Authority.of(basis.view().estate(), by.principal());
     CompletableFuture<LocalLocking.Listing> local =
@@ -252,8 +253,40 @@ final class ChangeEndpoints implements AutoCloseable {
           .checkKeepsLocalLocks(
               plan.edits(), ground.local().devices(), ground.local().unanswered());
     } catch (Refused | Rejection misfit) {
-      return editing.dryRun() ? failedFuture(misfit) : unlessSavedBefore(call, editing, misfit);
+      return unlessSavedBefore(call, editing, misfit);
     }
+    List<String> leaving = LockHeirs.leavingTheirRegion(plan.edits(), view.estate());
+    if (leaving.isEmpty()) {
+      return save(call, arrival, editing, basis, plan, plansLeft);
+    }
+    return broker
+        .localLocking()
+        .everywhere()
+        .thenComposeAsync(
+            local ->
+                leaving.stream()
+                    .filter(local.devices()::contains)
+                    .findFirst()
+                    .map(name -> unlessSavedBefore(call, editing, lockedWhereItIs(name)))
+                    .orElseGet(() -> save(call, arrival, editing, basis, plan, plansLeft)),
+            changeWorker);
+  }
+
+  private static Refused lockedWhereItIs(String device) {
+    return new Refused(
+        Refusal.CONFLICT,
+        "The device %s is under a local lock, which would not follow it to another region. Unlock it first, and lock it in the ordinary way if it must stay locked."
+            .formatted(device));
+  }
+
+  private CompletableFuture<ChangeReply> save(
+      Call call,
+      Arrival arrival,
+      Editing editing,
+      Changes.Basis basis,
+      Planned plan,
+      int plansLeft) {
+    View view = basis.view();
     Diff diff = plan.diff();
     if (editing.dryRun()) {
       return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
@@ -297,6 +330,9 @@ final class ChangeEndpoints implements AutoCloseable {
   /** The retry of a saved change is answered even if it would no longer pass the checks. */
   private CompletableFuture<ChangeReply> unlessSavedBefore(
       Call call, Editing editing, RuntimeException misfit) {
+    if (editing.dryRun()) {
+      return failedFuture(misfit);
+    }
     Diff none = ofARetry(new Diff(0, 0, 0, 0, List.of(), List.of()));
     return broker
         .changes()

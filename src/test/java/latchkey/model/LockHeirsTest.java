@@ -1,0 +1,31 @@
+package latchkey.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.wire.Bytes;
+import org.junit.jupiter.api.Test;
+
+class LockHeirsTest {
+  @Test
+  void aBoxLeavesItsRegionByItsNameOrByItsAddress() {
+    assertThat(leaving(put("box", "192.0.2.2", "west"))).containsExactly("box");
+    assertThat(leaving(new Edit.RemoveDevice("box"), put("heir", "192.0.2.1", "west")))
+        .containsExactly("box");
+
+    assertThat(leaving(put("box", "192.0.2.2", "east"), put("new", "192.0.2.3", "west"))).isEmpty();
+  }
+
+  private static List<String> leaving(Edit... edits) {
+    var editor = new EstateEditor(Estate.EMPTY);
+    editor.apply(put("box", "192.0.2.1", "east"));
+    return LockHeirs.leavingTheirRegion(List.of(edits), editor.done());
+  }
+
+  private static Edit put(String name, String address, String region) {
+    List<Bytes> secrets = List.of(new Bytes(new byte[1]));
+    return new Edit.PutDevice(
+        new Device(
+            name, Prefix.parse(address), Platform.IOS, region, List.of(), secrets, true, 0, false));
+  }
+}
