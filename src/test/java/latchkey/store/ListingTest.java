@@ -14,6 +14,7 @@ import latchkey.model.Edit;
 import latchkey.model.Line;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +121,21 @@ class ListingTest {
     assertThat(shard.page(ALICES, 0, 1000).unnamed())
         .singleElement()
         .matches(it -> it.hitWhileOpen());
+  }
+
+  @Test
+  @KnownIssue
+  void aMarkOnAnUnspentTokenSparesTheLastShellOfUnnamedLogins() {
+    Device device = shard.put("box", "192.0.2.1", JUNOS);
+    shard.logIn("alice", device).start();
+    for (int i = 0; i < 270; i++) {
+      var shell = shard.logIn("alice", device);
+      shell.start();
+      shell.stop();
+    }
+    shard.revoke(new Subject(Subject.Kind.TOKEN, "alice", "box", 999));
+
+    assertThat(shard.page(ALICES, 0, 1000).unnamed()).noneMatch(it -> it.hitWhileOpen());
   }
 
   @Test

@@ -40,7 +40,7 @@ class LedgerTest {
   private static final Seen SEEN = Seen.everythingBefore(1);
 
   private final Mirror mirror = new Mirror();
-  private final Ledger ledger = new Ledger();
+  private Ledger ledger = new Ledger();
   private final List<LoginPage.Listed> logins = new ArrayList<>();
   private final List<UnnamedRow> unnamed = new ArrayList<>();
   private long nowMs;
@@ -141,6 +141,18 @@ class LedgerTest {
     mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
     assertThat(pass(SILENCE)).containsExactly("box ", "heir A only");
     assertThat(runFor(6, SILENCE)).contains("box ");
+  }
+
+  @Test
+  @KnownIssue
+  void aNewSenderEndsNoGoodShellThatCameAfterARefusal() {
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    logins.add(login("box", 1, false));
+    pass(NAK);
+
+    logins.set(0, login("box", 1, true));
+    ledger = new Ledger();
+    assertThat(pass(NAK)).isEmpty();
   }
 
   @Test
