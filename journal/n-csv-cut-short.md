@@ -21,3 +21,7 @@ A cut inside the last column, or between rows, gives a valid table. Nothing in a
 ## The tests
 
 `EstateFilesTest.aTableThatIsCutShortInsideARowIsRefused`. The script exits 0.
+
+## What a tester of this fix found
+
+A model tester of this fix found that a whole file was refused if its last line held only a space, since that is a row of one cell with no line end. A blank line no longer counts as a short row (`EstateFilesTest`).

@@ -19,6 +19,7 @@ import tools.jackson.dataformat.csv.CsvSchema;
 /** Reads devices from a table, one a row. Rows above its header, and empty rows, are skipped. */
 final class CsvInventory {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
+  private static final List<String> BLANK_LINE = List.of("");
   private static final int HEADER_WITHIN_LINES = 20;
   private static final int ROWS_BETWEEN_REPORTS = 50_000;
 
@@ -89,7 +90,7 @@ final class CsvInventory {
 
   private void row(List<String> cells) {
     var origin = new Origin(file, line);
-    lastRowIsShort = columns != null && cells.size() < columns.count();
+    lastRowIsShort = columns != null && cells.size() < columns.count() && !cells.equals(BLANK_LINE);
     if (columns == null) {
       columns = Columns.in(cells, estate);
       if (columns != null) {

@@ -67,6 +67,7 @@ class EstateFilesTest {
         .startsWith("a.csv:3: The file seems cut short");
     assertThat(errors("a.csv", cut + "\n")).isEmpty();
     assertThat(errors("a.csv", CSV.strip())).isEmpty();
+    assertThat(errors("a.csv", CSV + " ")).isEmpty();
   }
 
   @Test
