@@ -37,3 +37,15 @@ The simple cure for the second half is to refuse every late unlock of a wrong-co
 ## What remains
 
 Time in a proxy or on the network is still unseen, and so is a wait of under 2 s. An unlock that names its lock is safe against both.
+
+## Second pass
+
+A model tester of this fix found that, while the first server in its list was silent, the command could never invite in a busy cluster, nor lift a local lock by name
+(`denial-silent-first-server-blocks-invites-and-unlocks.py`). Every run was late, so running it again did not help. The cost named above was taken for a passing one, and was not.
+
+For invitations the fix is undone: the client tells no age. An invitation changes nothing, and only a caller who still waits gets it. Refusing only for news about the engineer was dropped, since an enrolment has no index to compare.
+
+A late unlock now lifts a local lock that is over 5 s older than the request. That compares a witness's time with the directory's, so it is wrong if the witness's is more than 5 s behind. The directory still lifts only a local lock that it cannot save.
+The lock's mark index is no help, because a cut witness's index stands still. The refusal now gives the lock's number.
+
+Tests: `LateRequestsIT.anInvitationThatFailsOverIsMadeWhateverWasSavedMeanwhile` and `LocalLocksTest.aLateUnlockLiftsAnOlderLocalLockAndNoNewerOne`.

@@ -38,3 +38,16 @@ Expanding the groups in the same entry as the marks would save a round trip, but
 ## What remains
 
 Below level 4, the retry for an emptied group still gets 404, and a group still needs the store. Neither applies anything twice.
+
+## Second pass
+
+A model tester of this fix found two faults in it.
+
+At level 3, the retry of an unchanged group's lock applied twice if it went to a server of the other release (`denial-group-retry-applies-twice-across-releases.py`). The fix had changed the id at every level, though an id is something that servers send.
+Below level 4 the id and content are 0.3.0's again, so the fix for a group that has changed now needs level 4, and "What remains" above no longer holds for that case. Asking under the old id first would have cured only one direction.
+A retry that spans the commit still counts as new. Curing that would cost every later mark on a group one more entry, and was not tried.
+
+A retry named a later member as locked, and audited that, if the member had been revoked since (`report-group-retry-names-a-member-it-never-locked.py`). Any newer mark passed for a hit.
+A retry now names only members whose mark has exactly its index. So it leaves out a member whose mark has since been replaced.
+
+Tests, in `MarkingTest`: `belowLevelFourAGroupsLockHasTheIdThatEarlierReleasesGiveIt`, `aRetryNamesNoLaterMemberThoughThatHasBeenRevokedSince`, and the known issue `theRetryOfAGroupsLockIsKnownAcrossTheCommitOfLevelFour`.

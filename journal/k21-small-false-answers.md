@@ -40,3 +40,12 @@ A program that sent `"15"` for a number, or `"true"` for a flag, now gets 400. A
 ## What was tried and dropped
 
 The first version was as strict with estate files, and passed the script, whose files have few numbers. It failed 80 unit tests: the readers of YAML and CSV give every value as text, and rely on the coercion. Files are now bound as before. For the retry, asking the directory for its earlier answer would give exit 0, but not where the change removed its author's key, since no sign-in is then to be had.
+
+## Second pass
+
+A model tester of this fix found that a job which listed lines with its key, as 0.3.0's manual says, could no longer close them (`denial-jobs-written-for-0-3-0-stop-working.py`).
+Two pages of that manual disagreed, and the fix had sided with the one that matters less. It is undone: `logins` keeps its listing with a key too, and the page that said "writes nothing" is corrected. Only the script covers this.
+
+The same script showed that `revoke --reason` with an umlaut revoked nothing under cron, since any argument that the locale garbled was refused. A reason now gets only the warning (`UserCommandsIT.outputThatIsLostOrAnArgumentThatIsGarbledIsAnError`).
+
+`"dry_run": null` was still a real change (`report-group-retry-names-a-member-it-never-locked.py`), and is now refused (`NeverNullTest`). Elsewhere null still means absent, so that programs which write nulls keep working.

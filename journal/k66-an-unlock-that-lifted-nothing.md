@@ -17,3 +17,8 @@ Refusing at the server looked enough, but the retry of a saved unlock also finds
 The directory gives the first answer if it has one, and otherwise refuses, as it always has. That needs no new level.
 
 `UnlockInACutTest` shows both. In a cut, a saved unlock by name takes a second longer, and unlocking a subject that is not locked now fails.
+
+## Second pass
+
+A model tester of this fix found that in a cut `unlock A B` left A locked if B was not locked (`denial-jobs-written-for-0-3-0-stop-working.py`). Each name was judged alone, though the request is all or nothing.
+Now a request is refused only if it releases no lock at all, and is otherwise saved with the silent region named. `UnlockInACutTest.aNameThatIsNotLockedKeepsNoOtherLocked` shows it.

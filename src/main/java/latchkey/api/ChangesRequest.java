@@ -3,6 +3,7 @@ package latchkey.api;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * {@code POST /v1/changes}: records to add or replace, and records to remove, all or nothing.
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangesRequest(
     String requestId,
-    boolean dryRun,
+    @JsonDeserialize(using = NeverNull.class) boolean dryRun,
     @Nullable List<PrincipalSpec> principals,
     @Nullable List<DeviceSpec> devices,
     @Nullable List<RoleSpec> roles,

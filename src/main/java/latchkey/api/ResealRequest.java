@@ -1,4 +1,7 @@
 package latchkey.api;
 
+import tools.jackson.databind.annotation.JsonDeserialize;
+
 /** {@code POST /v1/reseals}: seal every stored secret again, with the server's first key. */
-public record ResealRequest(String requestId, boolean dryRun) {}
+public record ResealRequest(
+    String requestId, @JsonDeserialize(using = NeverNull.class) boolean dryRun) {}

@@ -51,7 +51,7 @@ final class LoginsCommand implements Callable<Integer> {
           new LoginPages(connection.client(), connection.credential(), query).read(after, limit);
       output.report(reply, describe(reply));
       try {
-        if (cluster.key().isEmpty() && output.print("")) {
+        if (output.print("")) {
           connection.seenLines().add(reply.rows().map(LoginsReply.Row::line).toList());
         }
       } catch (IOException e) {

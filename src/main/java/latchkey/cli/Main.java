@@ -22,12 +22,17 @@ public final class Main {
 
   public static void main(String[] args) {
     Terminal.guard();
+    String previous = "";
     for (String argument : args) {
       // Outside a UTF-8 locale, every letter beyond ASCII has become this one.
       if (argument.contains("\uFFFD")) {
         System.err.println("latchkey: " + Secrets.NOT_UTF_8);
-        System.exit(BAD_USAGE);
+        // A reason is only a note, and must not stand in the way of a revocation.
+        if (!previous.equals("--reason") && !argument.startsWith("--reason=")) {
+          System.exit(BAD_USAGE);
+        }
       }
+      previous = argument;
     }
     int status = run(args);
     if (status == 0 && System.out.checkError() && !printsToAPipe()) {

@@ -121,9 +121,10 @@ public final class Client {
     return call(post("/v1/tokens", credential, new TokenRequest(device)), TokenReply.class);
   }
 
+  /** It tells no age: it changes nothing, and only a caller who still waits gets the invitation. */
   public CompletableFuture<InvitationReply> invite(String credential, String user) {
-    return call(
-        post("/v1/invitations", credential, new InvitationRequest(user)), InvitationReply.class);
+    Request request = post("/v1/invitations", credential, new InvitationRequest(user));
+    return call(request.begunAt(OptionalLong.empty()), InvitationReply.class);
   }
 
   /** Fails unless the invitation can be used now. */
@@ -338,8 +339,9 @@ public final class Client {
       int server,
       int serversLeft,
       Consumer<RuntimeException> onFailure) {
+    boolean isOlder = begunNanos.isPresent() && request.begunNanos().isPresent();
     return transport
-        .send(servers.get(server), request.begunAt(begunNanos.orElse(request.begunNanos())))
+        .send(servers.get(server), isOlder ? request.begunAt(begunNanos) : request)
         .thenApply(response -> read(servers.get(server), response, reply))
         .exceptionallyCompose(
             thrown -> {

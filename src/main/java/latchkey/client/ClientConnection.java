@@ -84,8 +84,13 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
     if (body != null) {
       http.headers()
           .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-          .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
-          .set(RequestAge.HEADER, NANOSECONDS.toMillis(System.nanoTime() - request.begunNanos()));
+          .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+      request
+          .begunNanos()
+          .ifPresent(
+              begun ->
+                  http.headers()
+                      .set(RequestAge.HEADER, NANOSECONDS.toMillis(System.nanoTime() - begun)));
     }
     if (request.credential() != null) {
       http.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + request.credential());

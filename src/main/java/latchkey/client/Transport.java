@@ -2,6 +2,7 @@ package latchkey.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,20 +14,20 @@ public interface Transport {
   /**
    * A POST if it has a body, and otherwise a GET.
    *
-   * @param begunNanos the {@link System#nanoTime} from which its age counts
+   * @param begunNanos the {@link System#nanoTime} from which its age counts, if it tells one
    */
   record Request(
       String path,
       @Nullable String credential,
       byte @Nullable [] body,
       Duration timeout,
-      long begunNanos) {
+      OptionalLong begunNanos) {
     public Request(
         String path, @Nullable String credential, byte @Nullable [] body, Duration timeout) {
-      this(path, credential, body, timeout, System.nanoTime());
+      this(path, credential, body, timeout, OptionalLong.of(System.nanoTime()));
     }
 
-    Request begunAt(long nanos) {
+    Request begunAt(OptionalLong nanos) {
       return new Request(path, credential, body, timeout, nanos);
     }
 

@@ -25,7 +25,6 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
-import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
@@ -83,16 +82,13 @@ public final class Changes {
       List<String> reasons,
       String source,
       Arrival arrival) {
-    return mark(credential, requestId, Optional.empty(), asked, reasons, source, arrival);
+    return mark(credential, requestId, Retry.SAME_MARKS, asked, reasons, source, arrival);
   }
 
-  /**
-   * @param asSent a hash of the request, if a retry of it may come to other marks, or to none
-   */
   CompletableFuture<Saved> mark(
       String credential,
       String requestId,
-      Optional<Digest> asSent,
+      Retry retry,
       List<Mark> asked,
       List<String> reasons,
       String source,
@@ -100,7 +96,7 @@ public final class Changes {
     Optional<SignIn> signedIn = SignIn.verify(credential, core.keyring);
     List<Mark> marks = signedIn.map(signIn -> asMeantBy(signIn, asked)).orElse(asked);
     Optional<SignIn> by = signedIn.map(signIn -> forLogout(signIn, marks));
-    Digest content = asSent.orElseGet(() -> Digest.of(MARKS.encode(new MarkList(marks))));
+    Digest content = retry.asSent().orElseGet(() -> Digest.of(MARKS.encode(new MarkList(marks))));
     View before = core.view();
     boolean isDead =
         by.filter(it -> ChangeRules.againstMarking(it, marks, before, core.lease.timeMs()) != null)
@@ -112,10 +108,10 @@ public final class Changes {
         change(
             stake,
             by,
-            requestId,
+            retry.idOf(requestId, content),
             content,
             origin -> {
-              checkMarks(origin.by(), marks, asSent.isPresent() ? 0 : 1);
+              checkMarks(origin.by(), marks, retry.asSent().isPresent() ? 0 : 1);
               return checkAuthor(origin.by(), marks)
                   .thenCompose(_ -> arrival.waitFor(core.directory.checkReach()))
                   .thenCompose(
@@ -137,7 +133,7 @@ public final class Changes {
         .handle(
             (saved, failure) -> {
               if (isDead && saved != null && saved.index() <= before.index()) {
-                noteRepeat(by, marks, requestId, saved, source, fields);
+                noteRepeat(by, retry, marks, requestId, saved, source, fields);
                 return result;
               }
               boolean mayBeSaved =
@@ -145,7 +141,7 @@ public final class Changes {
                       || (!isDead && Refused.reasonOf(failure) == Refusal.UNKNOWN_OUTCOME);
               CompletableFuture<?> marksKept =
                   mayBeSaved
-                      ? auditEach(by, marks, reasons, requestId, saved, stake)
+                      ? auditEach(by, retry, marks, reasons, requestId, saved, stake)
                       : completedFuture(null);
               var liftsKept =
                   result.thenCompose(it -> auditLifts(by, unlocking.lifted(), requestId, it));
@@ -164,21 +160,12 @@ public final class Changes {
     return Intent.write(core, "mark", records);
   }
 
-  /** False for a member who has joined its group since an earlier attempt was saved. */
-  boolean mayHaveHit(Saved saved, Subject subject) {
-    View view = core.view();
-    Marks.Standing standing = view.marks().standings().get(subject.id());
-    return view.index() < saved.index()
-        || view.marks().horizon() >= saved.index()
-        || subject.kind().isCredential()
-        || (standing != null && standing.revokedAt() >= saved.index());
-  }
-
   /**
    * A dead sign-in is told of its earlier success, but adds no text to the log, and is rationed.
    */
   private void noteRepeat(
       Optional<SignIn> by,
+      Retry retry,
       List<Mark> marks,
       String requestId,
       Saved saved,
@@ -186,15 +173,15 @@ public final class Changes {
       String[] fields) {
     core.audit.noteStranger(source, "change", Core.withOutcome("ok", fields, indexOf(saved)));
     for (Mark mark : marks) {
-      if (isPartOf(saved, mark)) {
+      if (isPartOf(saved, mark, retry)) {
         core.audit.noteStranger(
             source, "mark", recordOf(by, mark, "", requestId).fields(saved.index(), 0));
       }
     }
   }
 
-  private boolean isPartOf(Saved saved, Mark mark) {
-    return !mark.kind().revokes() || mayHaveHit(saved, mark.subject());
+  private boolean isPartOf(Saved saved, Mark mark, Retry retry) {
+    return !mark.kind().revokes() || retry.mayHaveHit(saved, mark.subject(), core.view());
   }
 
   private static MarkRecord recordOf(
@@ -223,6 +210,7 @@ public final class Changes {
 
   private CompletableFuture<?> auditEach(
       Optional<SignIn> by,
+      Retry retry,
       List<Mark> marks,
       List<String> reasons,
       String requestId,
@@ -233,7 +221,7 @@ public final class Changes {
     for (int i = 0; i < each.length; i++) {
       Mark mark = marks.get(i);
       each[i] =
-          saved == null || isPartOf(saved, mark)
+          saved == null || isPartOf(saved, mark, retry)
               ? recordOf(by, mark, reasons.get(i), requestId).write(core, stake, index, 0)
               : completedFuture(null);
     }

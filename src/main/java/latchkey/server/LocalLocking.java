@@ -58,6 +58,9 @@ public final class LocalLocking {
   /** An unlock waits this long for a region that is cut off, and must not be late for it. */
   private static final long LISTING_MS = 1000;
 
+  /** What is allowed between a witness's time, which dates a lock, and the directory's. */
+  private static final long GROUP_TIMES_DIFFER_MS = 5000;
+
   private final Core core;
   private final SignIns signIns;
 
@@ -138,8 +141,8 @@ public final class LocalLocking {
   }
 
   /**
-   * Finds those that these marks unlock, by name or by number. A request that is late lifts none by
-   * name, since it may be older than they are. Call it on the loop.
+   * Finds those that these marks unlock, by name or by number. A request that is late lifts by name
+   * only those that are well older than it is. Call it on the loop.
    */
   CompletableFuture<?> findUnlocked(List<Mark> marks, Arrival arrival, Unlocking into) {
     Set<Mark> unlocks =
@@ -163,11 +166,11 @@ public final class LocalLocking {
 
   private static boolean isAmong(Set<Mark> unlocks, LocalLock lock, Arrival arrival) {
     boolean byName = unlocks.contains(new Mark(Mark.Kind.UNLOCK, lock.subject(), 0));
-    if (byName && arrival.isLate()) {
+    if (byName && arrival.isLate() && !arrival.cameAfter(lock.atMs() + GROUP_TIMES_DIFFER_MS)) {
       throw new Refused(
           Refusal.CONFLICT,
-          "The local lock on %s may be newer than this unlock. Look at it, and unlock again."
-              .formatted(lock.subject().id()));
+          "The local lock on %s may be newer than this unlock. Look at it, and unlock again with its number, %d."
+              .formatted(lock.subject().id(), lock.number()));
     }
     return byName || unlocks.contains(lock.unlock());
   }

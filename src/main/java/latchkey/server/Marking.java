@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import latchkey.directory.Proposal;
@@ -73,29 +72,36 @@ public final class Marking {
                   }
                 }
               }
+              Retry retry = retryOf(asked);
               return changes
-                  .mark(credential, requestId, contentOf(asked), marks, reasons, source, arrival)
+                  .mark(credential, requestId, retry, marks, reasons, source, arrival)
                   .exceptionallyCompose(failure -> namingAllUnknown(failure, marks, arrival))
                   .thenApply(
                       saved ->
                           new Marked(
                               saved,
                               members.stream()
-                                  .filter(it -> changes.mayHaveHit(saved, it))
+                                  .filter(it -> retry.mayHaveHit(saved, it, core.view()))
                                   .toList()));
             });
   }
 
   /** A retry repeats the names of its groups, whatever has become of their members. */
-  private static Optional<Digest> contentOf(List<Asked> asked) {
+  private Retry retryOf(List<Asked> asked) {
     if (asked.stream().noneMatch(each -> each.target() instanceof Target.Group)) {
-      return Optional.empty();
+      return Retry.SAME_MARKS;
     }
-    return Optional.of(
+    if (!Feature.GUARDED_CHANGES.isOnAt(core.mirror.level())) {
+      return asked.stream().allMatch(each -> each.kind().revokes())
+          ? Retry.SAME_MEMBERS
+          : Retry.SAME_MARKS;
+    }
+    return Retry.sameNames(
         Digest.of(
             asked.stream()
                 .map(each -> each.kind() + " " + each.target().id() + ' ' + each.lock())
-                .collect(joining("\n"))));
+                .collect(joining("\n"))),
+        core.view().index());
   }
 
   /** Only the latest estate can say who is in a group, or that there is no such key. */

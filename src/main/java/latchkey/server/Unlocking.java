@@ -35,10 +35,13 @@ final class Unlocking {
   Proposal proposalOf(Proposal.Origin origin, List<Mark> marks) {
     // An unlock that found no ordinary lock would be refused if its subject has been removed.
     Set<Subject> subjects = lifted.stream().map(LocalLock::subject).collect(toSet());
+    boolean releasesAny =
+        !lifted.isEmpty()
+            || marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK && mark.lock() != 0);
     List<Mark> others =
         marks.stream()
             .filter(mark -> !namesNoLock(mark) || !subjects.contains(mark.subject()))
-            .map(this::unlessInDoubt)
+            .map(mark -> releasesAny ? mark : unlessInDoubt(mark))
             .toList();
     if (lifted.isEmpty()) {
       return new Proposal.WriteMarks(origin, others);
@@ -65,7 +68,7 @@ final class Unlocking {
   }
 
   /**
-   * An unlock that has found nothing may be meant for a silent region's lock. It is left to the
+   * A request that has found nothing may be meant for a silent region's lock. It is left to the
    * directory to refuse, since only that knows whether an earlier attempt was saved.
    */
   private Mark unlessInDoubt(Mark mark) {

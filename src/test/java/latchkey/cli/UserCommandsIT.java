@@ -332,18 +332,21 @@ class UserCommandsIT {
   @Test
   void outputThatIsLostOrAnArgumentThatIsGarbledIsAnError() throws Exception {
     ProcessBuilder full = Launcher.command(home, "get", "roles", "--lab", labDir);
-    var ascii =
-        new ProcessBuilder(
-            "sh",
-            "-c",
-            Launcher.inShell(home)
-                + " revoke job-13 --reason \"$(printf 'Z\\303\\274rich')\" --lab "
-                + labDir);
-    ascii.environment().put("LC_ALL", "C");
 
     assertThat(full.redirectOutput(new File("/dev/full")).start().waitFor()).isOne();
-    assertThat(Launcher.resultOf(ascii.redirectErrorStream(true).start()).output())
-        .contains("Use UTF-8");
+    assertThat(garbledAfter("revoke")).contains("Use UTF-8").contains("exit 2");
+    assertThat(garbledAfter("revoke job-13 --no-report --reason"))
+        .contains("Use UTF-8")
+        .contains("exit 0");
+  }
+
+  private String garbledAfter(String words) throws Exception {
+    String line =
+        "%s %s \"$(printf 'Z\\303\\274rich')\" --lab %s; echo exit $?"
+            .formatted(Launcher.inShell(home), words, labDir);
+    var ascii = new ProcessBuilder("sh", "-c", line);
+    ascii.environment().put("LC_ALL", "C");
+    return Launcher.resultOf(ascii.redirectErrorStream(true).start()).output();
   }
 
   private Result run(int exit, String line) throws Exception {

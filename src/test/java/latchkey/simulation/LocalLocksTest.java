@@ -133,6 +133,32 @@ class LocalLocksTest {
   }
 
   @InWorlds
+  void aLateUnlockLiftsAnOlderLocalLockAndNoNewerOne(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    var slow = east.server();
+    SignIn author = admin(world);
+    var unlocks = List.of(new Mark(Mark.Kind.UNLOCK, JOB, 0));
+    cutOffWest(world);
+    assertThat(east.revoke(author.subject())).isEqualTo(SAVED);
+    slow.process().pause();
+    var before = world.history().marks(unlocks).sendTo(slow);
+    lockInWest(world, JOB, author, DONE);
+    world.heal();
+    world.runFor(ofSeconds(5));
+    slow.process().resume();
+    assertThat(before.await()).isEqualTo(CONFLICT);
+    world.runFor(ofSeconds(20));
+    assertThat(world.region(WEST).trySignIn(BACKUP)).isEqualTo(LOCKED);
+
+    slow.process().pause();
+    var after = world.history().marks(unlocks).sendTo(slow);
+    world.runFor(ofSeconds(3));
+    slow.process().resume();
+    assertThat(after.await()).isEqualTo(SAVED);
+  }
+
+  @InWorlds
   void aSavingWhoseReplyIsCutOffIsRecordedAllTheSame(long seed) {
     var world = World.threeRegions(seed);
     world.servers(WEST).forEach(server -> server.audit().remember("mark"));

@@ -28,6 +28,7 @@ import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Requests for marks that name groups or keys, and their retries. */
@@ -75,6 +76,45 @@ class MarkingTest {
   }
 
   @Test
+  void aRetryNamesNoLaterMemberThoughThatHasBeenRevokedSince() {
+    west.apply(job(BACKUP, "crew"));
+    Marking.Marked first = desk.mark("id", Mark.Kind.LOCK, CREW).awaitYes();
+    west.apply(job(DEPLOY, "crew"));
+    west.revoke(DEPLOY);
+    world.runFor(ofSeconds(1));
+    west.server().audit().remember("mark");
+
+    assertThat(desk.mark("id", Mark.Kind.LOCK, CREW).awaitYes()).isEqualTo(first);
+    assertThat(west.server().audit().kept)
+        .filteredOn(it -> it.containsKey("index"))
+        .extracting(it -> it.get("subject"))
+        .containsExactly("principal:" + BACKUP);
+  }
+
+  @Test
+  void belowLevelFourAGroupsLockHasTheIdThatEarlierReleasesGiveIt() {
+    World old = atTheFirstLevel();
+    var oldDesk = new Desk(old.region(WEST).server());
+    oldDesk.mark("id", Mark.Kind.LOCK, CREW).awaitYes();
+
+    assertThat(oldDesk.mark("id", Mark.Kind.LOCK, new Target.One(Subject.principal(BOB))).await())
+        .as("they add its members to its id, and so leave the plain id unused")
+        .isEqualTo(SAVED);
+  }
+
+  @Test
+  @KnownIssue
+  void theRetryOfAGroupsLockIsKnownAcrossTheCommitOfLevelFour() {
+    World old = atTheFirstLevel();
+    var oldDesk = new Desk(old.region(WEST).server());
+    Marking.Marked first = oldDesk.mark("id", Mark.Kind.LOCK, CREW).awaitYes();
+    old.region(WEST).server().upgrade().awaitYes();
+    old.runFor(ofSeconds(5));
+
+    assertThat(oldDesk.mark("id", Mark.Kind.LOCK, CREW).awaitYes()).isEqualTo(first);
+  }
+
+  @Test
   void aGroupIsLockedThroughAServerWhoseStoreIsDown() {
     world.witness(WEST).forEach(member -> member.process().pause());
     world.runFor(ofSeconds(5));
@@ -103,6 +143,12 @@ class MarkingTest {
 
     assertThat(log.unrationed).isEmpty();
     assertThat(log.rationed).contains("first", "second").doesNotContain("a reason");
+  }
+
+  private static World atTheFirstLevel() {
+    World old = UpgradesTest.atTheFirstLevel(1);
+    old.region(WEST).apply(job(BACKUP, "crew"));
+    return old;
   }
 
   private static Edit job(String name, String... groups) {

@@ -5,6 +5,7 @@ import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.SIGNED_IN;
 import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,5 +36,21 @@ class UnlockInACutTest {
     world.heal();
     world.runFor(ofSeconds(10));
     assertThat(east.unlock(JOB, 0)).isEqualTo(SAVED);
+  }
+
+  @InWorlds
+  void aNameThatIsNotLockedKeepsNoOtherLocked(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    east.lock(JOB);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    var both =
+        List.of(
+            new Mark(Mark.Kind.UNLOCK, JOB, 0),
+            new Mark(Mark.Kind.UNLOCK, Subject.principal(DEPLOY), 0));
+
+    assertThat(east.send(world.history().marks(both))).isEqualTo(SAVED);
+    assertThat(east.trySignIn(BACKUP)).isEqualTo(SIGNED_IN);
   }
 }

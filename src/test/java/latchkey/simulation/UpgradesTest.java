@@ -297,7 +297,7 @@ class UpgradesTest {
     return renamed;
   }
 
-  private static World atTheFirstLevel(long seed) {
+  static World atTheFirstLevel(long seed) {
     var world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
     world.foundAtTheFirstLevel();
     world.boot();

@@ -107,6 +107,23 @@ class LateRequestsIT {
   }
 
   @Test
+  void anInvitationThatFailsOverIsMadeWhateverWasSavedMeanwhile() throws Exception {
+    try (var transport = new HttpsTransport(Path.of(lab.file().ca()), 1)) {
+      var client = new Client(transport, List.of(URI.create(west.api()), URI.create(east.api())));
+      lab.pause(List.of(west.id()));
+      try {
+        var invitation = client.beginningNow().invite(admin, "engineer-1");
+        mark(east, "revoke", "job-2");
+
+        assertThat(invitation.join()).isNotNull();
+      } finally {
+        lab.resume(List.of(west.id()));
+      }
+    }
+    await(() -> call(west, "/v1/cluster", admin, null).status() == 200);
+  }
+
+  @Test
   void anAdminWhoIsLockedBeforeTheBodyComesReadsNothing() throws Exception {
     String slow = newAdmin("slow", 1);
     try (var dryRun = new Request(east, "/v1/changes", slow, withId("'dry_run': true, " + GRANT));

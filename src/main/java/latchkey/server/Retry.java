@@ -1,0 +1,46 @@
+package latchkey.server;
+
+import java.util.Optional;
+import latchkey.directory.Saved;
+import latchkey.feed.View;
+import latchkey.model.Digest;
+import latchkey.model.Marks;
+import latchkey.model.Subject;
+
+/**
+ * How the directory knows the retry of a request for marks, and what such a retry has marked.
+ *
+ * @param asSent a hash of the request, if a retry of it may come to other marks, or to none
+ * @param marksInId whether other marks under the same request id are a change of their own
+ * @param knownIndex an answer with an index up to this one is that of an earlier attempt
+ */
+record Retry(Optional<Digest> asSent, boolean marksInId, long knownIndex) {
+  static final Retry SAME_MARKS = new Retry(Optional.empty(), false, 0);
+
+  /** Below level 4, every release must give a group's revocation or lock the same id. */
+  static final Retry SAME_MEMBERS = new Retry(Optional.empty(), true, 0);
+
+  static Retry sameNames(Digest asSent, long knownIndex) {
+    return new Retry(Optional.of(asSent), false, knownIndex);
+  }
+
+  String idOf(String requestId, Digest content) {
+    return marksInId ? requestId + ' ' + content.high() + ' ' + content.low() : requestId;
+  }
+
+  /** False for a member who may have joined its group since an earlier attempt was saved. */
+  boolean mayHaveHit(Saved saved, Subject subject, View view) {
+    boolean mayBeAMember =
+        subject.kind() == Subject.Kind.PRINCIPAL || subject.kind() == Subject.Kind.DEVICE;
+    if (asSent.isEmpty() || !mayBeAMember || view.index() < saved.index()) {
+      return true;
+    }
+    Marks.Standing standing = view.marks().standings().get(subject.id());
+    if (saved.index() <= knownIndex) {
+      return standing != null
+          && (standing.revokedAt() == saved.index() || standing.lockedAt() == saved.index());
+    }
+    return view.marks().horizon() >= saved.index()
+        || (standing != null && standing.revokedAt() >= saved.index());
+  }
+}
