@@ -34,3 +34,8 @@ Until a member has reported, and while all have been silent for 5 s, a batch wai
 
 In `SureCopiesTest`: `recordsOutliveAServersMachineThoughMembersHaveNotSaidWhereTheyRun` and `aMemberThatReturnsOnTheServersMachineIsNotCountedWhereItWas`.
 `aMemberThatIsBesideTheKnownNeighbourInItsShardIsElsewhere` shows the other side.
+
+## A run that is not explained
+
+On the fixed code the script exited 1 once, with three labs and a linter on its four CPUs. Its last search lacked all 164 records, though the two surviving members' segments held 58 and 27 of them, so that search had not reached them. But those 85 are fewer than the 164 that were acknowledged.
+The rest may have come uncompressed, which the script does not count, or may have had no second machine. The run's disks were not kept. It exited 0 in its other runs. It should be tried again on starved CPUs, with the disks kept.

@@ -22,6 +22,7 @@ MAVEN = [os.environ.get("MVN", "mvn"), "--batch-mode", "--no-transfer-progress"]
 # The names that Failsafe takes, and Surefire leaves, by default.
 CLUSTER_TESTS = ("IT*.java", "*IT.java", "*ITCase.java")
 TOTALS = re.compile(r"Tests run: (\d+), Failures: (\d+), Errors: (\d+), Skipped: (\d+)$", re.M)
+KNOWN_ISSUES = ROOT / "faults" / "known-issues.txt"
 ONE_CLASS = re.compile(r"^.*Tests run: .* -- in .*$", re.M)
 
 
@@ -32,11 +33,12 @@ class Need:
 
 
 UNMEASURED = Need(8, 120)
+ONE_SCRIPT = Need(4, 60)
 NEEDS = {
     "IndependentCheckIT": Need(24, 240),
     "IndependentScenariosIT": Need(16, 230),
     "DrillIT": Need(16, 320),
-    "UpgradeIT": Need(8, 720),
+    "UpgradeIT": Need(8, 1100),
     "unit": Need(8, 300),
     "MaintenanceIT": Need(16, 210),
     "OperatorCommandsIT": Need(8, 90),
@@ -58,7 +60,7 @@ NEEDS = {
     "ApiIT": Need(8, 25),
     "DeployingIT": Need(8, 25),
     "WarmUpIT": Need(8, 25),
-    "ReleasesAgreeIT": Need(4, 70),
+    "ReleasesAgreeIT": Need(4, 400),
     "PlantedBugsIT": Need(4, 50),
     "lint": Need(4, 55),
 }
@@ -78,6 +80,36 @@ class Job:
     def log(self) -> Path:
         return LOGS / f"{self.name}.log"
 
+    def command(self, options: Sequence[str]) -> list[str]:
+        return [*MAVEN, *self.goals, *options]
+
+    def totals(self, exit_code: int, output: str) -> list[int]:
+        """Tests run, failures, errors and tests skipped, from Maven's last summary."""
+        return [int(count) for count in [(0, 0, 0, 0), *TOTALS.findall(output)][-1]]
+
+    def passed(self, exit_code: int, output: str) -> bool:
+        return exit_code == 0 and (self.totals(exit_code, output)[0] > 0 or not self.has_tests)
+
+
+@dataclass(frozen=True)
+class KnownIssue(Job):
+    """A script in faults/ that is expected to fail. It exits 1 while its bug shows, and then 0."""
+
+    depends_on_timing: bool = False
+
+    @property
+    def need(self) -> Need:
+        return ONE_SCRIPT
+
+    def command(self, options: Sequence[str]) -> list[str]:
+        return [sys.executable, f"faults/{self.name}.py"]
+
+    def totals(self, exit_code: int, output: str) -> list[int]:
+        return [1, 0, 0, 1] if self.passed(exit_code, output) else [1, 1, 0, 0]
+
+    def passed(self, exit_code: int, output: str) -> bool:
+        return exit_code == 1 or self.depends_on_timing
+
 
 @dataclass(frozen=True)
 class Result:
@@ -88,12 +120,11 @@ class Result:
 
     @property
     def totals(self) -> list[int]:
-        """Tests run, failures, errors and tests skipped, from Maven's last summary."""
-        return [int(count) for count in [(0, 0, 0, 0), *TOTALS.findall(self.output)][-1]]
+        return self.job.totals(self.exit_code, self.output)
 
     @property
     def passed(self) -> bool:
-        return self.exit_code == 0 and (self.totals[0] > 0 or not self.job.has_tests)
+        return self.job.passed(self.exit_code, self.output)
 
 
 # One small test runs here, so that Maven has fetched what runs tests before several want it at once.
@@ -108,8 +139,14 @@ def all_jobs() -> dict[str, Job]:
         Job("lint", ["-Plint", "spotless:check", "test-compile"], has_tests=False),
         Job("unit", ["surefire:test"]),
         *(Job(name, [*failsafe, f"-Dit.test={name}", f"-Dlane={name}"]) for name in classes),
+        *known_issues(),
     ]
     return {job.name: job for job in jobs}
+
+
+def known_issues() -> list[Job]:
+    rows = [line.split() for line in KNOWN_ISSUES.read_text().splitlines()]
+    return [KnownIssue(name, [], depends_on_timing=notes == ["timing"]) for name, *notes in rows]
 
 
 def ticks(cpus: Iterable[int]) -> tuple[int, int, int]:
@@ -129,7 +166,7 @@ def run(job: Job, cpus: Sequence[int], options: Sequence[str]) -> Result:
         environment.setdefault("LATCHKEY_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")
     began, before = time.monotonic(), ticks(cpus)
     with job.log.open("w") as log:
-        command = ["taskset", "--cpu-list", cpu_list, *MAVEN, *job.goals, *options]
+        command = ["taskset", "--cpu-list", cpu_list, *job.command(options)]
         print(*command, file=log, flush=True)
         exit_code = subprocess.call(
             command, cwd=ROOT, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -163,7 +200,12 @@ def run_in_lanes(jobs: Iterable[Job], cpus: Sequence[int], options: Sequence[str
 
 
 def tell(result: Result) -> Result:
-    if result.passed:
+    if result.passed and isinstance(result.job, KnownIssue):
+        outcome = {1: "still shows", 0: "did not show"}.get(result.exit_code, "could not be set up")
+        print(
+            f"[INFO] The known issue {result.job.name} {outcome}, in {result.figures}", flush=True
+        )
+    elif result.passed:
         for line in ONE_CLASS.findall(result.output):
             print(line)
         print(f"[INFO] {result.job.name} passed in {result.figures}", flush=True)

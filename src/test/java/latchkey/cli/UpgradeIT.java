@@ -174,7 +174,13 @@ class UpgradeIT {
                   || logOf(id).contains("this release reads up to"),
           () -> id + " has not said why it cannot serve:\n" + logOf(id));
     }
-    assertThat(fleet.client(fleet.device(DEVICE)).status().join().state()).isEqualTo("unsure");
+    // From 0.3.0 a server with no lease opens its API only after some seconds.
+    var client = fleet.client(fleet.device(DEVICE));
+    Patience.await(
+        TestFleet.PATIENCE,
+        () -> client.status().handle((_, failure) -> failure == null).join(),
+        () -> server + " does not answer:\n" + logOf(server));
+    assertThat(client.status().join().state()).isEqualTo("unsure");
 
     lab.kill(all, false);
     operator.start(all, ids -> Reinstalled.start(dir, ids));

@@ -1,0 +1,524 @@
+#!/usr/bin/env python3
+"""One round: starts a lab, runs load and faults, and records both. Run it from the project's root.
+usage: round.py OUT PLAN SEED [SECONDS [SESSIONS_A_SECOND]]     PLAN is one of calm, single, cuts, short, grow, mixed"""
+
+import asyncio
+import gc
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from load import World, now, sleep
+from stories import Stories
+
+
+LONG = {"ceiling": 14400, "token": 60, "login": 28800, "sign_in": 43200}
+SHORT = {"ceiling": 15, "token": 15, "login": 30, "sign_in": 50}
+
+
+def read_tree(folder):
+    found = {}
+    for path in Path(folder).rglob("*"):
+        try:
+            found[path.relative_to(folder)] = path.read_bytes()
+        except OSError:
+            pass
+    return found
+
+
+def write_tree(folder, files):
+    shutil.rmtree(folder, ignore_errors=True)
+    Path(folder).mkdir()
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_bytes(content)
+
+
+class Nemesis:
+    """Each fault is two lines of the record: `fault` spans the command that causes it, and `mended` the one that undoes it. `well` follows."""
+
+    def __init__(n, w, seed):
+        n.w, n.R, n.busy, n.copies, n.number = w, random.Random(f"faults {seed}"), set(), {}, 0
+
+    async def lab(n, *args):
+        child = await asyncio.create_subprocess_exec(
+            "./latchkey",
+            "lab",
+            *map(str, args),
+            "--dir",
+            n.w.lab,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
+        said = (await child.communicate())[0]
+        if child.returncode:
+            n.w.log("bug", now(), what=f"lab {args}: {said.decode()[-300:]}")
+            print("lab", args, said.decode()[-300:])
+
+    def signal(n, name, number):
+        os.kill(
+            json.loads((n.w.lab / "control" / f"{name}.pid.json").read_text())["number"], number
+        )
+
+    async def picture(n, region=None):
+        for server in n.w.mixed(
+            n.w.by[region] if region else [s for s in n.w.all if s.region not in n.w.cut]
+        ):
+            st, reply = await server.http("/v1/cluster", None, await n.w.admin(server), 4)
+            if st == 200:
+                return {p["id"]: p for r in reply["regions"] for p in r["processes"]}
+        return {}
+
+    async def until_well(n, names):
+        for _ in range(90):
+            if all("-server-" in name for name in names):
+                good = all(
+                    [
+                        (await s.http("/readyz", limit=1))[0] == 200
+                        or s.region in n.w.cut
+                        and (await s.http("/healthz", limit=1))[0] == 200
+                        for s in n.w.all
+                        if s.id in names
+                    ]
+                )
+            else:
+                seen = [(await n.picture(name.split("-")[0])).get(name, {}) for name in names]
+                good = all(
+                    p.get("state") in ("leader", "follower")
+                    and not p.get("copies", {}).get("refilling")
+                    and not p.get("copies", {}).get("owed", 0) > 500
+                    for p in seen
+                )
+            if good:
+                return True
+            await sleep(0.7)
+
+    async def fault(n, do, targets, begin, undo, seconds, **notes):
+        n.number += 1
+        number, t0 = n.number, now()
+        await begin()
+        n.w.log("fault", t0, n=number, do=do, targets=targets, **notes)
+        print(f"{now() - n.start:6.1f} {do} {targets} {notes}", flush=True)
+        await (sleep(seconds) if isinstance(seconds, (int, float)) else seconds())
+        t0 = now()
+        await undo()
+        n.w.log("mended", t0, n=number)
+        well = do in ("cut", "link") or await n.until_well(targets)
+        n.w.log("well", now(), n=number, well=bool(well))
+        return well
+
+    async def copy_disks(n):
+        while True:
+            for region in n.w.facts["regions"]:
+                for server in region["servers"]:
+                    n.copies.setdefault(server["id"], []).append(
+                        read_tree(n.w.lab / server["id"] / "snapshots")
+                    )
+            await sleep(25)
+
+    async def member(n, region=None, role=None, kinds=None):
+        R = n.R
+        region, role = (
+            region or R.choice(n.w.regions),
+            role or R.choices(("store", "directory", "server"), (6, 2, 2))[0],
+        )
+        seen = await n.picture(region if role != "directory" else None)
+        among = [
+            p
+            for p in seen.values()
+            if p["role"] == role and (role == "directory" or p["id"].startswith(region))
+        ]
+        leaders = [p for p in among if p["state"] == "leader"]
+        if not among:
+            return await sleep(1)
+        chosen = R.choice(leaders if leaders and R.random() < 0.65 else among)
+        name = chosen["id"]
+        group = "directory" if role == "directory" else name.split("-")[0] + role
+        do = R.choice(
+            kinds
+            or (
+                ("kill", "kill", "pause", "isolate", "slow", "starve", "destroy")
+                if role == "server"
+                else (
+                    "kill",
+                    "reboot",
+                    "pause",
+                    "isolate",
+                    "isolate",
+                    "slow",
+                    "hang",
+                    "starve",
+                    "wipe",
+                    "rollback",
+                    "destroy",
+                )
+            )
+        )
+        # At most one machine of a region loses its audit files at a time, and at most one member of a group is bad.
+        claims = {group} | (
+            {name.split("-")[0] + "store", name.split("-")[0] + "server"}
+            if do == "destroy"
+            else set()
+        )
+        if claims & n.busy:
+            return await sleep(1)
+        n.busy |= claims
+        folder, seconds, notes, lab = (
+            n.w.lab / name,
+            R.uniform(3, 9),
+            {"was": chosen["state"]},
+            n.lab,
+        )
+        reboot = (
+            ["--reboot"]
+            if role == "store"
+            and (do in ("reboot", "destroy") or do in ("wipe", "rollback") and R.random() < 0.6)
+            else []
+        )
+        old = {}
+        if do == "rollback":
+            n.signal(name, signal.SIGSTOP)
+            old = read_tree(folder / "data")
+            n.signal(name, signal.SIGCONT)
+            await sleep(4)
+
+        async def down():
+            await lab("kill", name, *reboot)
+            if do in ("wipe", "rollback"):
+                write_tree(folder / "data", old)
+            for part in ("data", "audit", "snapshots") if do == "destroy" else ():
+                if (folder / part).exists():
+                    write_tree(folder / part, {})
+
+        async def signalled(number):
+            n.signal(name, number)
+
+        if do == "pause":
+            begin, undo, seconds = (
+                lambda: signalled(signal.SIGSTOP),
+                lambda: signalled(signal.SIGCONT),
+                R.choice((0.5, 1.5, seconds, seconds)),
+            )
+        elif do in ("isolate", "slow", "hang", "starve"):
+            how = {
+                "isolate": [
+                    "isolate",
+                    name,
+                    "--from",
+                    R.choice(("servers", "peers", "all") if role != "server" else ("all",)),
+                ]
+                + R.choice(([], ["--one-way"])),
+                "slow": ["slow-disk", name, "--sync-ms", R.choice((60, 150, 400, 1500))],
+                "hang": ["slow-disk", name, "--sync-ms", -1],
+                "starve": ["starve", name, "--cpu-share", R.choice((0.01, 0.03, 0.1))],
+            }[do]
+            begin, undo, notes["how"] = (
+                lambda: lab(*how),
+                lambda: lab("mend", name),
+                " ".join(map(str, how[2:])),
+            )
+        else:
+            begin, undo, seconds = down, lambda: lab("start", name), R.choice((0, 2, seconds))
+        if await n.fault(do, [name], begin, undo, seconds, **notes):
+            await sleep(4 if do == "destroy" else 0)
+            n.busy -= claims
+
+    async def storm(n, region):
+        names = [s.id for s in n.w.by[region]]
+        if region + "server" in n.busy:
+            return
+        n.busy.add(region + "server")
+        harms = {name: n.R.choice(("delete", "replay", "replay", "flip", "keep")) for name in names}
+
+        async def down():
+            await n.lab("kill", *names)
+            for name, harm in harms.items():
+                folder = n.w.lab / name / "snapshots"
+                files = (
+                    {}
+                    if harm == "delete"
+                    else n.R.choice(n.copies[name])
+                    if harm == "replay"
+                    else read_tree(folder)
+                )
+                write_tree(
+                    folder,
+                    {
+                        k: v[: len(v) // 2] + bytes([v[len(v) // 2] ^ 1]) + v[len(v) // 2 + 1 :]
+                        if harm == "flip" and v
+                        else v
+                        for k, v in files.items()
+                    },
+                )
+
+        await n.fault("storm", names, down, lambda: n.lab("start", *names), 0, harms=harms)
+        n.busy.discard(region + "server")
+
+    async def cut(n, seconds, inside=None, region=None):
+        region = region or n.R.choice(n.w.regions)
+        if "wan" in n.busy:
+            return await sleep(1)
+        n.busy.add("wan")
+
+        async def begin():
+            await n.lab("cut", region)
+            n.w.cut.add(region)
+
+        async def undo():
+            await n.lab("heal", region)
+            n.w.cut.discard(region)
+
+        async def meanwhile():
+            await asyncio.gather(sleep(seconds), *([inside(region)] if inside else []))
+
+        await n.fault("cut", [region], begin, undo, meanwhile)
+        n.busy.discard("wan")
+
+    async def link(n):
+        (a, b), one_way = n.R.sample(n.w.regions, 2), n.R.choice(([], ["--one-way"]))
+        if "wan" in n.busy:
+            return await sleep(1)
+        n.busy.add("wan")
+        await n.fault(
+            "link",
+            [a, b],
+            lambda: n.lab("cut", a, "--peer", b, *one_way),
+            lambda: n.lab("heal", a, "--peer", b),
+            n.R.uniform(6, 18),
+            one_way=bool(one_way),
+        )
+        n.busy.discard("wan")
+
+    async def power(n):
+        """A whole region loses power."""
+        region = n.R.choice(n.w.regions)
+        if n.busy:
+            return await sleep(1)
+        claims = {"wan", "directory", region + "store", region + "server"}
+        n.busy |= claims
+        facts = next(
+            r
+            for r in json.loads((n.w.lab / "lab.json").read_text())["regions"]
+            if r["name"] == region
+        )
+        members = [facts["directory"]["id"]] + [s["id"] for s in facts["stores"]]
+        names = members + [s["id"] for s in facts["servers"]]
+        n.number += 1
+        number, t0 = n.number, now()
+        await n.lab("kill", *names, "--reboot")
+        n.w.log("fault", t0, n=number, do="power", targets=names)
+        print(f"{now() - n.start:6.1f} power {region}", flush=True)
+        await sleep(n.R.uniform(0, 4))
+        t0 = now()
+        await n.lab("start", *names)
+        n.w.log("mended", t0, n=number)
+        well = await n.until_well(names[len(members) :]) and await n.until_well(members)
+        n.w.log("well", now(), n=number, well=bool(well))
+        n.busy -= claims
+
+    async def inside_a_cut(n, region):
+        what = n.R.choice(("storm", "storm", "flood", "member", "both", "witness"))
+        await sleep(n.R.uniform(4, 9))
+        if what in ("flood", "both"):
+            n.w.go(n.w.flood(region, 20000))
+            await sleep(12)
+        if what in ("storm", "both"):
+            await n.storm(region)
+        if what in ("member", "witness"):
+            await n.member(region, "store", ("kill", "pause", "isolate", "hang", "wipe", "reboot"))
+
+    async def grow(n):
+        for region, shards in zip(n.R.sample(n.w.regions, 2), (2, 2)):
+            await sleep(n.R.uniform(12, 25))
+            t0 = now()
+            print(f"{now() - n.start:6.1f} grow {region}", flush=True)
+            await n.lab("grow", region, "--shards", shards)
+            n.w.log("grew", t0, region=region, shards=shards)
+            print(f"{now() - n.start:6.1f} grown", flush=True)
+
+    async def grow_and_kill(n):
+        """Kills or pauses the leaders of both ends of a move, and of the directory, while it is under way."""
+        for region, shards in zip(n.R.sample(n.w.regions, 2), (2, 2)):
+            await sleep(n.R.uniform(5, 10))
+            t0, growing = now(), asyncio.ensure_future(n.lab("grow", region, "--shards", shards))
+            while not growing.done():
+                server = n.R.choice(n.w.by[region])
+                st, reply = await server.http("/v1/cluster", None, await n.w.admin(server), 4)
+                mine = next((r for r in reply.get("regions", []) if r["name"] == region), {})
+                if "growth" not in mine:
+                    await sleep(0.2)
+                    continue
+                group = n.R.choice(
+                    ("-store-0-", "-store-1-", "-store-0-", "-store-1-", "directory")
+                )
+                leaders = [
+                    p["id"]
+                    for r in reply["regions"]
+                    for p in r["processes"]
+                    if p.get("state") == "leader"
+                    and group in p["id"]
+                    and (r is mine or group == "directory")
+                ]
+                print(mine["growth"], flush=True)
+                for name in leaders[:1]:
+                    do = n.R.choice(("kill", "pause", "pause", "isolate"))
+                    begin, undo = {
+                        "kill": (("kill", name), ("start", name)),
+                        "pause": (("pause", name), ("resume", name)),
+                        "isolate": (("isolate", name, "--from", "all"), ("mend", name)),
+                    }[do]
+                    await n.fault(
+                        do,
+                        [name],
+                        lambda: n.lab(*begin),
+                        lambda: n.lab(*undo),
+                        n.R.uniform(1, 3),
+                        was="leader",
+                    )
+                await sleep(n.R.uniform(0, 1))
+            n.w.log("grew", t0, region=region, shards=shards)
+            print(f"{now() - n.start:6.1f} grown", flush=True)
+
+    async def loop(n, until, step, rest):
+        while now() < until:
+            await step()
+            await sleep(n.R.uniform(*rest))
+
+    async def run(n, plan, seconds):
+        n.start, R = now(), n.R
+        until, copier = now() + seconds, asyncio.ensure_future(n.copy_disks())
+        await sleep(12)
+        wan = (
+            lambda: n.link()
+            if R.random() < 0.3
+            else n.cut(R.uniform(3, 25), R.choice((None, n.inside_a_cut)))
+        )
+        await asyncio.gather(
+            *{
+                "calm": lambda: [sleep(seconds - 12)],
+                "single": lambda: [n.loop(until, n.member, (3, 5))],
+                "cuts": lambda: [
+                    n.loop(
+                        until,
+                        lambda: n.link()
+                        if R.random() < 0.25
+                        else n.cut(R.uniform(14, 25), n.inside_a_cut),
+                        (9, 14),
+                    )
+                ],
+                "short": lambda: [
+                    n.loop(
+                        until,
+                        lambda: n.cut(R.choice((12, 18, 25, 35)), R.choice((None, n.inside_a_cut))),
+                        (8, 14),
+                    )
+                ],
+                "grow": lambda: [
+                    n.grow(),
+                    n.loop(
+                        until,
+                        lambda: n.member() if R.random() < 0.75 else n.cut(R.uniform(4, 12)),
+                        (1, 4),
+                    ),
+                ],
+                "growkill": lambda: [n.grow_and_kill()],
+                "pauses": lambda: [
+                    n.loop(
+                        until,
+                        lambda: n.member(role="server", kinds=("pause", "pause", "starve", "kill")),
+                        (1, 3),
+                    ),
+                    n.loop(
+                        until,
+                        lambda: n.member(role="store", kinds=("pause", "kill", "isolate")),
+                        (4, 9),
+                    ),
+                ],
+                "directory": lambda: [
+                    n.loop(
+                        until,
+                        lambda: n.member(
+                            role="directory", kinds=("pause", "kill", "isolate", "hang", "slow")
+                        )
+                        if R.random() < 0.7
+                        else n.link(),
+                        (5, 8),
+                    )
+                ],
+                "mixed": lambda: [
+                    n.loop(until, wan, (1, 10)),
+                    n.loop(until, n.member, (0, 4)),
+                    n.loop(until, lambda: n.power() if R.random() < 0.2 else n.member(), (2, 8)),
+                ],
+            }[plan.split("+")[0]]()
+        )
+        copier.cancel()
+        await sleep(11)
+
+
+async def play(lab, out, plan, seed, seconds, rate, settings):
+    w = World(lab, out, seed, settings)
+    await w.set_up()
+    stories = Stories(w, out)
+    await stories.set_up(int(os.environ.get("BOXES", 1500)))
+    gc.collect(), gc.freeze(), gc.set_threshold(50000, 50, 1000)
+    w.log("begin", now(), plan=plan, seed=seed)
+    w.begin(rate)
+    stories.begin(int(os.environ.get("STORIES", 40)))
+    await Nemesis(w, seed).run(plan, seconds)
+    await stories.end()
+    await w.end(out)
+
+
+def main(out, plan, seed, seconds=180, rate=25):
+    out, settings = Path(out).resolve(), SHORT if "short" in plan else LONG
+    out.mkdir(parents=True, exist_ok=True)
+    lab = out / "lab"
+    names = {
+        "ceiling": "staleness_ceiling",
+        "token": "token_lifetime",
+        "login": "login_lifetime",
+        "sign_in": "sign_in_lifetime",
+    }
+    options = [x for k, v in settings.items() for x in ("--set", f"{names[k]}={v}s")] + [
+        "--set",
+        "snapshot_interval=5s",
+    ]
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        subprocess.run(
+            [
+                "./latchkey",
+                "lab",
+                "up",
+                "--dir",
+                lab,
+                "--brief",
+                "--servers",
+                "2",
+                "--devices",
+                "900",
+                "--engineers",
+                "200",
+                "--jobs",
+                "245",
+                "--wan-rtt",
+                os.environ.get("RTT", "60ms"),
+                *options,
+                *os.environ.get("LAB", "").split(),
+            ],
+            check=True,
+        )
+        asyncio.run(play(lab, out, plan, seed, float(seconds), float(rate), settings))
+    finally:
+        subprocess.run(["./latchkey", "lab", "down", "--dir", lab])
+        shutil.copytree(lab / "logs", out / "logs", dirs_exist_ok=True)
+        shutil.rmtree(lab, ignore_errors=True)
+
+
+main(*sys.argv[1:])

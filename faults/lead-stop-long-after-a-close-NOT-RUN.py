@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""No fault; takes 11 minutes. A close sets a good shell aside, which ends with its stop record
+over 10 minutes later. A mark on that login then bars the good shells of newer ones (SHELL-3)."""
+
+import time
+
+from blackbox import Lab
+from sessions_kit import Terminal
+from shells import check, run
+
+
+def scenario(lab: Lab) -> None:
+    jobs = lab.jobs()
+    cases = []
+    for late in (False, True):
+        t = Terminal(lab, next(jobs), "eos")
+        old = t.log_in()
+        session = t.start(t.session())
+        t.close()
+        if not late:
+            t.stop(session)
+        cases.append((late, t, old, session))
+    time.sleep(610)
+    for late, t, old, session in cases:
+        t.log_in()
+        newer = t.start(t.session())
+        if late:
+            t.stop(session)
+        t.revoke(old)
+        what = "a stop 10 minutes after the close" if late else "control, a stop at once"
+        check(f"{what}: the newer shell", t.ask("show version"), "PASS")
+        t.stop(newer)
+        check(f"{what}: the name after the last stop", t.mint()["user"], t.job["name"])
+
+
+run(scenario, "--servers", "1")
