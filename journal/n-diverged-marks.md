@@ -39,6 +39,6 @@ A model tester of this fix found three more ways, with `revocation-diverged-memb
 
 | What happened | Why | Now |
 |---|---|---|
-| A directory member that had the lost changes, and that its leader could not reach, kept its region `current` | We had let one checked answer confirm a round. That answer was the diverged member's own | It takes two |
+| A directory member that had the lost changes, and that its leader could not reach, kept its region `current` | We had let one checked answer confirm a round. That answer was the diverged member's own | It takes two, once a round has cast doubt. Two for every round [stopped healthy regions](n-a-lagging-member-is-no-divergence.md) |
 | The other witnesses took that member's image | Only images from witnesses were in doubt | Outside a cut any image waits until two directory members have reached its index |
 | A region that knew it had diverged answered other regions' servers, and gave its image away in a short outage of the directory | Both went by its index | Its shards report index 0. `Diverged` now dates the confirmation before 1970, to tell it from a new witness's |
