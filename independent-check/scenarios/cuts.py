@@ -90,6 +90,4 @@ def region_starts_cold(scene):
     reuse = scene.devices.redeem(servers[0], Use(live.token))
     expect(reuse.answer == NO, "a spent token to stay spent", reuse)
     scene.lab.heal("east")
-    return (
-        f"{len(everything)} processes answered after {seconds:.1f} s, with no login or mark lost"
-    )
+    return f"{len(everything)} processes answered after {seconds:.1f} s, with no login or mark lost"
