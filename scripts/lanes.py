@@ -179,6 +179,22 @@ def run(job: Job, cpus: Sequence[int], options: Sequence[str]) -> Result:
     return Result(job, exit_code, job.log.read_text(errors="replace"), figures)
 
 
+def build(cpus: Sequence[int], options: Sequence[str]) -> Result:
+    """Leaves the launcher's mark, or a job that calls the launcher would replace the jar."""
+    target = ROOT / "target"
+    # Classes that an earlier run has compiled would count as up to date, and escape the linter.
+    shutil.rmtree(target / "lint", ignore_errors=True)
+    # Running processes keep the old jar only if it is unlinked, not overwritten.
+    (target / "latchkey.jar").unlink(missing_ok=True)
+    (target / "built").unlink(missing_ok=True)
+    (target / "built.next").touch()
+    print("[INFO] Building", flush=True)
+    result = tell(run(BUILD, cpus, options))
+    if result.passed:
+        (target / "built.next").rename(target / "built")
+    return result
+
+
 def run_in_lanes(jobs: Iterable[Job], cpus: Sequence[int], options: Sequence[str]) -> list[Result]:
     """The biggest job that fits starts first. One that needs more CPUs than exist gets them all."""
     waiting = sorted(jobs, key=lambda job: -job.need.cpus * job.need.seconds)
@@ -251,12 +267,7 @@ def main() -> bool:
     LOGS.mkdir(parents=True, exist_ok=True)
     results = []
     if not arguments.built:
-        # Classes that an earlier run has compiled would count as up to date, and escape the linter.
-        shutil.rmtree(ROOT / "target" / "lint", ignore_errors=True)
-        # Running processes keep the old jar only if it is unlinked, not overwritten.
-        (ROOT / "target" / "latchkey.jar").unlink(missing_ok=True)
-        print("[INFO] Building", flush=True)
-        results.append(tell(run(BUILD, cpus, options)))
+        results.append(build(cpus, options))
     if all(result.passed for result in results):
         chosen = [job for job in jobs.values() if job.name in (arguments.jobs or jobs)]
         results += run_in_lanes(chosen, cpus, options)
