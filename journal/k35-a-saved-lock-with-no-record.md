@@ -30,6 +30,12 @@ does not replay a mark that has only its `asked` record, since it may have been 
 
 `IntentsTest`.
 
-## What is left
+## When the log hangs
 
-A change has no record if its server's log takes over 0.5 s to keep the `asked` record, and the server then dies. `IntentsTest.aLockHasARecordThoughItsServersLogHangsAndThenItDies` is expected to fail.
+A change still had no record if its server's log took over 0.5 s, and the server was then lost. A model reviewer of the fix found that by reading, and `loss-lock-beside-a-hung-log-has-no-record.py` shows it.
+
+From level 4 `Intent` then leaves the records with a witness, as deposits that ride in no mint. So the settling and the recovery that mints have serve unchanged. The usual reason for a log to hang is that the region's members are down,
+so the other regions' witnesses are asked too, 200 ms apart. A reason may quote the token that leaked, so the records are masked before they enter a shard's log.
+
+The cost is up to 1.5 s more for a change beside a hung log, and `asked` records that may appear twice. If no witness of any region answers either, the change goes on unrecorded, as P13 allows: to refuse it would leave an intruder in.
+The tests are `IntentsTest.aLockHasARecordThoughItsServersLogHangsAndThenItDies` and `soItHasIfItsRegionsStoreIsDown`.

@@ -5,7 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import latchkey.model.Digest;
+import latchkey.model.Refusal;
 import latchkey.store.Deposit;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
@@ -38,16 +41,23 @@ final class Depositor {
   private static final long STUCK_MS = 1000;
   private static final long WARY_MS = 5000;
   private static final long TIMEOUT_MS = 3000;
+
+  /** Later failures wait for so long, and must be told before their deposits are overdue. */
+  private static final long CORRECTION_TIMEOUT_MS = 800;
+
   private static final int MOST_UNSETTLED = 50_000;
+  private static final int MOST_ADDED_AT_ONCE = 250;
   private static final CompletableFuture<?> NO_WAIT = completedFuture(null);
 
   private final Core core;
   private final StoreClient shard;
   private final boolean near;
+  private final FailedAttempts failures = new FailedAttempts();
 
   // These belong to the loop.
   private boolean started;
   private boolean asking;
+  private boolean correcting;
   private long askAtMs;
 
   // These are guarded by this object's lock.
@@ -70,7 +80,12 @@ final class Depositor {
     }
     started = true;
     askAtMs = core.loop.monotonicMs() + (near ? ASK_MS : FROM_AFAR_MS);
-    core.loop.every(SETTLE_MS, this::settle);
+    core.loop.every(
+        SETTLE_MS,
+        () -> {
+          correct();
+          settle();
+        });
   }
 
   /** What a command should carry. It is nothing while the audit log is in trouble. */
@@ -78,6 +93,36 @@ final class Depositor {
     if (!Feature.DEPOSITS.isOnAt(core.mirror.level()) || !isPrompt()) {
       return Deposit.NO_RECORD;
     }
+    return encode(event, fields);
+  }
+
+  /**
+   * Deposits records that the audit log has yet to keep. Call it on the loop.
+   *
+   * @param written completes once the log has them all
+   */
+  CompletableFuture<?> add(String event, List<String[]> records, CompletableFuture<?> written) {
+    return CompletableFuture.allOf(
+        records.stream()
+            .map(fields -> encode(event, core.audit.masked(fields)))
+            .map(record -> new Deposit.Added(core.around.random().nextLong(), record))
+            .gather(Gatherers.windowFixed(MOST_ADDED_AT_ONCE))
+            .map(
+                some ->
+                    shard
+                        .settle(new StoreCommand.Settle(some, List.of()), TIMEOUT_MS)
+                        .whenComplete((_, _) -> some.forEach(it -> settleAfter(it.id(), written))))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** The caller of an attempt that carried this record has been told of a failure. */
+  void failed(long id, Bytes record, Refusal why) {
+    if (record.array().length > 0) {
+      failures.add(new Deposit.Failed(id, Digest.of(record.array()), why.code()));
+    }
+  }
+
+  private Bytes encode(String event, String[] fields) {
     var present = new ArrayList<String>(fields.length);
     for (int i = 0; i < fields.length; i += 2) {
       if (!fields[i + 1].isEmpty()) {
@@ -135,6 +180,23 @@ final class Depositor {
     return unsettled > 0;
   }
 
+  /** Apart from {@link #settle}, which may be waiting for a reply that is lost too. */
+  private void correct() {
+    List<Deposit.Failed> untold = correcting ? List.of() : failures.untold();
+    if (!Feature.SURE_COPIES.isOnAt(core.mirror.level())) {
+      failures.markTold(untold.size());
+    } else if (!untold.isEmpty()) {
+      correcting = true;
+      shard
+          .correct(untold, CORRECTION_TIMEOUT_MS)
+          .whenComplete(
+              (_, failure) -> {
+                correcting = false;
+                failures.markTold(failure == null ? untold.size() : 0);
+              });
+    }
+  }
+
   private void settle() {
     long nowMs = core.loop.monotonicMs();
     if (asking
@@ -152,7 +214,7 @@ final class Depositor {
             (left, failure) -> {
               asking = false;
               if (failure == null) {
-                left.deposits().forEach(this::writeForAnother);
+                failures.correct(left.deposits()).forEach(this::writeForAnother);
               } else {
                 putBack(ids);
               }
@@ -162,6 +224,9 @@ final class Depositor {
   private void writeForAnother(Deposit deposit) {
     Entry record = ENTRIES.decode(deposit.record().array(), Feature.DEPOSITS.level());
     var fields = new ArrayList<>(record.fields());
+    if (!deposit.failure().isEmpty()) {
+      fields.set(fields.indexOf("outcome") + 1, deposit.failure());
+    }
     if (!deposit.tokenId().isEmpty()) {
       fields.addAll(List.of("token", deposit.tokenId()));
     }

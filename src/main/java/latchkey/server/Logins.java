@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
@@ -56,10 +57,14 @@ public final class Logins {
   private final LineCache cache;
   private final Naming naming;
 
+  /** Numbers them. It starts from the time, so that a server's runs do not repeat one another. */
+  private final AtomicLong attempts;
+
   Logins(Core core, LineCache cache) {
     this.core = core;
     this.cache = cache;
     naming = new Naming(core);
+    attempts = new AtomicLong(core.loop.wallMs() * 1000);
   }
 
   /**
@@ -73,6 +78,7 @@ public final class Logins {
       Asker asker, String password, byte[] protocolId, Offer attributes) {
     long startMs = core.loop.monotonicMs();
     Token token = Token.parse(password).orElse(null);
+    String attempt = Long.toString(attempts.incrementAndGet(), Character.MAX_RADIX);
     CompletableFuture<Redemption> result =
         token == null
             ? completedFuture(NOT_A_TOKEN)
@@ -80,42 +86,51 @@ public final class Logins {
                 .thenCompose(
                     exists ->
                         exists
-                            ? redeem(asker, token, protocolId, attributes, startMs)
+                            ? redeem(asker, token, protocolId, attributes, attempt, startMs)
                             : completedFuture(NOT_A_TOKEN));
     return result
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                core.audit.note("redeem", fields(asker, Refused.reasonOf(failure).code(), null));
+                core.audit.note("redeem", fields(asker, Refused.reasonOf(failure).code(), attempt));
               }
             })
         .thenCompose(redemption -> audited(asker, token, redemption, startMs));
   }
 
   private CompletableFuture<Redemption> redeem(
-      Asker asker, Token token, byte[] protocolId, Offer attributes, long startMs) {
+      Asker asker, Token token, byte[] protocolId, Offer attributes, String attempt, long startMs) {
     StoreClient shard = core.shard(token.shard());
     Digest hash = token.hash();
     // A receipt from the first feature level knows its request only by the name of that time.
     String name =
         core.view().estate().lineages().firstNameAt(asker.device().name(), asker.address());
     Digest request = sameness(name, asker, protocolId);
-    Bytes record = core.depositorOf(token.shard()).recordOf("redeem", fields(asker, "ok", null));
-    return naming.ask(
-        asker,
-        startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
-        named ->
-            core.turns.call(
-                Turns.Rank.REDEMPTION,
-                () ->
-                    redeem(
-                        shard,
-                        hash,
-                        request,
-                        named.line(),
-                        () -> senderOf(named, protocolId, attributes),
-                        record,
-                        startMs)));
+    Depositor depositor = core.depositorOf(token.shard());
+    Bytes record = depositor.recordOf("redeem", fields(asker, "ok", attempt));
+    return naming
+        .ask(
+            asker,
+            startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
+            named ->
+                core.turns.call(
+                    Turns.Rank.REDEMPTION,
+                    () ->
+                        redeem(
+                            shard,
+                            hash,
+                            request,
+                            named.line(),
+                            () -> senderOf(named, protocolId, attributes),
+                            record,
+                            startMs)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                depositor.failed(
+                    StoreCommand.Redeem.depositId(hash), record, Refused.reasonOf(failure));
+              }
+            });
   }
 
   /** Read the lease first: the view at a request's arrival may be of any age. */
@@ -353,20 +368,39 @@ public final class Logins {
         kept = core.depositorOf(token.shard()).settleAfter(id, kept);
       }
       return core.failingAfter(
-          startMs + LAST_MOMENT_MS - core.loop.monotonicMs(),
-          Refusal.NO_AUDIT,
-          kept.thenApply(
-              _ -> {
-                if (core.loop.monotonicMs() - startMs > OLDEST_ACCEPTANCE_MS) {
-                  throw new Refused(Refusal.NO_STORE);
+              startMs + LAST_MOMENT_MS - core.loop.monotonicMs(),
+              Refusal.NO_AUDIT,
+              kept.thenApply(
+                  _ -> {
+                    if (core.loop.monotonicMs() - startMs > OLDEST_ACCEPTANCE_MS) {
+                      throw new Refused(Refusal.NO_STORE);
+                    }
+                    return redemption;
+                  }))
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  core.audit.note(
+                      "redeem", fields(asker, Refused.reasonOf(failure).code(), redemption));
                 }
-                return redemption;
-              }));
+              });
     }
     return completedFuture(redemption);
   }
 
-  private String[] fields(Asker asker, String outcome, @Nullable Redemption redemption) {
+  /** For an attempt that its shard has not answered, and whose token's id is therefore unknown. */
+  private String[] fields(Asker asker, String outcome, String attempt) {
+    return asker.auditFields(
+        "outcome",
+        outcome,
+        core.loggable(asker.user()),
+        "protocol",
+        asker.protocol(),
+        "attempt",
+        attempt);
+  }
+
+  private String[] fields(Asker asker, String outcome, Redemption redemption) {
     return asker.auditFields(
         "outcome",
         outcome,
@@ -374,9 +408,9 @@ public final class Logins {
         "protocol",
         asker.protocol(),
         "token",
-        redemption == null ? "" : redemption.tokenId(),
+        redemption.tokenId(),
         "resend",
-        redemption != null && redemption.resend() ? "true" : "");
+        redemption.resend() ? "true" : "");
   }
 
   private static Digest sameness(String device, Asker asker, byte[] rest) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
@@ -18,6 +19,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Token;
 import latchkey.runtime.Throttle;
+import latchkey.store.Deposit;
 import latchkey.store.Issued;
 import latchkey.store.MintGate;
 import latchkey.store.StoreCommand;
@@ -50,19 +52,20 @@ public final class Mints {
     String[] fields = {
       "sign_in", signIn == null ? "" : signIn.subject().id(), "device", name, "source", source
     };
-    CompletableFuture<Issue> issued =
-        signIn == null
-            ? failedFuture(new Refused(Refusal.BAD_SIGN_IN))
-            : new Request(signIn, name, fields).inTurn();
-    return issued
+    if (signIn == null) {
+      core.auditRefusal(Refusal.BAD_SIGN_IN, "mint", fields);
+      return failedFuture(new CompletionException(new Refused(Refusal.BAD_SIGN_IN)));
+    }
+    var request = new Request(signIn, name, fields);
+    return request
+        .inTurn()
+        .thenCompose(issue -> issue.recorded().thenApply(_ -> issue.token()))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                core.auditRefusal(
-                    Optional.ofNullable(signIn), Refused.reasonOf(failure), "mint", fields);
+                request.failed(Refused.reasonOf(failure));
               }
-            })
-        .thenCompose(issue -> issue.recorded().thenApply(_ -> issue.token()));
+            });
   }
 
   /** A token that may be revealed once its record is safe (P13). */
@@ -76,6 +79,9 @@ public final class Mints {
     final long serial = core.around.random().nextLong();
     long latestMs;
     @Nullable Token token;
+
+    /** The record that its attempts carried, if any did. */
+    Bytes deposit = Deposit.NO_RECORD;
 
     Request(SignIn signIn, String deviceName, String[] fields) {
       this.signIn = signIn;
@@ -120,7 +126,7 @@ public final class Mints {
       }
       Layout.Shard home = core.around.layout().homeOf(device);
       long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());
-      String id = new Subject(Subject.Kind.TOKEN, signIn.principal(), deviceName, serial).id();
+      String id = id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
       Depositor depositor = core.depositorOf(home);
       return core.shard(home)
@@ -142,7 +148,22 @@ public final class Mints {
               });
     }
 
+    /** If the shard may have minted, its record may say {@code ok}. This one then names it. */
+    void failed(Refusal why) {
+      String[] all = fields;
+      if (token != null && why.undecided() && why != Refusal.OVERLOADED) {
+        core.depositorOf(token.shard()).failed(StoreCommand.Mint.depositId(serial), deposit, why);
+        all = Stream.concat(Stream.of(fields), Stream.of("token", id())).toArray(String[]::new);
+      }
+      core.auditRefusal(Optional.of(signIn), why, "mint", all);
+    }
+
+    String id() {
+      return new Subject(Subject.Kind.TOKEN, signIn.principal(), deviceName, serial).id();
+    }
+
     StoreCommand.Mint attemptAt(Layout.Shard home, Bytes record) {
+      deposit = record.equals(Deposit.NO_RECORD) ? deposit : record;
       token = Token.generate(home, core.around.random());
       return new StoreCommand.Mint(
           token.hash(),

@@ -30,13 +30,16 @@ final class Deposits {
   boolean take(long id, Bytes record, String tokenId, long nowMs) {
     boolean taken = record.array().length > 0 && held.size() < MOST;
     if (taken) {
-      held.putLast(id, new Deposit(id, record, tokenId, nowMs, nowMs));
+      held.putLast(id, new Deposit(id, record, tokenId, nowMs, nowMs, ""));
     }
     return taken;
   }
 
   boolean wouldChange(StoreCommand.Settle settle, long nowMs) {
-    return settle.kept().length > 0 || isOldestOverdue(settle, nowMs);
+    return settle.kept().length > 0
+        || !settle.added().isEmpty()
+        || !settle.failed().isEmpty() // Their commands may be in the log, and not yet applied.
+        || isOldestOverdue(settle, nowMs);
   }
 
   Stranded decidedIn(long fromMs, long untilMs) {
@@ -50,14 +53,15 @@ final class Deposits {
 
   /** What it gives out is given to nobody else until it is overdue again. */
   Unsettled settle(StoreCommand.Settle settle, long nowMs) {
+    settle.added().forEach(it -> take(it.id(), it.record(), "", nowMs));
+    settle.failed().forEach(it -> held.computeIfPresent(it.id(), (_, its) -> its.after(it)));
     for (long id : settle.kept()) {
       held.remove(id);
     }
     var given = new ArrayList<Deposit>();
     while (given.size() < MOST_GIVEN_AT_ONCE && isOldestOverdue(settle, nowMs)) {
       Deposit it = held.firstEntry().getValue();
-      held.putLast(
-          it.id(), new Deposit(it.id(), it.record(), it.tokenId(), it.decidedAtMs(), nowMs));
+      held.putLast(it.id(), it.givenAt(nowMs));
       given.add(it);
     }
     return new Unsettled(List.copyOf(given));

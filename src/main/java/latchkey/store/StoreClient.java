@@ -61,6 +61,13 @@ public final class StoreClient {
     return group.call(new StoreRequest.Settle(settle), Unsettled.class, timeoutMs);
   }
 
+  /** Each member is told too: a server that hears no replies finds no leader, but may reach one. */
+  public CompletableFuture<?> correct(List<Deposit.Failed> attempts, long timeoutMs) {
+    var request = new StoreRequest.Settle(new StoreCommand.Settle(List.of(), attempts));
+    members().forEach(it -> group.ask(it, request, Unsettled.class, Lane.LIVE, timeoutMs));
+    return group.call(request, Unsettled.class, timeoutMs);
+  }
+
   /** Whether it holds records of these times that may not be in the audit log. */
   public CompletableFuture<Stranded> deposits(long fromMs, long untilMs) {
     var request = new StoreRequest.FindStranded(fromMs, untilMs);

@@ -223,9 +223,26 @@ public sealed interface StoreCommand {
   /**
    * The audit log has the records of these deposits. Gives {@link Unsettled}: those that have
    * waited for longer than this.
+   *
+   * @param added further deposits, of records that the audit log is slow to keep
+   * @param failed attempts whose callers were told of a failure
    */
   @Since(3)
-  record Settle(long[] kept, long overdueAfterMs) implements StoreCommand {}
+  record Settle(
+      long[] kept,
+      long overdueAfterMs,
+      @Since(4) List<Deposit.Added> added,
+      @Since(4) List<Deposit.Failed> failed)
+      implements StoreCommand {
+    public Settle(long[] kept, long overdueAfterMs) {
+      this(kept, overdueAfterMs, List.of(), List.of());
+    }
+
+    /** One that settles nothing, and is given nothing. */
+    public Settle(List<Deposit.Added> added, List<Deposit.Failed> failed) {
+      this(new long[0], Long.MAX_VALUE, added, failed);
+    }
+  }
 
   /** Gives {@link Done}, or takes none of them. */
   @Since(3)

@@ -135,6 +135,62 @@ class DepositsTest {
     assertThat(west.tryMint(job, ROUTER)).isEqualTo(NO_ANSWER);
   }
 
+  @InWorlds
+  void aLoginWhoseReplyIsLostIsRecoveredWithTheOutcomeThatItsDeviceHeard(long seed) {
+    var world = remembering(seed);
+    var west = world.region(WEST);
+    var shell = west.connect(west.signIn(BACKUP), ROUTER);
+
+    deafenTo(world.homeOf(ROUTER), west.server());
+    assertThat(shell.redeem().isDecided()).isFalse();
+    world.runFor(ofSeconds(20));
+
+    List<Map<String, String>> logins =
+        kept(world).stream().filter(it -> it.get("event").equals("redeem")).toList();
+    assertThat(logins).anyMatch(it -> it.containsKey("token") && it.containsKey("recovered_from"));
+    assertThat(logins).extracting(it -> it.get("outcome")).doesNotContain("ok");
+    assertThat(logins)
+        .extracting(it -> it.get("attempt"))
+        .containsOnly(logins.getFirst().get("attempt"));
+  }
+
+  @InWorlds
+  void soIsAMint(long seed) {
+    var world = remembering(seed);
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+
+    deafenTo(world.homeOf(ROUTER), west.server());
+    assertThat(west.tryMint(job, ROUTER).isDecided()).isFalse();
+    world.runFor(ofSeconds(20));
+
+    assertThat(kept(world))
+        .anyMatch(it -> it.containsKey("recovered_from"))
+        .allMatch(it -> it.containsKey("token") && !it.get("outcome").equals("ok"));
+  }
+
+  @InWorlds
+  void aFailedReplayDoesNotChangeTheRecordOfTheLoginThatSucceeded(long seed) {
+    var world = remembering(seed);
+    var west = world.region(WEST);
+    var shell = west.connect(west.signIn(BACKUP), ROUTER);
+    west.server().audit().become(State.HUNG);
+    assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+
+    deafenTo(world.homeOf(ROUTER), west.server());
+    assertThat(west.reuse(shell).redeem().isDecided()).isFalse();
+    world.runFor(ofSeconds(20));
+
+    assertThat(kept(world))
+        .filteredOn(it -> it.get("event").equals("redeem"))
+        .extracting(it -> it.get("outcome"))
+        .containsOnly("ok");
+  }
+
+  private static void deafenTo(List<Member> members, Server server) {
+    server.machine().isolate(members.stream().map(Member::machine).toList()::contains, false, true);
+  }
+
   private static Set<String> stranded(World world, long fromMs, long untilMs) {
     var regions = world.servers().getLast().regionsWithStrandedRecords(fromMs, untilMs);
     world.runUntil(regions::isDone);

@@ -13,10 +13,10 @@ import latchkey.model.Mark;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Invitee;
+import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.SimulatedAudit.State;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 
 /** P13 for a server that dies between a change and the record of its outcome. */
 class IntentsTest {
@@ -76,7 +76,6 @@ class IntentsTest {
   }
 
   @InWorlds
-  @KnownIssue
   void aLockHasARecordThoughItsServersLogHangsAndThenItDies(long seed) {
     var world = World.threeRegions(seed);
     world.servers().forEach(it -> it.audit().remember("mark"));
@@ -89,6 +88,28 @@ class IntentsTest {
 
     assertThat(world.servers().stream().flatMap(it -> it.audit().kept.stream()))
         .anyMatch(it -> JOB.id().equals(it.get("subject")));
+  }
+
+  @InWorlds
+  void soItHasIfItsRegionsStoreIsDown(long seed) {
+    var world = World.threeRegions(seed);
+    world.servers().forEach(it -> it.audit().remember("mark"));
+    Server server = world.region(WEST).server();
+    world.servers(WEST).forEach(it -> it.audit().become(State.FAILING));
+    world.witness(WEST).forEach(Member::kill);
+
+    world.history().marks(List.of(new Mark(Mark.Kind.LOCK, JOB, 0))).sendTo(server);
+    killAtTheNextChange(world, server);
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.servers().stream().flatMap(it -> it.audit().kept.stream()))
+        .isNotEmpty()
+        .allSatisfy(
+            it ->
+                assertThat(it)
+                    .containsEntry("outcome", "asked")
+                    .containsEntry("subject", JOB.id())
+                    .containsEntry("recovered_from", server.machine().id()));
   }
 
   private static Server recording(World world, String... events) {

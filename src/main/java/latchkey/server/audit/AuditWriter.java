@@ -121,6 +121,11 @@ public final class AuditWriter implements Audit, Closeable {
   }
 
   @Override
+  public String[] masked(String... fields) {
+    return drafts.masked(fields);
+  }
+
+  @Override
   public Health.Room room() {
     return room.get();
   }

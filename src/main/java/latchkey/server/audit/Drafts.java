@@ -73,6 +73,15 @@ final class Drafts {
     return new Entry(wallMs, event, json, OVERHEAD_BYTES + characters, vital);
   }
 
+  String[] masked(String[] fields) {
+    Supplier<Grammar> grammar = () -> platforms.of(deviceIn(fields));
+    String[] masked = fields.clone();
+    for (int i = 1; i < fields.length; i += 2) {
+      masked[i] = fields[i].isEmpty() ? "" : Redaction.field(fields[i - 1], fields[i], grammar);
+    }
+    return masked;
+  }
+
   /** RFC 3339, in UTC. */
   String time(long wallMs) {
     Time time = lastTime;
@@ -103,10 +112,10 @@ final class Drafts {
         .writeStringProperty("time", time(wallMs))
         .writeStringProperty("server", server)
         .writeStringProperty("event", event);
-    Supplier<Grammar> grammar = () -> platforms.of(deviceIn(fields));
-    for (int i = 1; i < fields.length; i += 2) {
-      if (!fields[i].isEmpty()) {
-        json.writeStringProperty(fields[i - 1], Redaction.field(fields[i - 1], fields[i], grammar));
+    String[] masked = masked(fields);
+    for (int i = 1; i < masked.length; i += 2) {
+      if (!masked[i].isEmpty()) {
+        json.writeStringProperty(masked[i - 1], masked[i]);
       }
     }
     json.writeEndObject().flush();

@@ -91,6 +91,11 @@ public final class CountingAudit implements Audit {
   }
 
   @Override
+  public String[] masked(String... fields) {
+    return log.masked(fields);
+  }
+
+  @Override
   public Health.Room room() {
     return log.room();
   }
