@@ -9,7 +9,7 @@ import time
 
 from audit_tools import check, copies, need, run, searched, settled, until, write
 from traffic import Tac, ready
-from trail import destroy, stores
+from trail import destroy, folder, stores
 
 
 SERVER = "west-server-0"
@@ -21,8 +21,10 @@ def clock(offset):
     return ("env", "LD_PRELOAD=" + library, "FAKETIME=" + offset, *more)
 
 
-def trial(L, tag, offset):
+def trial(L, tag, offset, forget=False):
     L.do("kill", SERVER)
+    for last_time in folder(L, SERVER).glob(".time-*") if forget else ():
+        last_time.unlink()
     L.do("isolate", *stores(), "--from", "peers")
     time.sleep(3)
     L.do("start", SERVER, prefix=clock(offset))
@@ -53,6 +55,8 @@ def scenario(L):
     time.sleep(5)
     count, lacking, named = trial(L, "behind", "-20m")
     check(f"a search lacks {lacking} of {count} records, and names {named}", lacking == 0)
+    count, lacking, named = trial(L, "blank", "-20m", forget=True)
+    check(f"with no last group time it lacks {lacking} of {count}, and names {named}", lacking == 0)
     count, lacking, named = trial(L, "control", "+0")
     need(f"control: with a right clock it lacks {lacking} of {count}", lacking == 0)
 

@@ -13,6 +13,7 @@ from audit_tools import (
     need,
     run,
     searched,
+    segments,
     settled,
     until,
     write,
@@ -32,8 +33,11 @@ def trial(L, tag, wipe):
     kill_now(L, SERVER, *stores())
     acked = writer.stop()
     until(lambda: not any(alive(L, m) for m in stores()), 5)
-    if wipe:
+    if wipe == "disk":
         shutil.rmtree(L.dir / member / "audit")
+    elif wipe == "files":
+        for each in segments(L, member):
+            each.unlink()
     L.do("start", *stores())
     time.sleep(12)
     waited = settled(L, 10)
@@ -50,16 +54,17 @@ def trial(L, tag, wipe):
 
 
 def scenario(L):
-    lacking, status, _ = trial(L, "control", False)
+    lacking, status, _ = trial(L, "control", None)
     need(
         f"control: with every disk kept, the search lacks {lacking} records and exits {status}",
         (lacking, status) == (0, 0),
     )
-    lacking, status, waited = trial(L, "wiped", True)
-    check(
-        f"the search lacks {lacking} records and exits {status}; status --wait succeeded: {waited}",
-        status == 4 and not waited,
-    )
+    for lost in ("disk", "files"):
+        lacking, status, waited = trial(L, lost, lost)
+        check(
+            f"lost {lost}: the search lacks {lacking} records and exits {status}; status --wait succeeded: {waited}",
+            status == 4 and not waited,
+        )
 
 
 run(scenario, "--servers", "2,1,1")

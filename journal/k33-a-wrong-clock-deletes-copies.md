@@ -40,7 +40,14 @@ records by its own clock. With a clock that was behind by more than the retentio
 `LastTime` now keeps the last group time in the name of an empty file, and until its first lease a server dates nothing earlier. It costs one sync of the folder every 30 s. `LastTimeTest` shows it.
 The snapshot has no time to go by, and the live audit file is often empty. Our first version kept the time as a file's date, and the script still failed. We suspect that `faketime` shifts the dates of files too; a careless copy would also change them.
 
-## What is left
+## With no last time
 
-A server with such a clock and no lease still misdates its records if it has no such file, or one that is itself older than the retention.
-`SureCopiesTest.aServerWithASlowClockThatKnowsNoGroupTimeMisdatesNoRecord` is expected to fail.
+A server with such a clock and no lease still misdated its records if it had no such file, as just after an upgrade, or one that was itself old. The script now tries that too.
+
+No record is acknowledged without a member, and members have always told the time to whoever asks. So `RecordClock` asks them until the first lease, and takes the median, or the later of two. This works at every level.
+Records that were dated before the first answer are checked once they are kept, and are not acknowledged if they turn out to be early. The device sends them again.
+
+We weighed judging a file's age by when its holder got it. Each repair would then renew it, and it would never expire.
+
+The cost is one request a second to each member from a server that has no lease yet. With a retention set, such a server refuses accounting if no member tells it the time. If it hears just one member, whose clock is fast and whose group has no time,
+its records are dated late. The test is `SureCopiesTest.aServerWithASlowClockThatKnowsNoGroupTimeMisdatesNoRecord`.

@@ -54,8 +54,18 @@ While mending the last of those we read that the fix had also broken rolling upg
 to the report. From then on neither this release nor 0.3.0 could read the other's. A poll now states its level once level 4 is committed, and its report is written at the same one. Until then both are written as 0.3.0 writes them.
 `untilTheNextLevelIsCommittedTheReleaseBeforeCanReadEveryMessage` shows it.
 
+## The loss of files
+
+The loss of files, unlike that of a disk, was forgotten if the other members restarted. Nor was it seen if they never saw any of those records.
+
+A member that keeps its folder can know this by itself. It notes the last record that each server gave it, and saves that twice a second. If its stock lacks that record, at its start or later, it forgets that it has heard from the server.
+To the others that is the loss of a disk, which they already remember. A segment that is younger than the note has an empty file beside it, which shares the sync of its name. A missing note counts as a loss too.
+
+We weighed syncing the note before a segment's first answer. That puts two more syncs inside the 200 ms after which a server turns to another member, just when hundreds of servers start. The cost now is two syncs every half second on a member that is taking records.
+The tests are `soItIsIfTheMemberLostOnlyFilesAndTheOthersRestart`, `andIfItRunsOnAndTheOthersNeverSawThoseFiles` and `WritersFilesTest`, and `report-search-forgets-a-dead-server-after-a-power-failure.py` has the case.
+
 ## What is left
 
-- The loss of files, unlike that of a disk, is forgotten if the other members restart. Nor is it seen if they never saw any of those records. `soItIsIfTheMemberLostOnlyFilesAndTheOthersRestart` is expected to fail.
+- By reasoning only: a member is killed within half a second of taking records, and then loses just those, from the end of a file that stays.
 - A server's last word is kept in memory. If the other members restart before the lost one is replaced, the doubt is raised though nothing may be missing.
 - By reasoning only: a member that has answered nobody's poll for 5 s can still take a batch when the others fail. If it does so in a server's last half second and then loses its disk, no doubt is raised.

@@ -34,9 +34,6 @@ public final class Copies {
   /** By then every server has seen what a member came back with, and sent on what it lacks. */
   private static final long YOUTH_MS = 5000;
 
-  /** Well over how far a right clock can seem to be from the group's time. */
-  private static final long WRONG_CLOCK_MS = 5000;
-
   private final Identity self;
   private final String machine;
   private final long startedMs;
@@ -124,13 +121,6 @@ public final class Copies {
 
   public Backlog backlog() {
     return backlog;
-  }
-
-  /** For a new record: this machine's time, unless the retention would misjudge its age by it. */
-  public long nowMs() {
-    long wallMs = loop.wallMs();
-    long agreedMs = groupTimeMs.getAsLong();
-    return agreedMs != 0 && Math.abs(wallMs - agreedMs) > WRONG_CLOCK_MS ? agreedMs : wallMs;
   }
 
   public Health health() {

@@ -25,6 +25,7 @@ public final class HolderService implements Service {
   private final BooleanSupplier leads;
   private Ranges base = Ranges.NONE;
   private long baseId;
+  private long lossesAtBase;
 
   /**
    * @param firstBaseId must differ from one start of the process to the next
@@ -50,9 +51,9 @@ public final class HolderService implements Service {
     }
     return switch (request) {
       case AuditRequest.Keep(Batch batch, boolean vital) ->
-          own.keep(batch, vital).thenApply(_ -> new byte[0]);
+          own.keep(batch, vital).thenApply(_ -> took(caller, batch.ranges()));
       case AuditRequest.Append(Piece piece, boolean vital) ->
-          own.append(piece, vital).thenApply(_ -> new byte[0]);
+          own.append(piece, vital).thenApply(_ -> took(caller, piece.ranges()));
       case AuditRequest.TakeStock() -> stock().thenApply(AuditRequest.STOCK::encode);
       case AuditRequest.Read(Ranges wanted) ->
           own.read(wanted).thenApply(AuditRequest.BATCH::encode);
@@ -83,6 +84,11 @@ public final class HolderService implements Service {
     };
   }
 
+  private byte[] took(Identity sender, Ranges records) {
+    copies.writers().took(sender.id(), records);
+    return new byte[0];
+  }
+
   private static boolean asksOnly(AuditRequest request) {
     return needsEveryFile(request)
         || request instanceof AuditRequest.Dispel
@@ -103,9 +109,11 @@ public final class HolderService implements Service {
   }
 
   private synchronized Report report(Stock stock, long knownBaseId) {
+    long losses = copies.writers().losses();
     Ranges added = stock.held().minus(base);
     Ranges gone = base.minus(stock.held());
-    if (added.list().size() + gone.list().size() > MOST_CHANGES) {
+    if (added.list().size() + gone.list().size() > MOST_CHANGES || losses != lossesAtBase) {
+      lossesAtBase = losses;
       base = stock.held();
       baseId++;
       return report(stock, knownBaseId);

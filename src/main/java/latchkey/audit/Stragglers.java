@@ -69,6 +69,7 @@ final class Stragglers {
   /** A server stays finished until it speaks again, since a new member had nothing from it. */
   void holds(Ranges held) {
     this.held = held;
+    writers.check(held);
     settleLosses();
     servers.forEach(
         (server, heard) -> {

@@ -1,17 +1,71 @@
 package latchkey.audit;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What a store member remembers of its region's servers for as long as it has its disk. For any
  * thread.
- *
- * @param heard all that it has heard from. A member that lacks one has lost what that one sent it
- * @param unfinished those that may have sent some member records which the others never saw
  */
-public record Writers(Set<String> heard, Set<String> unfinished) {
-  public Writers() {
-    this(ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
+public final class Writers {
+  private final Set<String> heard = ConcurrentHashMap.newKeySet();
+  private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
+  private final Map<String, Ranges.Range> newest = new ConcurrentHashMap<>();
+
+  /** The newest at the last check. The stock of the next one is taken after they were synced. */
+  private Ranges checkedNext = Ranges.NONE;
+
+  private long losses;
+
+  /** All that it has heard from. A member that lacks one has lost what that one sent it. */
+  public Set<String> heard() {
+    return heard;
+  }
+
+  /** Those that may have sent some member records which the others never saw. */
+  public Set<String> unfinished() {
+    return unfinished;
+  }
+
+  /** The last record that each has had synced here. */
+  public Ranges newest() {
+    return new Ranges(List.copyOf(newest.values()));
+  }
+
+  /** Takes the {@link #newest} of an earlier run, once those that were heard have been read. */
+  public synchronized void recall(Ranges noted, Ranges held) {
+    noted.list().forEach(record -> newest.putIfAbsent(record.server(), record));
+    forgetSendersOf(noted.minus(held));
+  }
+
+  /** These records from that process have been synced. */
+  void took(String sender, Ranges records) {
+    List<Ranges.Range> own = records.ofServer(sender).list();
+    if (!own.isEmpty()) {
+      Ranges.Range last = own.getLast();
+      newest.put(sender, new Ranges.Range(sender, last.run(), last.end() - 1, last.end()));
+    }
+  }
+
+  /** Call it with each stock, before the next is asked for. */
+  synchronized void check(Ranges held) {
+    forgetSendersOf(checkedNext.minus(held));
+    checkedNext = newest();
+  }
+
+  /** How often it has found records missing, and so has ceased to have heard from a server. */
+  synchronized long losses() {
+    return losses;
+  }
+
+  /** To the other members, the loss of a file then looks like that of a disk. */
+  private void forgetSendersOf(Ranges lost) {
+    for (Ranges.Range record : lost.list()) {
+      heard.remove(record.server());
+      newest.remove(record.server(), record);
+      losses++;
+    }
   }
 }

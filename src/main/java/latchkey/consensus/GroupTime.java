@@ -12,6 +12,12 @@ public final class GroupTime {
     return readClock(member, around).thenApply(GroupClock.Reading::estimateMs);
   }
 
+  /** Its group's time, or its own clock's if it does not know that. */
+  public static CompletableFuture<Long> guessAt(String member, Surroundings around) {
+    return readClock(member, around)
+        .thenApply(it -> it.estimateMs() == 0 ? it.wallMs() : it.estimateMs());
+  }
+
   static CompletableFuture<GroupClock.Reading> readClock(String member, Surroundings around) {
     int level = around.level().get();
     byte[] call = Call.CODEC.encode(new Call.ReadClock(), level);

@@ -15,11 +15,12 @@ import latchkey.audit.Copies;
 import latchkey.audit.Extent;
 import latchkey.audit.Health;
 import latchkey.audit.HolderService;
+import latchkey.audit.Ranges;
 import latchkey.audit.disk.Holds;
-import latchkey.audit.disk.NameSet;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
+import latchkey.audit.disk.WritersFiles;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
 import latchkey.runtime.Loop;
@@ -85,8 +86,7 @@ final class MemberAudit {
     Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space.sampled()));
     Copies copies = AuditLane.copies(node, () -> timeMs, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
-    var heard = new NameSet(dir, ".heard-", copies.writers().heard());
-    var unfinished = new NameSet(dir, ".unfinished-", copies.writers().unfinished());
+    var writers = new WritersFiles(dir, copies.writers());
     released = file -> copies.isExpired(file) && holds.releases(file.ranges());
     shelf.start(
         new Keeping(lane) {
@@ -101,9 +101,8 @@ final class MemberAudit {
           }
 
           @Override
-          public void load() throws IOException {
-            heard.load();
-            unfinished.load();
+          public void load(Ranges held) throws IOException {
+            writers.load(held);
           }
 
           @Override
@@ -113,8 +112,7 @@ final class MemberAudit {
               holds.save(lane.loop().monotonicMs(), sure);
             } finally {
               if (sure) {
-                heard.save();
-                unfinished.save();
+                writers.save();
               }
             }
           }

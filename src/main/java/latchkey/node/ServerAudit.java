@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -21,6 +22,7 @@ import latchkey.audit.ClusterSearch;
 import latchkey.audit.Copies;
 import latchkey.audit.Extent;
 import latchkey.audit.Ranges;
+import latchkey.audit.RecordClock;
 import latchkey.audit.Trail;
 import latchkey.audit.disk.LastTime;
 import latchkey.audit.disk.Retention;
@@ -29,6 +31,7 @@ import latchkey.audit.disk.Space;
 import latchkey.audit.disk.Zstandard;
 import latchkey.config.Endpoint;
 import latchkey.config.ServerOptions;
+import latchkey.consensus.GroupTime;
 import latchkey.export.Exporters;
 import latchkey.feed.View;
 import latchkey.linux.DurableFile;
@@ -52,7 +55,9 @@ final class ServerAudit implements Trail, Retention {
   private final Channel lane;
   private final Shelf shelf;
   private final Copies copies;
+  private final RecordClock clock;
   private final LastTime lastTime;
+  private final boolean recordsExpire;
   private final int mostFiles;
   private final Exporters exporters;
   private volatile BooleanSupplier levelIsCurrent = () -> false;
@@ -72,6 +77,13 @@ final class ServerAudit implements Trail, Retention {
     } catch (IOException e) {
       throw new IOException("cannot open the audit log in " + dir + ": " + e, e);
     }
+    clock =
+        new RecordClock(
+            node.loop,
+            () -> groupTimeMs.getAsLong(),
+            () -> node.around.layout().membersIn(node.around.self().region()),
+            member -> GroupTime.guessAt(member, node.around));
+    recordsExpire = node.config.settings().auditRetention().isPresent();
     lastTime = new LastTime(dir, () -> groupTimeMs.getAsLong(), lane.loop()::monotonicMs);
     Channel keeping = AuditLane.open(node, "audit-copies");
     copies = AuditLane.copies(node, () -> groupTimeMs.getAsLong(), keeping, lane, shelf, false);
@@ -85,7 +97,7 @@ final class ServerAudit implements Trail, Retention {
                 node.id(),
                 platforms,
                 keeping.loop(),
-                copies::keep,
+                this::keep,
                 () -> copies.health().room(),
                 syslog));
     writer.stampWith(this::nowMs);
@@ -105,6 +117,7 @@ final class ServerAudit implements Trail, Retention {
     this.view = view;
     this.groupTimeMs = groupTimeMs;
     levelIsCurrent = serves;
+    clock.start();
     copies.start();
     exporters.start();
     writer.reportStrangers(lane.loop());
@@ -144,7 +157,7 @@ final class ServerAudit implements Trail, Retention {
 
   @Override
   public long nowMs() {
-    return lastTime.correct(copies.nowMs());
+    return lastTime.correct(clock.nowMs());
   }
 
   @Override
@@ -180,6 +193,11 @@ final class ServerAudit implements Trail, Retention {
                 && copies.areSpare(file.ranges(), levelIsCurrent.getAsBoolean()));
     return due
         && copies.backlog().delivered().map(all -> all.containsAll(file.ranges())).orElse(true);
+  }
+
+  private CompletableFuture<Void> keep(Batch batch, boolean vital) {
+    CompletableFuture<Void> kept = copies.keep(batch, vital);
+    return recordsExpire ? kept.thenCompose(_ -> clock.vouchFor(batch.extent())) : kept;
   }
 
   /**

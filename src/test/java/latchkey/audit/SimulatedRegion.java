@@ -104,12 +104,14 @@ final class SimulatedRegion {
   CompletableFuture<Void> write(boolean vital) {
     long startMs = scheduler.nowMs();
     String fields = Records.command("alice", "r1");
-    long timeMs = server.knowsGroupTime ? scheduler.wallMs() : server.copies.nowMs();
+    long timeMs = server.knowsGroupTime ? scheduler.wallMs() : server.clock.nowMs();
     Stored record = Records.of(server.id, "run", nextSeq++, timeMs, fields);
+    Batch batch = Batch.of(List.of(record));
     return server
         .machine
         .process()
-        .call(() -> server.copies.keep(Batch.of(List.of(record)), vital))
+        .call(() -> server.copies.keep(batch, vital))
+        .thenCompose(_ -> server.clock.vouchFor(batch.extent()))
         .whenComplete(
             (_, failure) -> {
               longestWaitMs = Math.max(longestWaitMs, scheduler.nowMs() - startMs);
@@ -149,6 +151,7 @@ final class SimulatedRegion {
     final SimulatedSegments segments = new SimulatedSegments();
     int plainBatches;
     Copies copies;
+    RecordClock clock;
     Channel channel;
     long syncMs = 2;
     long roomBytes = 500;
@@ -192,10 +195,18 @@ final class SimulatedRegion {
               channel,
               this,
               member);
+      clock =
+          new RecordClock(
+              loop,
+              () -> knowsGroupTime ? scheduler.wallMs() : 0,
+              () -> layout.membersIn("west"),
+              id -> loop.after(2).thenApply(_ -> hosts.get(id).machine.process().wallMs()));
+      clock.start();
       if (written != null) {
         copies.writers().heard().addAll(written.heard());
         copies.writers().unfinished().addAll(written.unfinished());
       }
+      copies.writers().recall(written == null ? Ranges.NONE : written.newest(), held);
       written = copies.writers();
       service = new HolderService("west", this, copies, () -> leads, scheduler.nowMs() * 1000 + 1);
       copies.start();

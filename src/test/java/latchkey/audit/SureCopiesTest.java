@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -83,18 +82,30 @@ class SureCopiesTest {
     region.server.machine.setClockError(-40 * DAY_MS);
 
     assertThat(wrong.copies.isExpired(Extent.of(region.acknowledged))).isFalse();
-    assertThat(region.server.copies.nowMs()).isEqualTo(region.scheduler.wallMs());
+    assertThat(region.server.clock.nowMs()).isEqualTo(region.scheduler.wallMs());
   }
 
   @Test
-  @KnownIssue
   void aServerWithASlowClockThatKnowsNoGroupTimeMisdatesNoRecord() {
     region = new SimulatedRegion(1, Map.of("audit_retention", "30d"));
     region.server.knowsGroupTime = false;
     region.server.machine.setClockError(-40 * DAY_MS);
     region.load(1000);
 
-    assertThat(region.members).noneMatch(it -> it.copies.isExpired(Extent.of(region.acknowledged)));
+    assertThat(region.acknowledged)
+        .hasSizeGreaterThan(45)
+        .allMatch(it -> it.timeMs() > region.scheduler.wallMs() - 2000);
+  }
+
+  @Test
+  void oneWithARightClockLosesNothingByThatBesideAMemberWhoseClockIsSlow() {
+    region.server.knowsGroupTime = false;
+    region.members.getFirst().machine.setClockError(-40 * DAY_MS);
+    region.load(2000);
+
+    assertThat(region.acknowledged)
+        .hasSize(100)
+        .allMatch(it -> it.timeMs() > region.scheduler.wallMs() - 3000);
   }
 
   @Test
@@ -177,13 +188,31 @@ class SureCopiesTest {
   }
 
   @Test
-  @KnownIssue
   void soItIsIfTheMemberLostOnlyFilesAndTheOthersRestart() {
     Host searcher = region.addServer();
     region.load(6000);
     region.server.machine.process().kill();
     region.members.getFirst().wipe();
     region.members.forEach(SureCopiesTest::restart);
+    region.scheduler.runFor(30_000);
+    region.refusesAtOnce = true;
+
+    assertThat(unanswered(searcher).contains("west") || isAllOnMembers()).isTrue();
+
+    region.server.start();
+    region.scheduler.runFor(3000);
+    assertWhole(searcher);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andIfItRunsOnAndTheOthersNeverSawThoseFiles(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.scheduler.runFor(region.scheduler.between(6000, 7000));
+    region.load(40);
+    region.server.machine.process().kill();
+    region.members.getFirst().wipe();
     region.scheduler.runFor(30_000);
     region.refusesAtOnce = true;
 

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class Inflow {
   private static final long OPEN_PAGE_NS = SECONDS.toNanos(5);
 
   private static final long OPEN_SEGMENT_NS = MILLISECONDS.toNanos(Packer.LONGEST_MS + 60_000);
+
+  /** See {@link WritersFiles#markOf}. */
+  private static final long MARKED_NS = SECONDS.toNanos(3);
 
   private final Catalogue catalogue;
   private final Room room;
@@ -70,10 +74,19 @@ final class Inflow {
   /** Closes those that nothing will be added to. They are then compressed like any other file. */
   void closeForsaken() throws IOException {
     close(it -> it.isForsaken() || it.isForgotten());
+    for (Segment segment : marked()) {
+      if (System.nanoTime() - segment.unmarkAtNs > 0) {
+        segment.unmark();
+      }
+    }
   }
 
   void closeAll() throws IOException {
     close(_ -> true);
+  }
+
+  private synchronized List<Segment> marked() {
+    return growing.values().stream().filter(it -> it.isMarked).toList();
   }
 
   private void close(Predicate<Segment> due) throws IOException {
@@ -101,6 +114,8 @@ final class Inflow {
     volatile long length;
     volatile long deadlineNs = System.nanoTime() + OPEN_PAGE_NS;
     volatile boolean hasEnded;
+    volatile boolean isMarked;
+    volatile long unmarkAtNs;
 
     Segment(String name) {
       this.name = name;
@@ -171,6 +186,9 @@ final class Inflow {
       if (file == null) {
         catalogue.startGrowing(volume);
         file = OpenFile.open(volume.path(), CREATE_NEW);
+        Files.write(WritersFiles.markOf(volume.path()), new byte[0]);
+        unmarkAtNs = System.nanoTime() + MARKED_NS;
+        isMarked = true;
         DurableFile.syncName(volume.path());
       }
       return file.channel();
@@ -181,6 +199,14 @@ final class Inflow {
         file = null;
         catalogue.stopGrowing(volume, closing != null);
         hasEnded = true;
+      }
+      unmark();
+    }
+
+    void unmark() throws IOException {
+      if (isMarked) {
+        isMarked = false;
+        Files.deleteIfExists(WritersFiles.markOf(volume.path()));
       }
     }
   }

@@ -12,20 +12,20 @@ import latchkey.linux.DurableFile;
  * A set of ids on disk, as the names of empty files, which need no room and cannot be torn. One
  * thread loads and saves.
  */
-public final class NameSet {
+final class NameSet {
   private final Path folder;
   private final String prefix;
   private final Set<String> names;
   private final Set<String> saved = new HashSet<>();
 
   /** Other threads may change {@code names}. */
-  public NameSet(Path folder, String prefix, Set<String> names) {
+  NameSet(Path folder, String prefix, Set<String> names) {
     this.folder = folder;
     this.prefix = prefix;
     this.names = names;
   }
 
-  public void load() throws IOException {
+  void load() throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       files
           .map(file -> file.getFileName().toString())
@@ -35,7 +35,7 @@ public final class NameSet {
     names.addAll(saved);
   }
 
-  public void save() throws IOException {
+  void save() throws IOException {
     Set<String> now = Set.copyOf(names);
     if (now.equals(saved)) {
       return;

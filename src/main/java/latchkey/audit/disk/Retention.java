@@ -2,6 +2,7 @@ package latchkey.audit.disk;
 
 import java.io.IOException;
 import latchkey.audit.Extent;
+import latchkey.audit.Ranges;
 
 /** What a shelf may do with its closed files. Asked on the shelf's own thread. */
 public interface Retention {
@@ -20,7 +21,7 @@ public interface Retention {
   }
 
   /** Called until it succeeds, before the shelf answers for what it holds. */
-  default void load() throws IOException {}
+  default void load(Ranges held) throws IOException {}
 
   /** Called before each pass through the files. */
   default void prepare() throws IOException {}

@@ -120,7 +120,7 @@ final class Tidying implements Runnable {
       liveIsLoaded = true;
     }
     catalogue.refresh();
-    retention.load();
+    retention.load(catalogue.held());
     loaded = true;
   }
 
