@@ -40,7 +40,7 @@ Retries also compete with fresh revocations for 50 requests a second, so a pass 
 
 - Keeping removed records in the sender's memory needs no new format. But a record can come and go between two of its looks, and a restart forgets it.
 - Taking a NAK with "session context not found" as proof was rejected before, for a reason that stands: a device says the same when it cannot match our attributes.
-- A request by user name alone would reach coarsened shells. It would also end all the user's good shells on that box, for logins that expired hours ago. None is sent.
+- A request by user name alone would reach coarsened shells. It would also end all the user's good shells on that box, for logins that expired hours ago. It is now sent, but only while there are none.
 
 ## Cost
 
@@ -59,7 +59,19 @@ A model tester of this fix found three ways in which a request without a session
 | `denial-disconnect-after-renumbering-ends-a-good-shell.py` | An heir's copy of a login was refused by its id, and asked for again without. 0.3.0 did that too | Beside good logins an id is never left out, and a login with no id needs a mark that names it |
 
 The tests are in `LedgerTest` and `ListingTest`. The cost is that more revoked shells stay `unstoppable`: beside a good login on a device that refuses its own session ids,
-and the unnamed shell of one revoked token among others. Sending the latter by its id needs the listing to carry the tasks of unnamed shells, and there was no time for that.
+and the unnamed shell of one revoked token among others.
 
-Two ways to end a good shell are left, both on a device that repeats no Class. A new sender has no memory, and makes a first attempt again.
-And the last shell of a line with unnamed logins is ended for a mark on any of the user's tokens for that device, since nothing tells that case from the one in which the token is its own.
+## The rest
+
+`revocation-no-disconnect-for-a-forgotten-login.py` shows three cases that were left. Each needs level 4, for a new component of the listing. The tests are in `LedgerTest` and `ListingTest`.
+
+| Case | Now |
+|---|---|
+| The shell of a login that has lost its name | Its task still has its Class, and so its token. The listing gives the tasks that a mark is meant for, and each is asked for by its id |
+| A shell that is known only coarsely | One request by user name, once the user has no good login on the device. Every shell that it can then end is revoked or long expired. A NAK ends the attempts, since no stop record would |
+| A new sender made a first attempt again, and ended a later good shell | In its first pass it takes a request for refused if a good login on the line was minted after the mark. A sender that saw the mark come still sends at once |
+
+We weighed sending nothing beside a later login, whoever the sender. On a port that a job uses every second, no revoked shell would then be ended.
+
+One way to end a good shell is left, on a device that repeats no Class. The last shell of a line with unnamed logins is ended for a mark on any of the user's tokens for that device.
+The shard has the same state whether or not the token is that shell's, and a longer memory would only move the bound. It errs toward ending the shell, as a bar does. `ListingTest.aMarkOnAnUnspentTokenSparesTheLastShellOfUnnamedLogins` is expected to fail.

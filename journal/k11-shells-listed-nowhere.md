@@ -40,4 +40,5 @@ The first listing after each change of the lineages reads them all once. That wa
 A listing of several pages could still miss a device that moved between two of them, if its new shard had been read already. From level 4 the cursor carries the index of the first page, and the last page
 names each region that has gained a device since (`ListingsTest`). The commit of level 4 also takes back each wrong note of a successor.
 
-One narrow race is left. If a new record takes the address of one that was removed earlier, from another shard and during the listing, no index dates that, and the shell can be missing from that one listing.
+A listing also missed a record that was removed earlier, if a new one in another shard took its address meanwhile. Only the removal had an index. From level 4 the removed record keeps the index of its succession too, and both checks go by it.
+`ListingTest.norDoesOneThatLacksTheHeirOfARecordWhichWasRemovedEarlier` and `ListingsTest.soIsARegionWhoseNewRecordTakesARemovedOnesAddress` show it.

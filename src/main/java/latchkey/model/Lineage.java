@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     Lineages#whole} finds them
  * @param removed the whole record, if it was removed while it took Disconnect-Requests, and until
  *     another inherits from it
+ * @param succeededAt the index at which it did, or 0 if that is not known
  */
 public record Lineage(
     Place place,
@@ -24,11 +25,12 @@ public record Lineage(
     int incarnation,
     boolean succeeded,
     List<Origin> origins,
-    @Since(4) Optional<Device> removed) {
+    @Since(4) Optional<Device> removed,
+    @Since(4) long succeededAt) {
 
   public Lineage(
       Place place, int generation, int incarnation, boolean succeeded, List<Origin> origins) {
-    this(place, generation, incarnation, succeeded, origins, Optional.empty());
+    this(place, generation, incarnation, succeeded, origins, Optional.empty(), 0);
   }
 
   /**
@@ -78,7 +80,12 @@ public record Lineage(
   }
 
   Lineage keeping(Optional<Device> record) {
-    return new Lineage(place, generation, incarnation, succeeded, origins, record);
+    return new Lineage(place, generation, incarnation, succeeded, origins, record, succeededAt);
+  }
+
+  /** A removed record, once another has inherited from it. */
+  Lineage asSucceeded(long index) {
+    return new Lineage(place, generation, incarnation, true, origins, Optional.empty(), index);
   }
 
   /** The same, for what a box did under one of its record's several addresses. */

@@ -50,10 +50,14 @@ public record Lineages(
     return known != null && named.origins().isEmpty() ? known : named;
   }
 
-  /** Whether the record has begun its lines afresh since this index, or was removed since. */
+  /**
+   * Whether the record has begun its lines afresh since this index, or was removed or succeeded
+   * since.
+   */
   public boolean hasLeftSince(Lineage record, long index) {
     Lineage.Origin left = vacated.get(record.place().prefix());
     return record.hasMovedSince(index)
+        || record.succeededAt() > index
         || (record.succeeded() && left != null && left.leftAt() > index);
   }
 
@@ -63,7 +67,8 @@ public record Lineages(
     var origins = new ArrayDeque<>(heir.origins());
     while (!origins.isEmpty()) {
       Lineage.Origin origin = origins.remove();
-      if (origin.leftAt() > index
+      Lineage former = requireNonNullElse(of(origin.from().place().name()), origin.from());
+      if (Math.max(origin.leftAt(), former.succeededAt()) > index
           && places.put(origin.from().id(), origin.from().place()) == null) {
         origins.addAll(whole(origin.from()).origins());
       }

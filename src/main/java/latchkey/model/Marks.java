@@ -146,6 +146,16 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
         || credentials.contains(token.subject());
   }
 
+  /** Whether a mark on the token, its sign-in or its key may have come after this index. */
+  public boolean singleOutAfter(Minted token, long index) {
+    SignIn signIn = token.signIn();
+    return credentials.indexOf(token.subject().id()) > index
+        || credentials.indexOf(signIn.subject().id()) > index
+        || (signIn.keySerial() != 0
+            && isRevokedForGood(Subject.key(signIn.principal(), signIn.keySerial()))
+            && newestOnSignIns(signIn.principal()) > index);
+  }
+
   /** Whether a mark in force is on the very token with this id. */
   public boolean namesToken(String id) {
     return credentials.indexOf(id) != 0;

@@ -18,7 +18,12 @@ public final class RadiusSession {
    * The Acct-Session-Id in a task. Empty unless it is this token's, and can be repeated exactly.
    */
   public static String idIn(String task, Minted token) {
-    return isOf(task, token) && task.indexOf('\uFFFD') < 0 ? sessionIn(task) : "";
+    return isOf(task, token) ? idIn(task) : "";
+  }
+
+  /** The same, for a task that is known to be the right shell's. */
+  public static String idIn(String task) {
+    return task.indexOf('\uFFFD') < 0 ? sessionIn(task) : "";
   }
 
   public static boolean namesAToken(String task) {

@@ -263,14 +263,7 @@ final class Succession {
         && !removed.succeeded()
         && origin.boxes().contains(place.prefix())
         && (!keepsRemoved || removed.hasTheLinesOf(origin.from()))) {
-      byName.put(
-          name,
-          new Lineage(
-              removed.place(),
-              removed.generation(),
-              removed.incarnation(),
-              true,
-              removed.origins()));
+      byName.put(name, removed.asSucceeded(keepsRemoved ? index : 0));
     }
   }
 

@@ -82,6 +82,11 @@ final class CountedListing {
         state.count().open(),
         row.seen(),
         row.where(),
-        tasks.stream().skip(1).toList());
+        tasks.stream().skip(1).toList(),
+        state.logins().named().stream()
+            .filter(it -> !it.revoked())
+            .mapToLong(it -> it.token().mintIndex())
+            .max()
+            .orElse(0));
   }
 }

@@ -32,7 +32,8 @@ record FirstLevelListing(FirstLevelLines lines, Mirror mirror) {
                 0,
                 Seen.everythingBefore(0),
                 Whereabouts.UNKNOWN,
-                List.of()));
+                List.of(),
+                0));
         if (listed.size() >= request.limit()) {
           return new LoginPage(listed, bars, login.number(), List.of());
         }

@@ -25,6 +25,7 @@ public record LoginPage(
    *
    * @param shells how many may be open on the line
    * @param otherTasks of its further shells over RADIUS, besides the login's own task
+   * @param newestGoodMint the highest mark index at which a good login on the line was minted, or 0
    */
   public record Listed(
       Login login,
@@ -33,5 +34,6 @@ public record LoginPage(
       @Since(2) int shells,
       @Since(2) Seen seen,
       @Since(3) Whereabouts where,
-      @Since(4) List<String> otherTasks) {}
+      @Since(4) List<String> otherTasks,
+      @Since(4) long newestGoodMint) {}
 }

@@ -41,6 +41,24 @@ class ListingsTest {
   }
 
   @InWorlds
+  void soIsARegionWhoseNewRecordTakesARemovedOnesAddress(long seed) {
+    var world = World.threeRegions(seed);
+    world.region(EAST).logIn(BACKUP, BOX);
+    assertThat(world.region(CENTRAL).apply(new Edit.RemoveDevice(BOX.name()))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+    Roster.Page page = page(world, "", world.layout().shardsIn(WEST.number()));
+
+    var heir = new Edit.PutDevice(Population.device("heir", BOX.prefix(), WEST, BOX.platform()));
+    assertThat(world.region(CENTRAL).apply(heir)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+
+    assertThat(page(world, page.next(), 100).unanswered()).containsExactly(WEST.label());
+    Roster.Page anew = page(world, "", 100);
+    assertThat(anew.unanswered()).isEmpty();
+    assertThat(users(anew)).containsExactly(BACKUP);
+  }
+
+  @InWorlds
   void aDeviceThatIsRemovedBeforeItsHandOverIsListedThroughout(long seed) {
     var world = World.threeRegions(seed);
     world.region(EAST).logIn(BACKUP, BOX);

@@ -12,8 +12,10 @@ import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Line;
+import latchkey.model.RadiusSession;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
+import latchkey.store.shells.Scope;
 import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,16 @@ class ListingTest {
     shard.logIn("alice", shard.put("old", "192.0.2.1", JUNOS));
     var early = new StoreRequest.ListLogins(shard.state.mirror.index(), ALICES, 0, 10);
     shard.put("new", "192.0.2.1", JUNOS, new Edit.RemoveDevice("old"));
+
+    assertThatThrownBy(() -> shard.state.page(early)).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void norDoesOneThatLacksTheHeirOfARecordWhichWasRemovedEarlier() {
+    shard.logIn("alice", shard.put("old", "192.0.2.1", JUNOS));
+    shard.edit(new Edit.RemoveDevice("old"));
+    var early = new StoreRequest.ListLogins(shard.state.mirror.index(), ALICES, 0, 10);
+    shard.put("new", "192.0.2.1", JUNOS);
 
     assertThatThrownBy(() -> shard.state.page(early)).isInstanceOf(Refused.class);
   }
@@ -121,6 +133,43 @@ class ListingTest {
     assertThat(shard.page(ALICES, 0, 1000).unnamed())
         .singleElement()
         .matches(it -> it.hitWhileOpen());
+  }
+
+  @Test
+  void theClassOfAnUnnamedShellShowsWhetherAMarkIsMeantForIt() {
+    Device device = shard.put("box", "192.0.2.1", JUNOS);
+    var tasks = new ArrayList<String>();
+    for (int i = 0; i < 270; i++) {
+      var shell = shard.logIn("alice", device);
+      shell.task = RadiusSession.task(shell.token().id(), "S" + i);
+      tasks.add(shell.start().task);
+    }
+
+    shard.revoke(Subject.ofId(RadiusSession.tokenIn(tasks.get(3))));
+    shard.revoke(Subject.ofId(RadiusSession.tokenIn(tasks.getLast())));
+
+    assertThat(shard.page(LoginQuery.UNSTOPPABLE, 0, 10).unnamed())
+        .flatExtracting(it -> it.hitTasks())
+        .containsExactly(tasks.get(3));
+  }
+
+  @Test
+  void aCoarseRecordIsHitOnlyWhileItsPrincipalHasNoGoodShellOnTheDevice() {
+    shard.budget = 1;
+    Device device = shard.put("box", "192.0.2.1", JUNOS);
+    shard.logIn("alice", device).start();
+    shard.runFor(3 * Shard.LIFETIME_MS);
+    shard.logIn("bob", device);
+    shard.runFor(1000);
+    assertThat(shard.page(ALICES, 0, 10).unnamed())
+        .singleElement()
+        .matches(it -> it.scope() == Scope.PRINCIPAL && !it.hitWhileOpen());
+
+    shard.revoke(Subject.principal("alice"));
+    assertThat(shard.page(ALICES, 0, 10).unnamed()).allMatch(it -> it.hitWhileOpen());
+
+    shard.logIn("alice", device).start();
+    assertThat(shard.page(ALICES, 0, 10).unnamed()).noneMatch(it -> it.hitWhileOpen());
   }
 
   @Test

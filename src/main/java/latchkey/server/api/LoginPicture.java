@@ -38,7 +38,8 @@ record LoginPicture(View view) {
                 false,
                 Seen.everythingBefore(0),
                 Whereabouts.UNKNOWN,
-                false);
+                false,
+                List.of());
         unnamed.add(of(row, part.region()));
       }
     }

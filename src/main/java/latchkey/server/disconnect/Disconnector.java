@@ -108,6 +108,7 @@ public final class Disconnector implements AutoCloseable {
     }
     try {
       if (!isSender(broker.regionReport().get())) {
+        ledgers.values().forEach(Ledger::standBy);
         return STANDBY_PERIOD;
       }
     } catch (ExecutionException witnessIsSilent) {
@@ -207,7 +208,7 @@ public final class Disconnector implements AutoCloseable {
             due.key().token(),
             "details",
             result.details());
-    if (result.endedLine()) {
+    if (result.endedLine() && !due.key().isCoarse()) {
       broker
           .roster()
           .close(shard, new StoreCommand.Close(line, Scope.LINE, due.seen().confirmedByTheDevice()))

@@ -1,6 +1,5 @@
 package latchkey.server.disconnect;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import latchkey.model.Line;
@@ -8,8 +7,9 @@ import latchkey.model.Marks;
 import latchkey.model.RadiusSession;
 import latchkey.store.Login;
 import latchkey.store.LoginPage;
+import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
-import latchkey.store.shells.ShellListing;
+import latchkey.store.shells.ShellListing.UnnamedRow;
 
 /**
  * Revoked RADIUS shells that one Disconnect-Request can end.
@@ -17,36 +17,67 @@ import latchkey.store.shells.ShellListing;
  * @param besideGoodLogins a request for the whole line may end a good shell too
  * @param shells how many the line counts
  * @param marked a mark is meant for them, and they are not revoked merely for being inherited
+ * @param besideLaterLogins some of those good logins came after that mark
  */
-record Due(Key key, Seen seen, boolean besideGoodLogins, int shells, boolean marked) {
+record Due(
+    Key key,
+    Seen seen,
+    boolean besideGoodLogins,
+    int shells,
+    boolean marked,
+    boolean besideLaterLogins) {
   /**
    * An heir's copy of a login is on another line, since it may be on another box.
    *
    * @param token the id of the login's token, or empty for logins that have lost their names
    * @param session its Acct-Session-Id, or empty for every shell on the line
    */
-  record Key(Line line, String token, String session) {}
+  record Key(Line line, String token, String session) {
+    /** Whether only the user and the device are known, so that it is for every port. */
+    boolean isCoarse() {
+      return !line.isOverRadius();
+    }
+  }
 
   /** The page lists only what is revoked. */
   static List<Due> allIn(LoginPage page, Marks marks) {
-    var all = new ArrayList<Due>();
-    for (LoginPage.Listed listed : page.logins()) {
-      Login login = listed.login();
-      boolean beside = listed.lineRefusal().isEmpty();
-      boolean marked = marks.names(login.token());
-      Stream.concat(Stream.of(login.task()), listed.otherTasks().stream())
-          .map(task -> RadiusSession.idIn(task, login.token()))
-          // A stop is surely this login's only if it named the session.
-          .filter(session -> session.isEmpty() || !login.stopped())
-          .map(session -> new Key(login.line(), login.token().subject().id(), session))
-          .forEach(key -> all.add(new Due(key, listed.seen(), beside, listed.shells(), marked)));
+    return Stream.concat(
+            page.logins().stream()
+                .filter(it -> it.login().line().isOverRadius())
+                .flatMap(it -> of(it, marks)),
+            page.unnamed().stream().flatMap(Due::of))
+        .toList();
+  }
+
+  private static Stream<Due> of(LoginPage.Listed listed, Marks marks) {
+    Login login = listed.login();
+    boolean beside = listed.lineRefusal().isEmpty();
+    boolean marked = marks.names(login.token());
+    boolean later =
+        listed.newestGoodMint() > 0
+            && !marks.singleOutAfter(login.token(), listed.newestGoodMint());
+    return Stream.concat(Stream.of(login.task()), listed.otherTasks().stream())
+        .map(task -> RadiusSession.idIn(task, login.token()))
+        // A stop is surely this login's only if it named the session.
+        .filter(session -> session.isEmpty() || !login.stopped())
+        .map(session -> new Key(login.line(), login.token().subject().id(), session))
+        .map(key -> new Due(key, listed.seen(), beside, listed.shells(), marked, later));
+  }
+
+  private static Stream<Due> of(UnnamedRow row) {
+    var whole = new Key(row.line(), "", "");
+    if (row.scope() == Scope.PRINCIPAL && row.unasked()) {
+      return Stream.of(new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false));
     }
-    page.unnamed().stream()
-        .filter(ShellListing.UnnamedRow::hitWhileOpen)
-        .forEach(
-            row ->
-                all.add(
-                    new Due(new Key(row.line(), "", ""), row.seen(), true, row.shells(), true)));
-    return all.stream().filter(due -> due.key().line().isOverRadius()).toList();
+    if (!row.line().isOverRadius()) {
+      return Stream.empty();
+    }
+    Stream<Key> keys =
+        row.hitWhileOpen()
+            ? Stream.of(whole)
+            : row.hitTasks().stream()
+                .map(it -> new Key(row.line(), RadiusSession.tokenIn(it), RadiusSession.idIn(it)))
+                .filter(key -> !key.session().isEmpty());
+    return keys.map(key -> new Due(key, row.seen(), true, row.shells(), true, false));
   }
 }

@@ -69,6 +69,14 @@ final class Ledger {
   private boolean expectsNews;
   private long nextPassMs = Long.MIN_VALUE;
 
+  /** Until a pass has finished, another sender may have tried whatever is listed. */
+  private boolean isTakingOver = true;
+
+  /** Another server is the sender now. */
+  synchronized void standBy() {
+    isTakingOver = true;
+  }
+
   /** Whether a pass is due though no mark has come. */
   synchronized boolean wantsAPass(long nowMs) {
     return nowMs >= nextPassMs;
@@ -89,6 +97,9 @@ final class Ledger {
     for (Due due : Due.allIn(page, view.marks())) {
       Due.Key key = due.key();
       listed.add(key);
+      if (isTakingOver && due.marked() && due.besideLaterLogins() && key.session().isEmpty()) {
+        takeForRefused(due, view, nowMs);
+      }
       together
           .computeIfAbsent(new Due.Key(key.line(), "", key.session()), _ -> new ArrayList<>())
           .add(due);
@@ -106,6 +117,7 @@ final class Ledger {
   /** The pass has reached the end of the shard's list. */
   synchronized void finish(long nowMs) {
     attempts.keySet().retainAll(listed);
+    isTakingOver = false;
     boolean soon = expectsNews || retries > RETRIES_PER_PASS;
     nextPassMs =
         attempts.values().stream()
@@ -123,11 +135,21 @@ final class Ledger {
           due.key(),
           (_, it) -> {
             long waitMs = Math.clamp(2 * it.waitMs(), FIRST_WAIT_MS, longestMs);
-            long dueAtMs = result.isAcknowledged() ? NEVER : nowMs + waitMs;
+            // No stop record ends a coarse record, so it would be tried for ever.
+            boolean done = result.isAcknowledged() || (nak && due.key().isCoarse());
+            long dueAtMs = done ? NEVER : nowMs + waitMs;
             nextPassMs = Math.min(nextPassMs, nowMs + waitMs);
             return new Attempt(
                 it.first(), it.device(), it.mark(), true, it.refused() || nak, waitMs, dueAtMs);
           });
+    }
+  }
+
+  /** An earlier sender may have found the shell gone, and the good ones came since. */
+  private void takeForRefused(Due due, View view, long nowMs) {
+    Device device = Lineages.recipientOf(due.key().line().device(), view.estate());
+    if (device != null) {
+      attempts.put(due.key(), new Attempt(due, device, 0, true, true, 0, nowMs));
     }
   }
 
@@ -162,7 +184,8 @@ final class Ledger {
       return last == null && harmless;
     }
     if (due.key().token().isEmpty() && mark > last.mark()) {
-      return true; // It may have hit another of the logins that have no names.
+      // It may have hit another of the logins that have no names.
+      return harmless || !due.key().isCoarse();
     }
     return last.dueAtMs() != NEVER
         && (nowMs >= last.dueAtMs() || mark > last.mark() || !device.equals(last.device()))

@@ -1,8 +1,11 @@
 package latchkey.store.shells;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import latchkey.model.Digest;
 import latchkey.model.Line;
@@ -57,8 +60,10 @@ public final class ShellListing {
    * @param line only as much of it as the scope has
    * @param shells how many the line counts in all, or 0 if the scope is wider
    * @param unasked whether the device may never ask about their commands
-   * @param hitWhileOpen false unless it is of one line, and a mark or a lock is meant for all of
-   *     its shells. A start record of no known login counts as revoked by any earlier mark too
+   * @param hitWhileOpen for one line, whether a mark or a lock is meant for all of its shells. A
+   *     start record of no known login counts as revoked by any earlier mark too. For a principal,
+   *     whether it has no shell on the device but revoked ones
+   * @param hitTasks those of a line's RADIUS shells whose Class shows that a mark is meant for them
    */
   public record UnnamedRow(
       Line line,
@@ -68,7 +73,8 @@ public final class ShellListing {
       boolean unasked,
       Seen seen,
       @Since(3) Whereabouts where,
-      @Since(4) boolean hitWhileOpen) {}
+      @Since(4) boolean hitWhileOpen,
+      @Since(4) List<String> hitTasks) {}
 
   /** Ask again after {@code next} unless it is 0. */
   public record Page(List<NamedRow> named, List<UnnamedRow> unnamed, long next) {}
@@ -131,8 +137,7 @@ public final class ShellListing {
             .toList();
     for (Due it : due) {
       boolean unasked = filter.onlyUnstoppable() || neverAsks(it.place());
-      if (!add(
-          row(table.device(it.place().name()), "", Scope.DEVICE, true, unasked, nowMs), limit)) {
+      if (!add(row(table.device(it.place().name()), true, unasked, nowMs), limit)) {
         return it.cursor();
       }
     }
@@ -192,9 +197,11 @@ public final class ShellListing {
     boolean unasked = line.kind() == LineKind.UNASKED;
     boolean revoked = unasked ? logins.unnamedRevoked() : state.isBarred();
     boolean hit = revoked && (locked || isEveryShellHit(tracked, state));
+    List<String> tasks = revoked && !hit ? hitTasks(state) : List.of();
     return (logins.hasUnnamed() || logins.named().isEmpty())
             && (!filter.onlyUnstoppable() || revoked)
-        ? new UnnamedRow(line, Scope.LINE, state.count().open(), revoked, unasked, seen, where, hit)
+        ? new UnnamedRow(
+            line, Scope.LINE, state.count().open(), revoked, unasked, seen, where, hit, tasks)
         : null;
   }
 
@@ -227,6 +234,39 @@ public final class ShellListing {
     return logins.anyToken()
         ? !logins.named().isEmpty() && since.mayHitAnyToken()
         : logins.signIns().stream().anyMatch(since::mayHitATokenOf);
+  }
+
+  /** Of the shells whose logins have lost their names. */
+  private List<String> hitTasks(LineState state) {
+    LineLogins logins = state.logins();
+    Marks marks = table.mirror.view().marks();
+    boolean all =
+        !logins.anyToken()
+            && !logins.signIns().isEmpty()
+            && logins.signIns().stream().allMatch(marks::names);
+    Set<String> stillNamed =
+        logins.named().stream().map(it -> it.token().subject().id()).collect(toSet());
+    return state.count().shells().stream()
+        .filter(Shell::counts)
+        .map(Shell::task)
+        .filter(
+            task -> {
+              String token = RadiusSession.tokenIn(task);
+              return !token.isEmpty()
+                  && !stillNamed.contains(token)
+                  && (all || marks.namesToken(token));
+            })
+        .toList();
+  }
+
+  /** Whether a request for every shell of the principal's on the device would end no good one. */
+  private boolean hasOnlyRevokedShells(DeviceLines device, String principal) {
+    return table.linesOf(device, principal, 0, Long.MAX_VALUE).stream()
+        .map(table::stateOf)
+        .allMatch(
+            state ->
+                !state.hasShells()
+                    || (state.logins().allNamedRevoked() && !state.logins().hasUnnamed()));
   }
 
   /** Place 0 of a device is its own record, and its principals' follow. */
@@ -263,16 +303,28 @@ public final class ShellListing {
   private @Nullable UnnamedRow principalRow(
       DeviceLines device, String principal, Filter filter, Ground ground, long nowMs) {
     CoarseRecord record = table.coarseOf(device, principal);
-    if (ground.locks().against(principal, device.key.name()) != null) {
+    String name = device.key.name();
+    boolean locked = ground.locks().against(principal, name) != null;
+    if (locked) {
       record = record.after(EveryMark.INSTANCE);
     }
-    return record.matters()
-            && filter.wants(principal, device.key.name())
-            && (!filter.onlyUnstoppable()
-                || record.unstoppable()
-                || (record.isRevoked() && isAdvised(device.key.name())))
-        ? row(device, principal, Scope.PRINCIPAL, record.isRevoked(), record.unasked(), nowMs)
-        : null;
+    if (!record.matters()
+        || !filter.wants(principal, name)
+        || (filter.onlyUnstoppable()
+            && !record.unstoppable()
+            && !(record.isRevoked() && isAdvised(name)))) {
+      return null;
+    }
+    return new UnnamedRow(
+        new Line(name, principal, "", "", LineKind.SHARED, 0, ""),
+        Scope.PRINCIPAL,
+        0,
+        record.isRevoked(),
+        record.unasked(),
+        new Closes(table, numbering).seen(device, principal, nowMs),
+        Whereabouts.of(table, name, "", 0),
+        record.unstoppable() && (locked || hasOnlyRevokedShells(device, principal)),
+        List.of());
   }
 
   /** A device whose hand-over is due has had its row. */
@@ -288,7 +340,7 @@ public final class ShellListing {
             && !hasLeft.test(name)
             && (lineage == null || (!lineage.succeeded() && table.isSettled(lineage)))
             && (!filter.onlyUnstoppable() || neverAsks(place) || (revoked && isAdvised(name)))
-        ? row(device, "", Scope.DEVICE, revoked, neverAsks(place), nowMs)
+        ? row(device, revoked, neverAsks(place), nowMs)
         : null;
   }
 
@@ -297,20 +349,19 @@ public final class ShellListing {
     return row == null || (rows() < limit && unnamed.add(row));
   }
 
-  private UnnamedRow row(
-      DeviceLines device, String user, Scope scope, boolean revoked, boolean unasked, long nowMs) {
+  /** For anybody's shells. */
+  private UnnamedRow row(DeviceLines device, boolean revoked, boolean unasked, long nowMs) {
     String name = device.key.name();
     return new UnnamedRow(
-        new Line(name, user, "", "", LineKind.SHARED, 0, ""),
-        scope,
+        new Line(name, "", "", "", LineKind.SHARED, 0, ""),
+        Scope.DEVICE,
         0,
         revoked,
         unasked,
-        scope == Scope.PRINCIPAL
-            ? new Closes(table, numbering).seen(device, user, nowMs)
-            : new Seen(nowMs, table.generationOf(name), revoked),
+        new Seen(nowMs, table.generationOf(name), revoked),
         Whereabouts.of(table, name, "", 0),
-        false);
+        false,
+        List.of());
   }
 
   /**

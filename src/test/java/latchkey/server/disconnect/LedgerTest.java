@@ -1,5 +1,6 @@
 package latchkey.server.disconnect;
 
+import static latchkey.server.disconnect.Exchange.Result.ENDED_LINE;
 import static latchkey.server.disconnect.Exchange.Result.ENDED_SESSION;
 import static latchkey.server.disconnect.Exchange.Result.SILENCE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +15,7 @@ import latchkey.feed.Mirror;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.model.LoginName;
 import latchkey.model.Mark;
 import latchkey.model.Minted;
@@ -29,7 +31,6 @@ import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.store.shells.Whereabouts;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,11 +79,29 @@ class LedgerTest {
   }
 
   @Test
-  @KnownIssue
-  void aShellThatIsKnownOnlyCoarselyGetsARequest() {
-    unnamed.add(row("box", Scope.PRINCIPAL));
+  void aShellThatIsKnownOnlyCoarselyGetsARequestOnceItsUserHasNoGoodOneThere() {
+    unnamed.add(coarse(false));
+    assertThat(runFor(100, SILENCE)).isEmpty();
 
-    assertThat(pass(SILENCE)).isNotEmpty();
+    unnamed.set(0, coarse(true));
+    assertThat(pass(SILENCE)).containsExactly("box ");
+    assertThat(runFor(10_000, NAK)).containsExactly("box ");
+
+    unnamed.set(0, coarse(false));
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    assertThat(pass(NAK)).isEmpty();
+    unnamed.set(0, coarse(true));
+    assertThat(runFor(10_000, ENDED_LINE)).containsExactly("box ");
+  }
+
+  @Test
+  void aShellWhoseLoginHasLostItsNameIsAskedForByItsSessionAlone() {
+    List<String> tasks = List.of(RadiusSession.task("token:alice:box:1", "A"));
+    unnamed.add(
+        new UnnamedRow(
+            lineOn("box"), Scope.LINE, 2, true, true, SEEN, Whereabouts.UNKNOWN, false, tasks));
+
+    assertThat(runFor(6, NAK)).containsExactly("box A only", "box A only");
   }
 
   @Test
@@ -144,7 +163,6 @@ class LedgerTest {
   }
 
   @Test
-  @KnownIssue
   void aNewSenderEndsNoGoodShellThatCameAfterARefusal() {
     mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
     logins.add(login("box", 1, false));
@@ -153,6 +171,28 @@ class LedgerTest {
     logins.set(0, login("box", 1, true));
     ledger = new Ledger();
     assertThat(pass(NAK)).isEmpty();
+    assertThat(runFor(600, NAK)).isEmpty();
+
+    logins.set(0, login("box", 1, false));
+    assertThat(runFor(31, ENDED_LINE)).containsExactly("box ");
+  }
+
+  @Test
+  void butItSendsWhatTheLastOneWouldHaveIfTheGoodLoginsCameBeforeTheMark() {
+    logins.add(login("box", 1, true));
+    Subject token = logins.getFirst().login().token().subject();
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(token))));
+
+    assertThat(pass(SILENCE)).containsExactly("box ");
+  }
+
+  @Test
+  void aLoginJustAfterAMarkDoesNotSaveTheShellFromASenderThatSawItCome() {
+    pass(SILENCE);
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    logins.add(login("box", 1, true));
+
+    assertThat(pass(SILENCE)).containsExactly("box ");
   }
 
   @Test
@@ -225,7 +265,7 @@ class LedgerTest {
             false));
   }
 
-  private static LoginPage.Listed login(
+  private LoginPage.Listed login(
       String device, long serial, boolean besideGoodLogins, String... sessions) {
     var token = new Minted(new SignIn("alice", 1, 0, 0, 0), "box", serial, 0);
     List<String> tasks =
@@ -238,12 +278,27 @@ class LedgerTest {
         1,
         SEEN,
         Whereabouts.UNKNOWN,
-        tasks.stream().skip(1).toList());
+        tasks.stream().skip(1).toList(),
+        besideGoodLogins ? mirror.index() : 0);
   }
 
   private static UnnamedRow row(String device, Scope scope) {
     return new UnnamedRow(
-        lineOn(device), scope, 1, true, true, SEEN, Whereabouts.UNKNOWN, scope == Scope.LINE);
+        lineOn(device),
+        scope,
+        1,
+        true,
+        true,
+        SEEN,
+        Whereabouts.UNKNOWN,
+        scope == Scope.LINE,
+        List.of());
+  }
+
+  private static UnnamedRow coarse(boolean alone) {
+    var line = new Line("box", "alice", "", "", LineKind.SHARED, 0, "");
+    return new UnnamedRow(
+        line, Scope.PRINCIPAL, 0, true, true, SEEN, Whereabouts.UNKNOWN, alone, List.of());
   }
 
   private static Line lineOn(String device) {

@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""A revoked RADIUS shell gets no Disconnect-Request if its login has lost its name, or if it is known
+only coarsely. And a new sender ends a good shell for a revoked one that is long gone (SHELL-11)."""
+
+import time
+
+from shells import admin, call, change, check, mark, need, run
+from shells_kit import RadiusBox, box, subnet
+
+
+def radius_box(lab, server, **options):
+    real = RadiusBox(server, box(lab, "junos", subnet() + ".1"), **options)
+    change(lab, server, devices=[{**real.device, "disconnect_port": real.port}])
+    return real
+
+
+def lost_name(lab, west, job):
+    real, credential, shells = radius_box(lab, west), lab.sign_in(west, job["key"]), []
+    for _ in range(270):
+        minted = lab.post(west, "/v1/tokens", {"device": real.device["name"]}, credential)[1]
+        shells.append((minted["id"], *real.log_in(minted)))
+    mark(lab, west, "revoke", 0, token=shells[0][0])
+    check("the oldest of 270 shells is ended", real.gone_within(shells[0][1], 10), True)
+    check("the others that are left", len(real.sessions), 269)
+
+
+def coarse(lab, west, job, real, shell):
+    for _ in range(120):
+        query = "/v1/logins?device=" + real.device["name"]
+        rows = call(lab, west, "GET", query, None, admin(lab, west))[1]["unnamed"]
+        if [row["line"]["protocol"] for row in rows] == ["any"]:
+            break
+        time.sleep(2)
+    need("the shell is known only coarsely", [row["line"]["protocol"] for row in rows], ["any"])
+    mark(lab, west, "revoke", 0, principal=job["name"])
+    check("a coarse shell is ended", real.gone_within(shell, 10), True)
+
+
+def new_sender(lab, west, job):
+    real = radius_box(lab, west, repeats_class=False)
+    real.log_in(lab.mint(west, job, real.device))
+    real.sessions.clear()
+    mark(lab, west, "revoke", 4, principal=job["name"])
+    need("a first request", bool(real.requests), True)
+    (good,) = real.log_in(lab.mint(west, job, real.device))
+    lab.do("kill", west["id"])
+    lab.do("start", west["id"])
+    check("a new sender ends the good shell", real.gone_within(good, 20), False)
+
+
+def scenario(lab):
+    west, jobs = lab.server(0), lab.jobs()
+    old, real = next(jobs), radius_box(lab, west)
+    (shell,) = real.log_in(lab.mint(west, old, real.device))
+    lost_name(lab, west, next(jobs))
+    new_sender(lab, west, next(jobs))
+    coarse(lab, west, old, real, shell)
+
+
+run(scenario, "--servers", "1", "--set", "remembered_shells=1", "--set", "login_lifetime=60s")
