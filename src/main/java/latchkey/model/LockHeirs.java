@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,18 +44,58 @@ public final class LockHeirs {
     oldest = locks.stream().mapToLong(LockHeirs::since).min().orElse(index);
   }
 
-  /** The devices of which these edits give a box to another region, where no local lock follows. */
+  /** The devices, removed ones too, of which these edits give a box to another region. */
   public static List<String> leavingTheirRegion(List<Edit> edits, Estate estate) {
     return edits.stream()
         .flatMap(
             edit ->
                 edit instanceof Edit.PutDevice(Device heir)
-                    ? Authority.displacedBy(edit, estate)
+                    ? Stream.concat(
+                            Authority.displacedBy(edit, estate).map(Place::of),
+                            removedBefore(heir, estate))
                         .filter(old -> !old.region().equals(heir.region()))
                     : Stream.empty())
-        .map(Device::name)
+        .map(Place::name)
         .distinct()
         .toList();
+  }
+
+  /** The removed records that last had its name, or an address that it does not have yet. */
+  private static Stream<Place> removedBefore(Device heir, Estate estate) {
+    Device now = estate.devices().get(heir.name());
+    Stream<Lineage> byAddress =
+        heir.addresses().stream()
+            .filter(address -> now == null || !now.addresses().contains(address))
+            .flatMap(address -> Stream.ofNullable(estate.lineages().vacated().get(address)))
+            .map(Lineage.Origin::from);
+    return Stream.concat(Stream.ofNullable(estate.lineages().of(heir.name())), byAddress)
+        .map(Lineage::place)
+        .filter(old -> estate.devices().get(old.name()) == null);
+  }
+
+  /** Of this region's locks, those whose boxes have left it, by the region that has them now. */
+  public static Map<String, List<LocalLock>> goneFrom(
+      String region, List<LocalLock> locks, Estate estate) {
+    // A lock that was passed on is newer than the move, but its author's first one is not.
+    var firstIndexes = new HashMap<SignIn, Long>();
+    locks.forEach(
+        lock -> firstIndexes.merge(lock.by(), Math.min(since(lock), lock.by().epoch()), Math::min));
+    var gone = new TreeMap<String, List<LocalLock>>();
+    for (LocalLock lock : locks) {
+      Lineage heir =
+          lock.subject().kind() == Subject.Kind.DEVICE
+              ? estate.lineages().of(lock.subject().device())
+              : null;
+      if (heir != null
+          && !heir.place().region().equals(region)
+          && estate
+              .lineages()
+              .placesLeftSince(heir, firstIndexes.getOrDefault(lock.by(), 0L))
+              .anyMatch(left -> left.region().equals(region))) {
+        gone.computeIfAbsent(heir.place().region(), _ -> new ArrayList<>()).add(lock);
+      }
+    }
+    return gone;
   }
 
   /** New locks for the records that have changed since these lineages, in a fixed order. */

@@ -1,5 +1,7 @@
 package latchkey.server;
 
+import latchkey.model.Marks;
+import latchkey.model.LocalLocks;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
@@ -26,8 +28,9 @@ final class Unlocking {
     return lifted;
   }
 
+  /** A lock that has followed its box is found in two regions. */
   void found(List<LocalLock> locks, List<String> silentRegions) {
-    lifted = locks;
+    lifted = LocalLocks.NONE.newAmong(locks, Marks.NONE);
     silent = silentRegions;
   }
 

@@ -30,6 +30,13 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
                 replica.submit(new StoreCommand.TakeLocks(taken.locks())).thenApply(_ -> taken));
   }
 
+  /** A sender that is behind the horizon may have missed their end, which no mark now shows. */
+  CompletableFuture<Object> take(StoreRequest.PassLocks passed) {
+    return passed.markIndex() < state.mirror.view().marks().horizon()
+        ? CompletableFuture.failedFuture(new Refused(Refusal.CONFLICT))
+        : replica.submit(new StoreCommand.TakeLocks(passed.locks()));
+  }
+
   /** A retry is answered even if its author has been shut out since, perhaps by these locks. */
   private TakenLocks judge(StoreRequest.LockHere request) {
     View view = state.mirror.view();

@@ -16,6 +16,7 @@ import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.LocalLock;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Target;
@@ -113,6 +114,11 @@ public final class StoreClient {
   /** Of a witness. Fails with {@link Refusal#THROTTLED} if the guesser has no attempt left. */
   public CompletableFuture<Done> countGuess(Digest guesser, boolean right) {
     return group.call(new StoreRequest.CountGuess(guesser, right), Done.class, READ_TIMEOUT_MS);
+  }
+
+  /** Of a witness. */
+  CompletableFuture<Done> passLocks(long markIndex, List<LocalLock> locks) {
+    return group.call(new StoreRequest.PassLocks(markIndex, locks), Done.class, READ_TIMEOUT_MS);
   }
 
   CompletableFuture<Bequest> bequest(Lineage.Origin origin, long after) {

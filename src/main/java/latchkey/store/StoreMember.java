@@ -61,6 +61,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private final Ceiling ceiling;
   private final MintGate mintGate;
   private @Nullable Witness witness;
+  private @Nullable LockCourier courier;
   private @Nullable RestoreWatch restoreWatch;
   private long indexSeen;
   private long heardBacklogMs;
@@ -102,6 +103,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
       witness = new Witness(around, replica, state, progress, mintGate::backlogMs);
+      courier = new LockCourier(around, replica, state, this::clientOf);
     } else {
       new Follower(
               around, new StoreClient(around, shard.witness()), state.mirror, new WhileLeading())
@@ -123,6 +125,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     requireNonNull(restoreWatch).progressed();
     if (witness != null) {
       witness.progressed();
+      requireNonNull(courier).progressed();
     }
   }
 
@@ -144,6 +147,12 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Report _, StoreRequest.ListLocks _ -> shard.isWitness() && server;
       case StoreRequest.CountGuess _, StoreRequest.Tell _, StoreRequest.LockHere _ ->
           ownWitness && server;
+      case StoreRequest.PassLocks _ ->
+          shard.isWitness()
+              && around
+                  .layout()
+                  .members(around.layout().witnessOf(caller.region()))
+                  .contains(caller.id());
       case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;
       case StoreRequest.FetchParcel _, StoreRequest.ReadLoss _, StoreRequest.Forward _ ->
           caller.kind() == Identity.Kind.STORE && caller.region().equals(around.self().region());
@@ -172,9 +181,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());
-      case StoreRequest.LockHere lock ->
-          new LocalLockDesk(replica, state, around.settings().stalenessCeiling().toMillis())
-              .take(lock);
+      case StoreRequest.LockHere lock -> lockDesk().take(lock);
+      case StoreRequest.PassLocks passed ->
+          atIndex(passed.markIndex(), () -> lockDesk().take(passed));
       case StoreRequest.ListLocks() ->
           replica.barrier().thenApply(_ -> new LockList(state.localLocks().all()));
       case StoreRequest.Tell(ServerNote note) ->
@@ -370,6 +379,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   private CompletableFuture<Boolean> reach(long markIndex) {
     return progress.await(() -> markIndex() >= markIndex, CATCH_UP_MS);
+  }
+
+  private LocalLockDesk lockDesk() {
+    return new LocalLockDesk(replica, state, around.settings().stalenessCeiling().toMillis());
   }
 
   private Witness witness() {

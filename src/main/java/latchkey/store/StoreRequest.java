@@ -6,6 +6,7 @@ import latchkey.model.Digest;
 import latchkey.model.Growth;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
+import latchkey.model.LocalLock;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Target;
@@ -98,4 +99,8 @@ sealed interface StoreRequest {
   @Since(3)
   record Forward(long markIndex, Growth.Step step, StoreCommand.Redeem redeem)
       implements StoreRequest {}
+
+  /** Gives {@link Done}. From another region's witness, where these stand at this index. */
+  @Since(4)
+  record PassLocks(long markIndex, List<LocalLock> locks) implements StoreRequest {}
 }

@@ -83,6 +83,63 @@ class HeldLocksTest {
   }
 
   @InWorlds
+  void aHeldLockFollowsABoxThatWasMovedToAnotherRegionDuringTheCut(long seed) {
+    Device moved = routerAs(ROUTER.name(), EAST);
+    assertHeldLockFollows(seed, moved, List.of(List.of(new Edit.PutDevice(moved))));
+  }
+
+  @InWorlds
+  void andOneThatWasRemovedAndAddedThereUnderAnotherName(long seed) {
+    Device added = routerAs("added", EAST);
+    assertHeldLockFollows(
+        seed,
+        added,
+        List.of(List.of(new Edit.RemoveDevice(ROUTER.name())), List.of(new Edit.PutDevice(added))));
+  }
+
+  private static Device routerAs(String name, Region region) {
+    return Population.device(name, ROUTER.prefix(), region, ROUTER.platform());
+  }
+
+  private static void assertHeldLockFollows(long seed, Device heir, List<List<Edit>> changes) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    SignIn author = admin(world);
+    cutOff(world, WEST);
+    assertThat(east.revoke(author.subject())).isEqualTo(SAVED);
+    lock(world, WEST, Subject.device(ROUTER.name()), author);
+    changes.forEach(edits -> assertThat(east.apply(edits.toArray(Edit[]::new))).isEqualTo(SAVED));
+    world.runFor(ofSeconds(3));
+    Shell early = east.logIn(BACKUP, heir);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(early.run(SHOW)).isEqualTo(DEVICE_LOCKED);
+    assertThat(east.tryMint(east.signIn(BACKUP), heir)).isEqualTo(DEVICE_LOCKED);
+
+    assertThat(east.unlock(Subject.device(heir.name()), 0)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+
+    assertThat(east.logIn(BOB, heir).run(SHOW)).isEqualTo(PERMITTED);
+    assertThat(early.run(SHOW)).isNotEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aLockOnAnotherRegionsDeviceStaysWhereItWasTaken(long seed) {
+    var world = World.threeRegions(seed);
+    SignIn author = admin(world);
+    cutOff(world, EAST);
+    assertThat(world.region(WEST).revoke(author.subject())).isEqualTo(SAVED);
+    lock(world, EAST, Subject.device(ROUTER.name()), author);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.region(WEST).logIn(BACKUP, ROUTER).run(SHOW)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void aServerThatSleptPastTheHorizonDropsALockThatWasSavedAndLifted(long seed) {
     var world =
         World.threeRegions(

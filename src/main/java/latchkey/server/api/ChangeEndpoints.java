@@ -275,7 +275,7 @@ final class ChangeEndpoints implements AutoCloseable {
   private static Refused lockedWhereItIs(String device) {
     return new Refused(
         Refusal.CONFLICT,
-        "The device %s is under a local lock, which would not follow it to another region. Unlock it first, and lock it in the ordinary way if it must stay locked."
+        "The device %s is under a local lock, which would reach another region only after it. Unlock it first, and lock it in the ordinary way if it must stay locked."
             .formatted(device));
   }
 

@@ -54,9 +54,14 @@ final class LocalLockCheck {
       Supplier<String> evidence =
           () -> "%s is %s at %d ms, with %s".formatted(server, server.status(), nowMs, lock);
       if (server.holds(lock)) {
-        tally.check(EVERY_REFUSAL_HAS_A_CAUSE, server.region() == lock.region, evidence);
+        tally.check(
+            EVERY_REFUSAL_HAS_A_CAUSE,
+            server.region() == lock.region || hasFollowedItsBox(lock, server),
+            evidence);
         owed.add(new Owed(server, server.runs(), lock));
-        world.servers(lock.region).forEach(any -> owed.add(new Owed(any, any.runs() + 1, lock)));
+        world
+            .servers(server.region())
+            .forEach(any -> owed.add(new Owed(any, any.runs() + 1, lock)));
       }
       boolean due =
           lock.takenMs() <= nowMs - DENY_MS || owed.contains(new Owed(server, server.runs(), lock));
@@ -67,6 +72,14 @@ final class LocalLockCheck {
             evidence);
       }
     }
+  }
+
+  /** Whether a move may have taken a box of the locked name to the server's region. */
+  private boolean hasFollowedItsBox(LockHere lock, Server server) {
+    return history.moves.stream()
+        .flatMap(move -> move.boxes.stream())
+        .filter(box -> box.sources().contains(lock.subject.device()))
+        .anyMatch(box -> box.hasBeenIn(lock.region) && box.hasBeenIn(server.region()));
   }
 
   void checkHistory(Judge judge) {

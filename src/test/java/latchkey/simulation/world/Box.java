@@ -73,6 +73,10 @@ public final class Box {
     return records.contains(some);
   }
 
+  public boolean hasBeenIn(Region region) {
+    return records.stream().anyMatch(it -> it.region().equals(region.label()));
+  }
+
   /** Of every record that it has had. */
   public Set<String> names() {
     return names;

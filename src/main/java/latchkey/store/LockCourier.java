@@ -1,0 +1,75 @@
+package latchkey.store;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import latchkey.consensus.Replica;
+import latchkey.consensus.Surroundings;
+import latchkey.model.Layout;
+import latchkey.model.Lineages;
+import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
+import latchkey.model.LockHeirs;
+import latchkey.wire.Feature;
+
+/**
+ * Sends a local lock after a box that has left the witness's region (P15). The other witness takes
+ * it under the same number, so one mark settles it in both. Everything here runs on the loop.
+ */
+final class LockCourier {
+  private static final long RETRY_MS = 500;
+
+  private final Surroundings around;
+  private final Replica<StoreCommand> replica;
+  private final StoreState state;
+  private final Function<Layout.Shard, StoreClient> shards;
+
+  /** By region, the locks that it should have, and those that it last said it had taken. */
+  private Map<String, List<LocalLock>> due = Map.of();
+
+  private final Map<String, List<LocalLock>> delivered = new HashMap<>();
+  private final Set<String> underWay = new HashSet<>();
+  private LocalLocks locksSeen = LocalLocks.NONE;
+  private Lineages lineagesSeen = Lineages.NONE;
+
+  LockCourier(
+      Surroundings around,
+      Replica<StoreCommand> replica,
+      StoreState state,
+      Function<Layout.Shard, StoreClient> shards) {
+    this.around = around;
+    this.replica = replica;
+    this.state = state;
+    this.shards = shards;
+    around.loop().every(RETRY_MS, this::send);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void progressed() {
+    var estate = state.mirror.view().estate();
+    if (Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(state.level())
+        && (locksSeen != state.localLocks() || lineagesSeen != estate.lineages())) {
+      locksSeen = state.localLocks();
+      lineagesSeen = estate.lineages();
+      due = LockHeirs.goneFrom(around.self().region(), locksSeen.all(), estate);
+      delivered.keySet().retainAll(due.keySet());
+      send();
+    }
+  }
+
+  private void send() {
+    due.forEach(
+        (region, locks) -> {
+          if (replica.isLeader() && !locks.equals(delivered.get(region)) && underWay.add(region)) {
+            shards
+                .apply(around.layout().witnessOf(region))
+                .passLocks(state.mirror.index(), locks)
+                .thenRun(() -> delivered.put(region, locks))
+                .whenComplete((_, _) -> underWay.remove(region));
+          }
+        });
+  }
+}
