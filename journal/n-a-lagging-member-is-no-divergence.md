@@ -11,6 +11,6 @@ once the witness is known to have diverged, it takes two.
 
 **Considered and dropped.** Taking such a round for a cut gives leases of 6 s to a region that reaches a majority, which P6 does not allow.
 
-**What is left.** A region that has diverged together with its own directory member confirms until a round has heard both of the others. If one of those is away first, it cannot tell the other from a member that lags.
+**What is left.** A region that has diverged together with its own directory member confirms until a round has heard both of the others. If one of those is away first, it cannot tell the other from a member that lags. That was [fixed later](n-diverged-with-its-own-member.md).
 
 **Tests.** `LaggingMemberTest`, and `DivergenceTest` for the other side.

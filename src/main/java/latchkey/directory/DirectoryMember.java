@@ -148,7 +148,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.AwaitIndex(long index, long patienceMs) ->
           progress
               .await(() -> markIndex() >= index, Math.min(patienceMs, MAX_PATIENCE_MS))
-              .thenApply(_ -> new Applied(markIndex(), state.mirror().view().chain()));
+              .thenApply(
+                  _ -> new Applied(markIndex(), state.mirror().view().chain(), state.nowMs()));
       case DirectoryRequest.Fetch _ when !state.isFounded() ->
           failedFuture(new Refused(Refusal.NO_MAJORITY));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));

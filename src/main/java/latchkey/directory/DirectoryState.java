@@ -66,6 +66,11 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     return lastRestore;
   }
 
+  /** The time of the last entry, or 0 if none has come since a snapshot was loaded. */
+  long nowMs() {
+    return nowMs;
+  }
+
   Locks locksOn(Subject subject) {
     boolean engineer = subject.kind() == Subject.Kind.PRINCIPAL;
     return new Locks(
@@ -451,6 +456,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
 
   @Override
   public void restore(DataInputStream in, int version) throws IOException {
+    nowMs = 0;
     mirror.restore(in);
     codes.restore(in);
     changes.restore(in);

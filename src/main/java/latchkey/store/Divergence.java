@@ -1,5 +1,6 @@
 package latchkey.store;
 
+import java.util.Collection;
 import latchkey.consensus.Replica;
 import latchkey.directory.Applied;
 import latchkey.feed.Chain;
@@ -55,6 +56,11 @@ final class Divergence {
     return answer.index() >= indexWhenAsked
         || answer.chain() == Chain.UNKNOWN
         || publisher.knowsChainAt(answer.index());
+  }
+
+  /** Whether two members have different histories, so that neither merely lags behind the other. */
+  static boolean isAmong(Collection<Applied> answers) {
+    return answers.stream().anyMatch(one -> answers.stream().anyMatch(one::isLaterYetBehind));
   }
 
   /** Whether the last round cast doubt on these marks, or they are known to have diverged. */

@@ -314,8 +314,8 @@ final class Rounds {
     final long sentAtIndex = mirror.index();
     final Set<String> heard = new HashSet<>();
 
-    /** The directory members whose answers count, however they came, with their indexes. */
-    final Map<String, Long> answered = new LinkedHashMap<>();
+    /** The directory members whose answers count, however they came. */
+    final Map<String, Applied> answered = new LinkedHashMap<>();
 
     /** Those among them that would have shown a divergence. */
     final Set<String> checked = new HashSet<>();
@@ -367,7 +367,10 @@ final class Rounds {
 
     /** One member may merely lag. It takes two to cast doubt on the member that agrees. */
     boolean castsDoubt() {
-      return !isCheckedByAMajority() && (contradicted || answered.size() - checked.size() >= 2);
+      return !isCheckedByAMajority()
+          && (contradicted
+              || answered.size() - checked.size() >= 2
+              || Divergence.isAmong(answered.values()));
     }
 
     boolean isEnough() {
@@ -406,7 +409,7 @@ final class Rounds {
       }
       reveal(applied.index());
       needed = Math.max(needed, applied.index());
-      answered.put(member, applied.index());
+      answered.put(member, applied);
       if (divergence.isRuledOutBy(applied, sentAtIndex)) {
         checked.add(member);
       }
@@ -414,6 +417,7 @@ final class Rounds {
         misses = 0;
         long ofTwo =
             answered.values().stream()
+                .map(Applied::index)
                 .sorted()
                 .skip(answered.size() - 2L)
                 .findFirst()
@@ -439,7 +443,7 @@ final class Rounds {
      */
     void overtake(long index, boolean stalled) {
       answered.entrySet().stream()
-          .filter(it -> it.getValue() >= index && !it.getKey().equals(localMember))
+          .filter(it -> it.getValue().index() >= index && !it.getKey().equals(localMember))
           .findFirst()
           .ifPresent(it -> download.overtake(it.getKey(), index, stalled));
     }

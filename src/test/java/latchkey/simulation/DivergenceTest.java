@@ -71,12 +71,30 @@ class DivergenceTest {
     assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(LOCKED);
   }
 
+  @InWorlds
+  void norForItsOwnRegionThoughThatHearsOnlyOneOtherMember(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell =
+        loseWhatTheCentreHas(
+            world,
+            () -> ImagesTest.outrunTheDeltas(world, CENTRAL),
+            member -> member.machine().setEstranged(true),
+            () -> world.directory().get(EAST.number()).kill());
+
+    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
+  }
+
+  private static Shell loseWhatTheCentreHas(World world, Runnable write, Consumer<Member> away) {
+    return loseWhatTheCentreHas(world, write, away, () -> {});
+  }
+
   private static Shell loseWhatTheCentreHas(World world, Runnable write) {
     return loseWhatTheCentreHas(world, write, Member::kill);
   }
 
   /** Gives a shell in the centre, whose user the directory has locked since. */
-  private static Shell loseWhatTheCentreHas(World world, Runnable write, Consumer<Member> away) {
+  private static Shell loseWhatTheCentreHas(
+      World world, Runnable write, Consumer<Member> away, Runnable beforeTheHeal) {
     Shell shell = world.region(CENTRAL).logIn(DEPLOY, Population.device(CENTRAL, Platform.IOS));
     RestoresTest.restoreWestBesideALaggingEast(world, write);
     away.accept(world.directory().get(CENTRAL.number()));
@@ -85,6 +103,7 @@ class DivergenceTest {
     restored.vouchForDisk();
     world.runFor(ofSeconds(8));
     world.region(EAST).lock(Subject.principal(DEPLOY));
+    beforeTheHeal.run();
     world.heal();
     world.runFor(ofSeconds(15));
     return shell;
