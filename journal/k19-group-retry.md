@@ -51,3 +51,8 @@ A retry named a later member as locked, and audited that, if the member had been
 A retry now names only members whose mark has exactly its index. So it leaves out a member whose mark has since been replaced.
 
 Tests, in `MarkingTest`: `belowLevelFourAGroupsLockHasTheIdThatEarlierReleasesGiveIt`, `aRetryNamesNoLaterMemberThoughThatHasBeenRevokedSince`, and the known issue `theRetryOfAGroupsLockIsKnownAcrossTheCommitOfLevelFour`.
+
+## Third pass
+
+At level 4 a group's marks now also carry the id and the content that a server below it would have sent. The directory answers by those if it knows them, and stores its answer under both, so a retry is known across the commit in either direction.
+That takes no further entry, only a second stored answer. A first attempt from before the commit is still known only while its group is unchanged, as at level 3. `MarkingTest.theRetryOfAGroupsLockIsKnownAcrossTheCommitOfLevelFour` shows it.

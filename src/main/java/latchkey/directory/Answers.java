@@ -40,6 +40,12 @@ final class Answers {
     return answers.containsKey(id);
   }
 
+  /** Whether it has an answer to this very request. */
+  boolean has(Digest id, Digest content) {
+    Answer answer = answers.get(id);
+    return answer != null && answer.content().equals(content);
+  }
+
   /** The earlier decision on this request if there is one, and otherwise this new one. */
   Object once(Digest id, Digest content, long nowMs, Supplier<Object> decide) {
     Answer answer = answers.get(id);

@@ -226,10 +226,18 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
    */
   private Object change(
       Proposal.Origin origin, Consumer<SignIn> checkRight, Supplier<Object> decide) {
+    Proposal.Origin.Former former = origin.former().orElse(null);
+    if (former != null && changes.has(former.id(), former.content())) {
+      return changes.once(former.id(), former.content(), nowMs, decide);
+    }
     if (!changes.has(origin.id())) {
       checkRight.accept(origin.by());
     }
-    return changes.once(origin.id(), origin.content(), nowMs, decide);
+    Object result = changes.once(origin.id(), origin.content(), nowMs, decide);
+    // A retry may also go to a server that has yet to hear of the new level.
+    return former == null || changes.has(former.id())
+        ? result
+        : changes.once(former.id(), former.content(), nowMs, () -> result);
   }
 
   private void checkMayEdit(SignIn by, List<List<Edit>> chunks) {

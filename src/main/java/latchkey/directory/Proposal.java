@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import java.util.List;
+import java.util.Optional;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
@@ -19,8 +20,16 @@ public sealed interface Proposal {
    *
    * @param id a hash of the caller's request id
    * @param content a hash of what the caller asked for, which a retry must repeat
+   * @param former how a server below feature level 4 would have known the same request, if
+   *     otherwise
    */
-  record Origin(SignIn by, Digest id, Digest content) {
+  record Origin(SignIn by, Digest id, Digest content, @Since(4) Optional<Former> former) {
+    public record Former(Digest id, Digest content) {}
+
+    public Origin(SignIn by, Digest id, Digest content) {
+      this(by, id, content, Optional.empty());
+    }
+
     public static Digest idOf(SignIn by, String requestId) {
       return Digest.of(by.principal() + ' ' + requestId);
     }

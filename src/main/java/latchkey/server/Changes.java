@@ -96,7 +96,8 @@ public final class Changes {
     Optional<SignIn> signedIn = SignIn.verify(credential, core.keyring);
     List<Mark> marks = signedIn.map(signIn -> asMeantBy(signIn, asked)).orElse(asked);
     Optional<SignIn> by = signedIn.map(signIn -> forLogout(signIn, marks));
-    Digest content = retry.asSent().orElseGet(() -> Digest.of(MARKS.encode(new MarkList(marks))));
+    Digest ofMarks = Digest.of(MARKS.encode(new MarkList(marks)));
+    Digest content = retry.asSent().orElse(ofMarks);
     View before = core.view();
     boolean isDead =
         by.filter(it -> ChangeRules.againstMarking(it, marks, before, core.lease.timeMs()) != null)
@@ -121,7 +122,10 @@ public final class Changes {
                       })
                   .thenCompose(_ -> localLocking.findUnlocked(marks, arrival, unlocking))
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
-                  .thenApply(named -> unlocking.proposalOf(origin, named))
+                  .thenApply(
+                      named ->
+                          unlocking.proposalOf(
+                              retry.alsoAsBefore(origin, requestId, ofMarks), named))
                   .thenCompose(
                       proposal ->
                           announce(by, isDead ? List.of() : marks, reasons, requestId)

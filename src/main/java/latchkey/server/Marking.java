@@ -91,16 +91,19 @@ public final class Marking {
     if (asked.stream().noneMatch(each -> each.target() instanceof Target.Group)) {
       return Retry.SAME_MARKS;
     }
+    Retry before =
+        asked.stream().allMatch(each -> each.kind().revokes())
+            ? Retry.SAME_MEMBERS
+            : Retry.SAME_MARKS;
     if (!Feature.GUARDED_CHANGES.isOnAt(core.mirror.level())) {
-      return asked.stream().allMatch(each -> each.kind().revokes())
-          ? Retry.SAME_MEMBERS
-          : Retry.SAME_MARKS;
+      return before;
     }
     return Retry.sameNames(
         Digest.of(
             asked.stream()
                 .map(each -> each.kind() + " " + each.target().id() + ' ' + each.lock())
                 .collect(joining("\n"))),
+        before,
         core.view().index());
   }
 

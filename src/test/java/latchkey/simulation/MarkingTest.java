@@ -28,7 +28,6 @@ import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Requests for marks that name groups or keys, and their retries. */
@@ -103,7 +102,6 @@ class MarkingTest {
   }
 
   @Test
-  @KnownIssue
   void theRetryOfAGroupsLockIsKnownAcrossTheCommitOfLevelFour() {
     World old = atTheFirstLevel();
     var oldDesk = new Desk(old.region(WEST).server());
