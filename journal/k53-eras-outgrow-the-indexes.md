@@ -15,3 +15,5 @@ taken past 2^22 is not cured. A fast clock still uses up eras.
 **Tests.** `FloorTest.noClockMakesAnIndexPassForALocalLock`.
 
 **What we tried.** Telling local locks by more than their size would have lasted only until 2040, when an index no longer fits a JSON number. The group's time is no help to an override, whose group is down, nor in the real 2033.
+
+**Second pass.** From level 4 the directory takes an unlock for an ordinary one if it names the lock that stands, whatever its size. That cures a cluster which 0.3.0 took past 2^22, once it is upgraded (`LateErasTest`).

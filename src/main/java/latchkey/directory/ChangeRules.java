@@ -75,6 +75,17 @@ public final class ChangeRules {
     }
   }
 
+  /** The same, with an answer that does not depend on whether a wrong-code lock stands. */
+  static void checkBlindUnlock(Mark unlock, Locks locks, List<Mark> request) {
+    boolean byOperatorGoes =
+        unlock.lock() == locks.byOperator()
+            || (locks.byOperator() != 0
+                && request.contains(new Mark(unlock.kind(), unlock.subject(), locks.byOperator())));
+    if (!byOperatorGoes) {
+      checkUnlock(unlock, new Locks(locks.byOperator(), 0));
+    }
+  }
+
   /** With no admin who can sign in, nothing could ever be revoked again. */
   public static void checkAnAdminRemains(View view) {
     if (!hasAnAdmin(view)) {

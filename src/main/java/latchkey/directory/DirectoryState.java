@@ -157,7 +157,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     return switch (proposal) {
       case Proposal.WriteMarks(Proposal.Origin origin, List<Mark> marks) ->
           change(
-              origin, by -> ChangeRules.checkMayMark(by, marks, view(), nowMs), () -> write(marks));
+              origin,
+              by -> ChangeRules.checkMayMark(by, marks, view(), nowMs),
+              () -> write(origin.by(), marks));
       case Proposal.ApplyEdits(Proposal.Origin origin, List<Edit> edits) ->
           change(
               origin,
@@ -173,7 +175,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
           change(
               asked.origin(),
               by -> ChangeRules.checkMayMark(by, asked.marks(), view(), nowMs),
-              () -> write(LocalLockRules.lifting(asked.marks(), locks, view())));
+              () ->
+                  write(asked.origin().by(), LocalLockRules.lifting(asked.marks(), locks, view())));
       case Proposal.Stage stage -> stage(stage);
       case Proposal.SwitchOn switchOn -> switchOn(switchOn);
       case Proposal.SpendCode spend ->
@@ -245,10 +248,14 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         .checkMayEdit(chunks.stream().flatMap(List::stream), view().marks());
   }
 
-  private Saved write(List<Mark> marks) {
+  private Saved write(SignIn by, List<Mark> marks) {
+    boolean guarded = Feature.GUARDED_CHANGES.isOnAt(level());
+    boolean blind = guarded && !Authority.of(view().estate(), by.principal()).seesCodeLocks();
     var codeUnlocks = new ArrayList<String>();
     for (Mark mark : marks) {
-      if (LocalLock.isNumber(mark.lock()) && Feature.LOCAL_LOCKS.isOnAt(level())) {
+      // Release 0.3.0 could begin an era whose indexes are as high as those numbers.
+      boolean ordinary = guarded && mark.lock() == view().marks().lockOn(mark.subject());
+      if (LocalLock.isNumber(mark.lock()) && Feature.LOCAL_LOCKS.isOnAt(level()) && !ordinary) {
         LocalLockRules.checkLifts(mark);
         continue;
       }
@@ -260,7 +267,11 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       if (locks.standing().isEmpty()) {
         ChangeRules.checkKnown(mark.subject(), view().estate());
       }
-      ChangeRules.checkUnlock(mark, locks);
+      if (blind) {
+        ChangeRules.checkBlindUnlock(mark, locks, marks);
+      } else {
+        ChangeRules.checkUnlock(mark, locks);
+      }
       if (mark.lock() != 0 && mark.lock() == locks.byWrongCodes()) {
         codeUnlocks.add(mark.subject().principal());
       }

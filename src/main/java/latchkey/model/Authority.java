@@ -116,10 +116,9 @@ public final class Authority {
     return caller.admin() ? Optional.empty() : Optional.of(Inviter.of(caller));
   }
 
-  /** Whether it may learn that this principal has a wrong-code lock, which confirms a password. */
-  public boolean seesCodeLockOn(String principal) {
-    Account account = estate.accounts().get(principal);
-    return caller.admin() || account == null || !account.principal().isPrivileged();
+  /** Whether it may learn of a wrong-code lock. Only a right password earns one. */
+  public boolean seesCodeLocks() {
+    return caller.admin();
   }
 
   /** A lock is on a name, so giving a locked box another name would be an unlock. */

@@ -104,7 +104,7 @@ public final class Changes {
             .isPresent();
     boolean unlocks = marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK);
     Stake stake = unlocks ? Stake.CHANGE : Stake.RESCUE;
-    var unlocking = new Unlocking();
+    var unlocking = new Unlocking(by, before.estate());
     CompletableFuture<Saved> result =
         change(
             stake,

@@ -1,21 +1,27 @@
 package latchkey.server;
 
-import latchkey.model.Marks;
-import latchkey.model.LocalLocks;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.directory.Proposal;
+import latchkey.model.Account;
+import latchkey.model.Authority;
+import latchkey.model.Estate;
 import latchkey.model.LocalLock;
+import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 
 /** What the unlocks of one request find of local locks, and the proposal that comes of that. */
@@ -23,6 +29,21 @@ final class Unlocking {
   private final List<Subject> inDoubt = new ArrayList<>();
   private List<LocalLock> lifted = List.of();
   private List<String> silent = List.of();
+
+  private final Predicate<Subject> mayHideALock;
+
+  /** A caller who may not learn of wrong-code locks is answered as if every engineer had one. */
+  Unlocking(Optional<SignIn> by, Estate estate) {
+    boolean blind = by.filter(it -> Authority.of(estate, it.principal()).seesCodeLocks()).isEmpty();
+    mayHideALock = subject -> blind && isAnEngineer(subject, estate);
+  }
+
+  private static boolean isAnEngineer(Subject subject, Estate estate) {
+    Account account = estate.accounts().get(subject.principal());
+    return subject.kind() == Subject.Kind.PRINCIPAL
+        && account != null
+        && account.enrolment().isPresent();
+  }
 
   List<LocalLock> lifted() {
     return lifted;
@@ -40,7 +61,9 @@ final class Unlocking {
     Set<Subject> subjects = lifted.stream().map(LocalLock::subject).collect(toSet());
     boolean releasesAny =
         !lifted.isEmpty()
-            || marks.stream().anyMatch(mark -> mark.kind() == Mark.Kind.UNLOCK && mark.lock() != 0);
+            || marks.stream()
+                .filter(mark -> mark.kind() == Mark.Kind.UNLOCK)
+                .anyMatch(mark -> mark.lock() != 0 || mayHideALock.test(mark.subject()));
     List<Mark> others =
         marks.stream()
             .filter(mark -> !namesNoLock(mark) || !subjects.contains(mark.subject()))

@@ -173,7 +173,7 @@ class CodesTest {
     assertThat(outcomes).startsWith(BAD_CREDENTIALS).endsWith(THROTTLED);
   }
 
-  private static void guessFiveTimes(World world) {
+  static void guessFiveTimes(World world) {
     for (Server server : world.servers().subList(0, 5)) {
       assertThat(new Client(world, server).trySignIn(world.code(ALICE, FAR_OFF)))
           .isEqualTo(BAD_CREDENTIALS);

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import latchkey.api.AuditQuery;
 import latchkey.audit.ClusterSearch;
 import latchkey.audit.Key;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
+import latchkey.model.Authority;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
@@ -34,6 +36,8 @@ import latchkey.wire.MalformedException;
 record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   private static final String EVENT = "search_audit";
   private static final int DEFAULT_LIMIT = 1000;
+  private static final Pattern LOCKED = Pattern.compile("\"outcome\":\"(code_)?locked\"");
+  private static final String WRONG = "\"outcome\":\"bad_credentials\"";
 
   /** Where a page ended. Members that were silent are not waited for again. */
   private record Cursor(Place after, List<String> silent) {
@@ -101,7 +105,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     Set<String> skipped = Set.copyOf(cursor.map(Cursor::silent).orElse(List.of()));
     return stranded
         .thenCompose(_ -> cluster.search(search, skipped))
-        .thenCombineAsync(stranded, this::reply);
+        .thenCombineAsync(stranded, (answer, regions) -> reply(by, answer, regions));
   }
 
   private static List<Key> keys(Parameters given) {
@@ -133,15 +137,22 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   }
 
   /** The records are JSON already, and go out as they are stored, but for secrets. */
-  private Reply reply(ClusterSearch.Answer answer, Set<String> stranded) {
+  private Reply reply(SignIn by, ClusterSearch.Answer answer, Set<String> stranded) {
     var unanswered = new LinkedHashSet<>(answer.unanswered());
     unanswered.addAll(stranded);
     var remasking = new Remasking(Platforms.in(broker::view));
+    boolean seesLocks = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
     return Reply.json(
         StreamedJson.object(
             json -> {
               json.writeArrayPropertyStart("records");
-              answer.found().lines().lines().map(remasking::apply).forEach(json::writeRawValue);
+              answer
+                  .found()
+                  .lines()
+                  .lines()
+                  .map(remasking::apply)
+                  .map(line -> seesLocks ? line : asItsCallerHeard(line))
+                  .forEach(json::writeRawValue);
               json.writeEndArray().writeArrayPropertyStart("unanswered");
               unanswered.forEach(json::writeString);
               json.writeEndArray();
@@ -151,5 +162,12 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
                   .map(place -> new Cursor(place, List.copyOf(answer.silent())).text())
                   .ifPresent(next -> json.writeStringProperty("next", next));
             }));
+  }
+
+  /** Only a right password gets as far as a lock. A quote inside a value is always escaped. */
+  private static String asItsCallerHeard(String record) {
+    return record.contains("\"event\":\"sign_in\"") && !record.contains(",\"key\":")
+        ? LOCKED.matcher(record).replaceFirst(WRONG)
+        : record;
   }
 }

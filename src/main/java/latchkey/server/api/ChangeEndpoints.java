@@ -348,8 +348,7 @@ final class ChangeEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> locks(SignIn by, Subject subject) {
-    boolean seesAll =
-        Authority.of(broker.view().estate(), by.principal()).seesCodeLockOn(subject.principal());
+    boolean seesAll = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
     return broker
         .changes()
         .locksOn(subject)

@@ -183,26 +183,10 @@ final class ReadEndpoints implements AutoCloseable {
             });
   }
 
-  /** The first that the reader may see. */
   private CompletableFuture<CodeLocks> codeLocksFor(Reader reader, String after, int most) {
-    Estate estate = reader.view().estate();
-    var authority = Authority.of(estate, reader.by().principal());
-    long hidden =
-        estate
-            .accounts()
-            .values()
-            .filter(it -> !authority.seesCodeLockOn(it.principal().name()))
-            .count();
-    return broker
-        .changes()
-        .codeLocksAfter(after, most + (int) hidden)
-        .thenApply(
-            all ->
-                new CodeLocks(
-                    all.locks().stream()
-                        .filter(it -> authority.seesCodeLockOn(it.principal()))
-                        .limit(most)
-                        .toList()));
+    return Authority.of(reader.view().estate(), reader.by().principal()).seesCodeLocks()
+        ? broker.changes().codeLocksAfter(after, most)
+        : CompletableFuture.completedFuture(new CodeLocks(List.of()));
   }
 
   private static void noteUnanswered(LocalLocking.Listing listing, Map<String, Object> about) {

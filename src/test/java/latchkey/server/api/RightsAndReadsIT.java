@@ -242,22 +242,26 @@ class RightsAndReadsIT {
   }
 
   @Test
-  void narrowRightsLearnNeitherOfAnAdminsWrongCodesNorOfGrants() throws Exception {
+  void narrowRightsLearnNeitherOfWrongCodesNorOfGrants() throws Exception {
     Path desk = newJob("guesser", "unlock");
     Path sync = newJob("syncer", "inventory");
-    LabFile.Engineer boss = lab.file().engineers().get(2);
-    run(
-        0,
-        "apply",
-        file(
-            "boss.yaml",
-            "principals: [{name: %s, kind: engineer, admin: true}]".formatted(boss.name())));
-    guessFiveCodes(boss);
+    Path auditor = newJob("peeker", "read");
+    LabFile.Engineer guessed = lab.file().engineers().get(2);
+    guessFiveCodes(guessed);
+    guessFiveCodes(guessed);
 
-    assertThat(run(0, "get", "locks")).contains(boss.name());
-    assertThat(run(0, "get", "locks", "--key-file", desk)).doesNotContain(boss.name());
-    assertThat(run(0, "get", "locks", boss.name(), "--key-file", desk))
-        .doesNotContain("wrong-codes");
+    assertThat(run(0, "get", "locks")).contains(guessed.name());
+    for (Path key : List.of(desk, auditor)) {
+      assertThat(run(0, "get", "locks", "--key-file", key)).doesNotContain(guessed.name());
+      assertThat(run(0, "get", "locks", guessed.name(), "--key-file", key))
+          .doesNotContain("wrong-codes");
+    }
+    AuditLog.of(lab.file().servers().getFirst())
+        .await(5, "\"outcome\":\"code_locked\",\"user\":\"" + guessed.name());
+    assertThat(run(0, "audit", "--user", guessed.name())).contains("code_locked");
+    assertThat(run(0, "audit", "--user", guessed.name(), "--key-file", auditor))
+        .contains("bad_credentials")
+        .doesNotContain("locked");
 
     String box =
         "devices: [{name: \"0123\", address: \"2001:db8::1\", platform: junos, region: east}]";

@@ -2,10 +2,12 @@ package latchkey.simulation.world;
 
 import java.util.Collections;
 import java.util.List;
+import latchkey.directory.Locks;
 import latchkey.directory.Saved;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.model.Subject;
 import latchkey.model.Target;
 import latchkey.server.Audit;
 import latchkey.server.Marking;
@@ -42,5 +44,9 @@ public record Desk(Server server, String credential, Audit audit) {
                     Collections.emptyIterator(),
                     "desk"),
         _ -> Outcome.SAVED);
+  }
+
+  public Locks locksOn(Subject subject) {
+    return server.ask(broker -> broker.changes().locksOn(subject), _ -> Outcome.DONE).awaitYes();
   }
 }
