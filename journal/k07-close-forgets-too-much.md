@@ -49,3 +49,8 @@ A model tester of this fix found two gaps.
 
 The denial of seed 42 is a real fault, and is still open. A closed shell may be open, so the time of its close does not show that a later stop is another's. But giving each such stop to the closed shell would leave
 a stopped shell its rights after every honest close. `DeniedShellsTest.theStopOfAClosedShellWithNoStartEndsNoNeighboursRights` is expected to fail, and the checker's excuse stays until it passes.
+
+## The stop of a closed shell
+
+A shell that is set aside now takes a stop whose `elapsed_time` points to its own login (`ShellsInDoubtTest.theStopOfAClosedShellWithNoStartEndsNoNeighboursRights`), which costs nothing.
+Only a stop that is late by just the time between two logins is still taken for the newer one's. The checker's excuse is narrowed to late stops.

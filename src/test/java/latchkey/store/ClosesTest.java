@@ -175,7 +175,19 @@ class ClosesTest {
   }
 
   @Test
-  void andSoDoesTheDevicesOwnWord() {
+  void aShellThatIsClosedAgainStillTakesItsLateStart() {
+    Session ended = shard.logIn("alice", leaf);
+    apply(closeAsListed());
+    shard.revoke(ended.token());
+    apply(closeAsListed());
+
+    ended.start();
+
+    assertThat(shard.mint("alice", leaf).given).isZero();
+  }
+
+  @Test
+  void theDevicesOwnWordSetsNothingAside() {
     Session ended = shard.logIn("alice", leaf).start();
     StoreCommand.Close close = closeAsListed();
     apply(new StoreCommand.Close(close.line(), Scope.LINE, close.seen().confirmedByTheDevice()));

@@ -1,5 +1,6 @@
 package latchkey.store.shells;
 
+import java.util.List;
 import latchkey.wire.Feature;
 
 /**
@@ -10,6 +11,7 @@ import latchkey.wire.Feature;
  * @param besideUnknown a record may be that of a shell which the line does not count
  * @param onlyLongExpired no such shell has left this very line lately, or been lost with the state
  * @param madeAfterMs the device's clock shows that the record was made after this, or it is 0
+ * @param setAside the shells that are gone only by an admin's close, and so may still be open
  */
 public record Doubts(
     boolean cautious,
@@ -17,7 +19,8 @@ public record Doubts(
     boolean besideUnknown,
     boolean onlyLongExpired,
     Task task,
-    long madeAfterMs) {
+    long madeAfterMs,
+    List<Shell.Id> setAside) {
 
   /** Whether a shell that has left this very line, and still owes a stop, had the record's task. */
   public enum Task {
@@ -29,22 +32,30 @@ public record Doubts(
   }
 
   Doubts with(Task known) {
-    return new Doubts(cautious, exact, besideUnknown, onlyLongExpired, known, madeAfterMs);
+    return new Doubts(
+        cautious, exact, besideUnknown, onlyLongExpired, known, madeAfterMs, setAside);
   }
 
   Doubts ofARecordMadeAfter(long timeMs) {
-    return new Doubts(cautious, exact, besideUnknown, onlyLongExpired, task, timeMs);
+    return new Doubts(cautious, exact, besideUnknown, onlyLongExpired, task, timeMs, setAside);
+  }
+
+  Doubts beside(ClosedLogins closed) {
+    return new Doubts(
+        cautious, exact, besideUnknown, onlyLongExpired, task, madeAfterMs, closed.owed());
   }
 
   /** The shells that overflow a line leave no notes, and they blur its count. */
   Doubts besideUntrackedIn(ShellCount count) {
     Task known = count.blurred() && task == Task.NO_FORMER_SHELLS ? Task.UNKNOWN : task;
     return count.untracked() > 0
-        ? new Doubts(cautious, exact, true, false, known, madeAfterMs)
+        ? new Doubts(cautious, exact, true, false, known, madeAfterMs, setAside)
         : this;
   }
 
   Doubts orBesideUnknown(boolean unknown) {
-    return unknown ? new Doubts(cautious, exact, true, onlyLongExpired, task, madeAfterMs) : this;
+    return unknown
+        ? new Doubts(cautious, exact, true, onlyLongExpired, task, madeAfterMs, setAside)
+        : this;
   }
 }

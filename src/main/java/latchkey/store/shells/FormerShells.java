@@ -1,5 +1,6 @@
 package latchkey.store.shells;
 
+import java.util.List;
 import java.util.Set;
 import latchkey.model.Digest;
 import latchkey.model.Line;
@@ -134,7 +135,8 @@ final class FormerShells {
         noted && line.kind() == LineKind.OWN_PORT,
         onlyLongExpired,
         Doubts.Task.UNKNOWN,
-        0);
+        0,
+        List.of());
   }
 
   /** Most lines cannot have a note, and are spared the look. */

@@ -152,7 +152,7 @@ public record LineState(
     return counted(count.lookedUp(permit, nowMs), nowMs);
   }
 
-  /** A token has come, so one look-up was that of its login. */
+  /** A password has come, so one look-up was not that of a session. */
   LineState withoutALookUp(long nowMs) {
     return counted(count.withoutALookUp(nowMs), nowMs);
   }
@@ -207,8 +207,7 @@ public record LineState(
     boolean mayEmpty =
         kind == LineKind.UNASKED
             || (!doubts.cautious() && kind == LineKind.OWN_PORT && logins.named().size() == 1);
-    boolean reopened = doubts.exact() && after.count.shells().stream().anyMatch(Shell::isReopened);
-    return mayEmpty && !reopened && after.count.isAllProbablyStopped()
+    return mayEmpty && after.count.isAllProbablyStopped()
         ? after.closed(stop.arrivedAtMs())
         : after;
   }
@@ -377,7 +376,8 @@ public record LineState(
   private Doubts here(LineKind kind, Doubts doubts) {
     return doubts
         .orBesideUnknown(kind == LineKind.SHARED && logins.anyToken())
-        .besideUntrackedIn(count);
+        .besideUntrackedIn(count)
+        .beside(setAside);
   }
 
   private LineState with(LineLogins changed) {

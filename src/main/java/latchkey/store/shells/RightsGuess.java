@@ -83,10 +83,13 @@ record RightsGuess(List<Shell> shells) {
 
   /** Whether the stop's shell began at this one's login, if the stop came at once. */
   private boolean pointsTo(int at, Report stop) {
+    return at != NOWHERE && pointsTo(shells.get(at), stop);
+  }
+
+  private static boolean pointsTo(Shell shell, Report stop) {
     long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
-    return at != NOWHERE
-        && stop.elapsedMs() != Report.UNTIMED
-        && Math.abs(shells.get(at).openedAtMs() - beganAtMs) <= USUAL_DELAY_MS + ROUNDING_MS;
+    return stop.elapsedMs() != Report.UNTIMED
+        && Math.abs(shell.openedAtMs() - beganAtMs) <= USUAL_DELAY_MS + ROUNDING_MS;
   }
 
   /** A late stop would seem to be of a shell that began after the oldest one here. */
@@ -97,8 +100,18 @@ record RightsGuess(List<Shell> shells) {
   /**
    * Whose rights a stop ends where no shell has a start record. A shell that is gone comes first,
    * since a late record seems to be of a later shell, unless it was gone before the stop was made.
+   * A close does not show that of a shell which it only set aside.
    */
   private int guessWithoutStarts(Report stop, Doubts doubts) {
+    int closed =
+        find(
+            it ->
+                it.state() == Shell.State.GONE
+                    && doubts.setAside().contains(Shell.Id.of(it))
+                    && pointsTo(it, stop));
+    if (closed != NOWHERE) {
+      return closed;
+    }
     int counted = guessByAge(stop, shell -> shell.counts() && !shell.hasAStop());
     if (doubts.cautious() && pointsTo(counted, stop)) {
       long byElapsedMs = shells.getFirst().openedAtMs() + stop.elapsedMs() - PROMPT_MS;

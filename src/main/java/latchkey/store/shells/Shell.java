@@ -2,6 +2,7 @@ package latchkey.store.shells;
 
 import latchkey.model.DeviceTimes;
 import latchkey.model.RadiusSession;
+import latchkey.wire.Since;
 
 /**
  * One shell that a line counts. No record says which login a shell belongs to, so a shell is only a
@@ -41,7 +42,10 @@ public record Shell(
     /** It has ended, and its stop record has come without a start. */
     GONE_AND_STOPPED,
     /** It has ended, and has since taken a start record that may be a newer shell's. */
-    GONE_AND_STARTED
+    GONE_AND_STARTED,
+    /** Its close has been undone. It lacks rights, though no stop record has come. */
+    @Since(value = 4, standIn = "PROBABLY_STOPPED")
+    REOPENED
   }
 
   /** Far longer than a device goes on resending a record. */
@@ -81,7 +85,7 @@ public record Shell(
   }
 
   boolean counts() {
-    return state == State.OPEN || state == State.PROBABLY_STOPPED;
+    return state == State.OPEN || state == State.PROBABLY_STOPPED || state == State.REOPENED;
   }
 
   /** Whether a stop record that matched no start was taken for its own. */
@@ -242,13 +246,8 @@ public record Shell(
 
   /** For one that is gone only by an admin's word. It counts again, and has no rights. */
   Shell reopened() {
-    return new Shell(
-        id, State.PROBABLY_STOPPED, openedAtMs, openedAtMs, exec, started, task, startedAtS);
-  }
-
-  /** It then lacks rights though no stop record has come. */
-  boolean isReopened() {
-    return state == State.PROBABLY_STOPPED && untilMs == openedAtMs;
+    State next = hasAStop() ? State.PROBABLY_STOPPED : State.REOPENED;
+    return new Shell(id, next, openedAtMs, openedAtMs, exec, started, task, startedAtS);
   }
 
   Shell gone(long nowMs) {

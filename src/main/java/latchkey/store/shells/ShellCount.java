@@ -52,7 +52,7 @@ public record ShellCount(
   private static final int MAX_EARLY_STOPS = 64;
 
   /** Past this many that no login or start has followed, only a close empties the line. */
-  private static final int MAX_LOOK_UPS = 16;
+  private static final int MAX_LOOK_UPS = 128;
 
   public int open() {
     int open = untracked;
@@ -80,7 +80,7 @@ public record ShellCount(
   }
 
   boolean isAllProbablyStopped() {
-    return untracked == 0 && find(shell -> shell.state() == Shell.State.OPEN) == NOWHERE;
+    return untracked == 0 && find(shell -> shell.counts() && !shell.hasAStop()) == NOWHERE;
   }
 
   public ShellCount with(Shell shell) {
@@ -133,10 +133,9 @@ public record ShellCount(
         : new ShellCount(shells, earlyStops, Math.max(1, untracked), blurred);
   }
 
-  /** This very object if none is recent. One that a start may have followed has lost its exec. */
+  /** This very object if none is recent. */
   ShellCount withoutALookUp(long nowMs) {
-    int at =
-        Lists.lastIndexOf(shells, it -> it.isALookUp() && it.exec() != 0 && it.expectsStart(nowMs));
+    int at = Lists.lastIndexOf(shells, it -> it.isALookUp() && it.expectsStart(nowMs));
     return at == NOWHERE ? this : having(Lists.without(shells, at));
   }
 
