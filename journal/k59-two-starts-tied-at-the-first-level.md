@@ -6,6 +6,10 @@
 
 **Cause.** Level 1 ties a start record to the newest login that has none, so it tied each start to the other login. The migration keeps those ties.
 
-**Not fixed.** Level 1 does not keep which ties were in doubt. The migration to level 2 is released, so members must go on making it in just this way. It touches only shells that are open at that upgrade, and a new login works.
+**Fix.** A migration that goes straight to level 4 gives each started shell the rights of any login that opened up to 1 s after its own. Level 1 does not keep which ties were in doubt, so that is a guess at how late a start is.
 
-**Test.** `DeniedShellsTest.aShellKeepsItsOwnRightsThoughTheFirstLevelTiedItsStartToAnotherLogin` is expected to fail.
+**Wrong guess.** We first gave up, because the migration is released. Only the migrations to levels 2 and 3 are.
+
+**Cost.** A shell that is open at that upgrade may outlast its own login by 1 s, or its job's logout, beside a login from the same second.
+
+**Test.** `ShellsInDoubtTest.aShellKeepsItsOwnRightsThoughTheFirstLevelTiedItsStartToAnotherLogin`.

@@ -19,6 +19,9 @@ final class LinesMigration {
   /** A device asks for a login's first shell within this time. */
   private static final long EXEC_DUE_MS = 2000;
 
+  /** And its start record comes within this. */
+  private static final long START_DUE_MS = 1000;
+
   private LinesMigration() {}
 
   static void copy(FirstLevelLines from, Shells to, Mirror mirror, long lastMint, long nowMs) {
@@ -44,7 +47,8 @@ final class LinesMigration {
               new LineLogins.Named(
                   login.token(), login.openedAtMs(), login.expiresAtMs(), revoked, loggedOut, 0));
       expiresAtMs = Math.max(expiresAtMs, login.expiresAtMs());
-      count = login.stopped() ? count : count.with(shellOf(login, mirror.level(), nowMs));
+      long untilMs = rightsOf(login, line, mirror.level());
+      count = login.stopped() ? count : count.with(shellOf(login, untilMs, mirror.level(), nowMs));
     }
     if (line.bar != null) {
       logins = logins.anyRevoked() ? logins : logins.withUnnamedRevoked();
@@ -58,10 +62,22 @@ final class LinesMigration {
   }
 
   /**
+   * The first level tied a start to the newest login that had none. So the shell that is tied to
+   * this one may be that of a login which opened while this one's own start was on its way.
+   */
+  private static long rightsOf(Login login, OpenLine line, int level) {
+    boolean mayBeSwapped = Feature.SHELLS_IN_DOUBT.isOnAt(level) && !login.task().isEmpty();
+    return line.logins.stream()
+        .filter(other -> mayBeSwapped && other.openedAtMs() <= login.openedAtMs() + START_DUE_MS)
+        .mapToLong(Login::expiresAtMs)
+        .reduce(login.expiresAtMs(), Math::max);
+  }
+
+  /**
    * A shell that has started has had its exec, so that the next one is another shell's. So has one
    * whose login is not brand new, though its start may be lost or no longer tied to it.
    */
-  private static Shell shellOf(Login login, int level, long nowMs) {
+  private static Shell shellOf(Login login, long untilMs, int level, long nowMs) {
     long id = login.token().serial();
     Shell shell = Shell.opened(id, login.openedAtMs(), login.expiresAtMs());
     var start = new Report(id, login.task(), DeviceTimes.NONE, Report.UNTIMED, nowMs);
@@ -70,6 +86,6 @@ final class LinesMigration {
         Feature.CAUTIOUS_GUESSES.isOnAt(level) && nowMs - login.openedAtMs() > EXEC_DUE_MS;
     return login.task().isEmpty()
         ? shell.withExec(asked ? id : 0)
-        : shell.withExec(exec).startedBy(start, login.expiresAtMs());
+        : shell.withExec(exec).startedBy(start, untilMs);
   }
 }
