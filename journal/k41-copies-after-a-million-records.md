@@ -17,3 +17,10 @@ To count none of them would keep every line of such a device from emptying.
 **Not fixed.** The times do not follow a hand-over, since the heir's box may be another, with another clock. A copy from before the last million records of the former shard is news to the heir.
 
 **Tests.** `ShellsInDoubtTest.lateCopiesFromABoxOfANetworkLiftNoBar`. `RevivedShellsTest` shows the case with no times.
+
+## A second attempt
+
+Both open parts are narrower now, from level 4. A hand-over brings each box's start times, if the box keeps its address (`PastStarts`). And each device remembers its own last 64 starts that had no time,
+so that other devices' traffic cannot push them out. That costs up to 2 KB for a device that sends no times.
+
+`ShellsInDoubtTest.lateCopiesLiftNoBarWithNoTimesOrAfterAHandOver` shows both. A copy with no time that also outlasts 64 starts of its own device is still news.

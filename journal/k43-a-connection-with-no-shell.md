@@ -15,3 +15,6 @@ a connection that is revoked after its line has emptied is known to no shard, so
 Make the device end a connection with its last shell, or give it an idle time-out.
 
 **Test.** `RevivedShellsTest.aRevokedConnectionWithNoShellOpensNoneBesideANewerLogin` is expected to fail.
+
+We weighed retiring the name again, for this and for the lost start on NX-OS. It cures only the half in which the mark comes before the newer login. An engineer's logout is a mark too, so every engineer would lose the plain name
+within a day. The manual now has [the argument](../docs/shells.md#what-no-shard-can-decide).

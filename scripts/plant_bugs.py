@@ -206,7 +206,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "copies-of-a-record-count-again": [
         (
             "store/shells/RecordCounter",
-            "return ours && isFirstCopy(record);",
+            "return ours && isFirstCopy(device, record);",
             "return ours;",
         )
     ],

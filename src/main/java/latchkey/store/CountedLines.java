@@ -104,6 +104,12 @@ final class CountedLines implements Lines {
         requireAt(line, address);
         return summaryOf(unlessLocked(line, () -> shells.exec(line, permit, nowMs)), nowMs);
       }
+      case StoreCommand.Mistype(Line line, Prefix address, Digest request, long untilMs) -> {
+        requireAt(line, address);
+        if (nowMs <= untilMs) {
+          shells.attempted(line, request.high(), nowMs);
+        }
+      }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
         requireNumberRead(line, mirror.level());
         requireAt(line, stamp.address());

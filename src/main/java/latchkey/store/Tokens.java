@@ -253,7 +253,8 @@ final class Tokens {
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
     if (lines.get() instanceof CountedLines counted) {
-      counted.shells.attempted(line, nowMs);
+      Digest request = redeem.sender().map(Sender::request).orElse(redeem.request());
+      counted.shells.attempted(line, request.high(), nowMs);
     }
     Refusal refusal = objection(token, redeem);
     if (refusal != null) {

@@ -2,8 +2,6 @@ package latchkey.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
@@ -16,42 +14,23 @@ import org.junit.jupiter.api.Test;
 
 /** The known ways in which a good shell is denied. */
 class DeniedShellsTest {
-  private Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Level.NEWEST);
   private Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
 
   @Test
   @KnownIssue
-  void theStopOfAClosedShellWithNoStartEndsNoNeighboursRights() {
+  void theLateStopOfAClosedShellWithNoStartEndsNoNeighboursRights() {
     Session closed = shard.logIn("alice", leaf);
     shard.runFor(1);
     LoginPage.Listed listed = shard.page(new LoginQuery("", "", false), 0, 1).logins().getFirst();
     shard.state.apply(new StoreCommand.Close(closed.line, Scope.LINE, listed.seen()));
-    shard.runFor(1000);
+    shard.runFor(10_000);
     Session good = shard.logIn("alice", leaf);
     shard.runFor(30_000);
 
-    var stop = new StoreCommand.Stop(closed.line, closed.task, Digest.of("stop"), 31_000);
+    var stop = new StoreCommand.Stop(closed.line, closed.task, Digest.of("stop"), 30_000);
     var stamp = new StoreCommand.Stamp(1, DeviceTimes.NONE, leaf.prefix());
     shard.state.apply(new StoreCommand.End(stop, true, stamp));
-
-    assertThat(good.command()).isEmpty();
-  }
-
-  @Test
-  @KnownIssue
-  void aShellKeepsItsOwnRightsThoughTheFirstLevelTiedItsStartToAnotherLogin() {
-    shard = new Shard(Level.FIRST);
-    leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
-    Session ended = shard.logIn("alice", leaf);
-    shard.runFor(1000);
-    Session good = shard.logIn("alice", leaf);
-    for (Session shell : List.of(ended, good)) {
-      shard.state.apply(new StoreCommand.Start(shell.line, shell.task, StoreCommand.Stamp.NONE));
-    }
-    shard.take(new Delta.Raised(Level.NEWEST));
-
-    ended.stop();
-    shard.runFor(Shard.LIFETIME_MS - 500);
 
     assertThat(good.command()).isEmpty();
   }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
-import latchkey.model.DeviceTimes;
-import latchkey.model.Digest;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.SignIn;
@@ -23,16 +21,19 @@ class RevivedShellsTest {
 
   @Test
   @KnownIssue
-  void copiesWithNoTimesLiftNoBarAfterAMillionRecords() {
+  void copiesWithNoTimesLiftNoBarAfterAMillionRecordsAnd64OfTheirDevicesStarts() {
     Session ended = shard.logIn("alice", leaf);
-    startAndStopWithNoTimes(ended);
+    ended.startAndStopWithNoTimes();
+    for (int later = 0; later < 64; later++) {
+      shard.logIn("bob", leaf).startAndStopWithNoTimes();
+    }
     Session stolen = shard.logIn("alice", leaf);
     shard.revoke(stolen.token());
-    startAndStopWithNoTimes(ended);
+    ended.startAndStopWithNoTimes();
     assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
     ShellsInDoubtTest.forgetEveryRecord(shard, shard.put("busy", "192.0.2.2", Platform.EOS));
 
-    startAndStopWithNoTimes(ended);
+    ended.startAndStopWithNoTimes();
 
     assertOutlastsTheNextLogin(stolen);
   }
@@ -80,23 +81,6 @@ class RevivedShellsTest {
 
   @Test
   @KnownIssue
-  void norDoesOneThatWasLookedUpBeforeItsNameHadAShell() {
-    leaf = shard.put("host", "192.0.2.3", Platform.LINUX);
-    Session slow = shard.mint("alice", leaf);
-    shard.state.apply(new StoreCommand.Exec(slow.line, leaf.prefix(), 6, 0));
-    Session stolen = shard.logIn("alice", leaf).start();
-    shard.state.apply(new StoreCommand.Exec(stolen.line, leaf.prefix(), 7, 0));
-    slow.redeem(slow.given, Shard.JUMP_HOST);
-    slow.start().stop();
-    stolen.stop();
-
-    shard.revoke(stolen.token());
-
-    assertOutlastsTheNextLogin(stolen);
-  }
-
-  @Test
-  @KnownIssue
   void aSessionWithNoExecDoesNotStandInForOneWhoseStartWasLost() {
     leaf = shard.put("nexus", "192.0.2.3", Platform.NXOS);
     Session stolen = shard.logIn("alice", leaf);
@@ -128,15 +112,5 @@ class RevivedShellsTest {
   private void assertOutlastsTheNextLogin(Session revoked) {
     shard.logIn("alice", leaf);
     assertThat(revoked.command()).isPresent();
-  }
-
-  private void startAndStopWithNoTimes(Session shell) {
-    var stop = new StoreCommand.Stop(shell.line, shell.task, Digest.of("stop"), 0);
-    shard.state.apply(new StoreCommand.Start(shell.line, shell.task, stamp(1)));
-    shard.state.apply(new StoreCommand.End(stop, false, stamp(2)));
-  }
-
-  private StoreCommand.Stamp stamp(long id) {
-    return new StoreCommand.Stamp(id, DeviceTimes.NONE, leaf.prefix());
   }
 }

@@ -68,7 +68,9 @@ final class Shard {
 
     Redemption redeem(long number, String from) {
       line = lineUnder(number, from);
-      var sender = new StoreCommand.Sender(address(), hash(), new Bytes(new byte[0]), budget);
+      var sender =
+          new StoreCommand.Sender(
+              address(), Digest.of("request " + serial), new Bytes(new byte[0]), budget);
       return (Redemption)
           state.apply(
               new StoreCommand.Redeem(
@@ -100,6 +102,12 @@ final class Shard {
       state.apply(new StoreCommand.End(stop, false, stamp("stop")));
     }
 
+    void startAndStopWithNoTimes() {
+      var stop = new StoreCommand.Stop(line, task, hash(), 0);
+      state.apply(new StoreCommand.Start(line, task, stamp("start", DeviceTimes.NONE)));
+      state.apply(new StoreCommand.End(stop, false, stamp("stop", DeviceTimes.NONE)));
+    }
+
     /** Empty for a permit. */
     Optional<Refusal> command() {
       return state.lines().summary(line, nowMs).refusal();
@@ -118,7 +126,10 @@ final class Shard {
     }
 
     private StoreCommand.Stamp stamp(String kind) {
-      var times = new DeviceTimes(openedAtS, 0);
+      return stamp(kind, new DeviceTimes(openedAtS, 0));
+    }
+
+    private StoreCommand.Stamp stamp(String kind, DeviceTimes times) {
       return new StoreCommand.Stamp(Digest.of(kind + serial).high(), times, address());
     }
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
@@ -302,6 +303,62 @@ class ShellsInDoubtTest {
     assertThat(shard.mint("alice", ring).given).isEqualTo(1);
     stolen.start().stop();
     assertThat(shard.mint("alice", ring).given).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateCopiesLiftNoBarWithNoTimesOrAfterAHandOver(boolean timed) {
+    Session ended = shard.logIn("alice", leaf);
+    Consumer<Session> records = timed ? it -> it.start().stop() : Session::startAndStopWithNoTimes;
+    records.accept(ended);
+    shard.runFor(5000);
+    Session stolen = shard.logIn("alice", leaf);
+    shard.revoke(stolen.token());
+    forgetEveryRecord(shard, host);
+    Device renamed = shard.put("spine", "192.0.2.2", Platform.EOS, new Edit.RemoveDevice("leaf"));
+    shard.handOverTo(renamed);
+    shard.restart();
+
+    records.accept(ended.movedTo(renamed));
+
+    assertThat(shard.mint("alice", renamed).given).isEqualTo(1);
+    stolen.movedTo(renamed).start().stop();
+    assertThat(shard.mint("alice", renamed).given).isZero();
+  }
+
+  @Test
+  void theStopOfAClosedShellWithNoStartEndsNoNeighboursRights() {
+    Session closed = shard.logIn("alice", leaf);
+    shard.runFor(1);
+    LoginPage.Listed listed = shard.page(new LoginQuery("", "", false), 0, 1).logins().getFirst();
+    shard.state.apply(new StoreCommand.Close(closed.line, Scope.LINE, listed.seen()));
+    shard.runFor(1000);
+    Session good = shard.logIn("alice", leaf);
+    shard.runFor(30_000);
+
+    var stop = new StoreCommand.Stop(closed.line, closed.task, Digest.of("stop"), 31_000);
+    var stamp = new StoreCommand.Stamp(1, DeviceTimes.NONE, leaf.prefix());
+    shard.state.apply(new StoreCommand.End(stop, true, stamp));
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  void aShellKeepsItsOwnRightsThoughTheFirstLevelTiedItsStartToAnotherLogin() {
+    var first = new Shard(Level.FIRST);
+    Device box = first.put("leaf", "192.0.2.1", Platform.EOS);
+    Session ended = first.logIn("alice", box);
+    first.runFor(1000);
+    Session good = first.logIn("alice", box);
+    for (Session shell : List.of(ended, good)) {
+      first.state.apply(new StoreCommand.Start(shell.line, shell.task, StoreCommand.Stamp.NONE));
+    }
+    first.take(new Delta.Raised(Level.NEWEST));
+
+    ended.stop();
+    first.runFor(Shard.LIFETIME_MS - 500);
+
+    assertThat(good.command()).isEmpty();
   }
 
   @Test

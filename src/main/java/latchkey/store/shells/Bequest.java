@@ -1,7 +1,9 @@
 package latchkey.store.shells;
 
 import java.util.List;
+import java.util.Optional;
 import latchkey.model.Line;
+import latchkey.wire.Since;
 
 /**
  * One page of what a shard remembers under a former record of a device. Ask again after {@code
@@ -17,7 +19,13 @@ public record Bequest(
     long[] records,
     long lowestForAll,
     int settled,
-    long next) {
+    long next,
+    @Since(4) Optional<PastStarts> starts) {
+
+  /** For a page that is not the last. */
+  static Bequest ofLines(List<Held> lines, int settled, long next) {
+    return new Bequest(lines, List.of(), new long[0], 0, settled, next, Optional.empty());
+  }
 
   /** A line, as the former record named it. */
   public record Held(Line line, LineState state) {}

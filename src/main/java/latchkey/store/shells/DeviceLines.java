@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import latchkey.model.Lineage;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,9 @@ final class DeviceLines {
       @Since(3) List<HeldRecord> held,
       @Since(3) List<DeviceClock> clocks,
       @Since(4) List<BoxStarts> boxes,
-      @Since(4) long goneUntilMs) {}
+      @Since(4) long goneUntilMs,
+      @Since(4) List<LookUps.Prompt> prompts,
+      @Since(4) List<Report.Id> untimedStarts) {}
 
   /** The boxes of a network each have a clock of their own. */
   record BoxStarts(String box, StartTimes starts) {}
@@ -41,6 +44,8 @@ final class DeviceLines {
 
   /** An IPv6 network has no other bound. */
   private static final int MOST_BOXES = 65_536;
+
+  static final int MOST_UNTIMED_STARTS = 64;
 
   final Key key;
 
@@ -94,6 +99,12 @@ final class DeviceLines {
    */
   List<DeviceClock> clocks = List.of();
 
+  /** Oldest first. It too is replaced and never changed. */
+  List<LookUps.Prompt> prompts = List.of();
+
+  /** The ids of its last starts that had no time. No other device's records push them out. */
+  private List<Report.Id> untimedStarts = List.of();
+
   /** Only a cache, while a network awaits an inheritance. No snapshot holds it. */
   @Nullable AwaitedBoxes awaited;
 
@@ -120,6 +131,8 @@ final class DeviceLines {
     held = facts.held();
     clocks = facts.clocks();
     goneUntilMs = facts.goneUntilMs();
+    prompts = facts.prompts();
+    untimedStarts = facts.untimedStarts();
     boxStarts = null;
     facts.boxes().forEach(it -> setStarts(it.box(), it.starts()));
   }
@@ -162,6 +175,16 @@ final class DeviceLines {
     }
   }
 
+  List<Report.Id> untimedStarts() {
+    return untimedStarts;
+  }
+
+  void addUntimedStarts(List<Report.Id> ids) {
+    List<Report.Id> all = Stream.concat(untimedStarts.stream(), ids.stream()).distinct().toList();
+    untimedStarts =
+        List.copyOf(all.subList(Math.max(0, all.size() - MOST_UNTIMED_STARTS), all.size()));
+  }
+
   List<BoxStarts> boxes() {
     return boxStarts == null
         ? List.of()
@@ -183,6 +206,8 @@ final class DeviceLines {
         held,
         clocks,
         boxes(),
-        goneUntilMs);
+        goneUntilMs,
+        prompts,
+        untimedStarts);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -101,13 +102,21 @@ public final class Inheritance {
       lines.add(new Bequest.Held(tracked.line(), tracked.state()));
       weight += tracked.state().weight();
       if (weight >= WEIGHT_PER_PAGE) {
-        return new Bequest(lines, List.of(), new long[0], 0, device.settled, tracked.number());
+        return Bequest.ofLines(lines, device.settled, tracked.number());
       }
     }
     // These go last, so that they hold any line that was coarsened between two pages.
     long[] recent = device.number == 0 ? new long[0] : records.of(Set.of(from.place().name()));
     long lowest = Math.max(device.lowestForAll, numbering.aboveLostShells(device));
-    return new Bequest(lines, device.coarse.freeze().get(), recent, lowest, device.settled, 0);
+    var starts = PastStarts.of(device, from.place(), origin.boxes(), records.generation());
+    return new Bequest(
+        lines,
+        device.coarse.freeze().get(),
+        recent,
+        lowest,
+        device.settled,
+        0,
+        Optional.of(starts));
   }
 
   /** Adds pages to the heir's lines. Doing it twice changes nothing more. */
@@ -131,6 +140,7 @@ public final class Inheritance {
     device.inheritedAtMint = newestMint;
     device.setStarts(linesOf(own.getFirst()).starts());
     linesOf(own.getFirst()).boxes().forEach(it -> device.setStarts(it.box(), it.starts()));
+    own.forEach(it -> device.addUntimedStarts(linesOf(it).untimedStarts()));
     device.vouchedLoss = own.stream().mapToLong(it -> linesOf(it).vouchedLoss).min().orElseThrow();
     List<Set<Line>> copied = own.stream().map(it -> copyLines(heir, it, device)).toList();
     for (int at = 0; at < own.size(); at++) {
@@ -204,6 +214,9 @@ public final class Inheritance {
       }
     }
     Arrays.stream(page.records()).forEach(id -> records.add(heir.place().name(), id));
+    if (table.has(Feature.SHELLS_IN_DOUBT)) {
+      page.starts().ifPresent(it -> it.passTo(device, heir.place(), records.generation()));
+    }
     boolean shared = heir.place().platform().lineKind() == LineKind.SHARED;
     for (CoarseEntry entry : page.coarse()) {
       CoarseRecord numbered = withUnaskedNumbers(entry.record(), inherited, heir);

@@ -16,7 +16,7 @@ public record Inherited(Place from, Bequest page, @Since(3) Optional<Prefix> box
   /** Stands for former records that can no longer be traced, on which anybody may have a shell. */
   public static Inherited ofUnknownRecords(Lineage heir) {
     long lowest = Numbering.aboveAllBefore(heir, 0);
-    var page = new Bequest(List.of(), List.of(), new long[0], lowest, 0, 0);
+    var page = new Bequest(List.of(), List.of(), new long[0], lowest, 0, 0, Optional.empty());
     return new Inherited(heir.place(), page, Optional.of(Prefix.EVERYWHERE));
   }
 }

@@ -1,17 +1,30 @@
 package latchkey.store.shells;
 
+import java.util.List;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts shells on a platform whose exec request only looks the user up. That comes before a login,
  * and also before a further session of an earlier one, whose start record may be lost. So a look-up
- * beside an open shell counts as a shell, unless a token follows it.
+ * beside an open shell counts as a shell, until a password shows that it was a {@link Prompt}'s.
  */
-record LookUps(LineTable table, Numbering numbering) {
+record LookUps(LineTable table, Numbering numbering, RecentRecords records) {
+  /**
+   * A connection that has been looked up, and has yet to log in. It is no shell. But its passwords
+   * have no look-up of their own, so they must not take off that of a further session.
+   *
+   * @param name its line, with no remote address
+   * @param permit that of its look-up, or 0
+   */
+  record Prompt(Line name, long permit, long atMs) {}
+
+  private static final int MOST_PROMPTS = 256;
+
   boolean comeFirstOn(Line line) {
     if (line.kind() != LineKind.SHARED || !table.has(Feature.SHELLS_IN_DOUBT)) {
       return false;
@@ -21,20 +34,29 @@ record LookUps(LineTable table, Numbering numbering) {
   }
 
   void count(Line asked, long permit, long nowMs) {
-    DeviceLines device = numbering.keeperOf(asked);
-    if (device != null) {
-      Line line = table.counting(device, table.namesakes.counting(device, asked, ""));
-      LineState state = table.namesakes.forAFurtherShell(device, line);
-      if (state.hasLogins()) {
-        table.put(device, line, state.lookedUp(permit, nowMs));
-      }
+    DeviceLines device = keeperOf(asked, nowMs);
+    if (device == null || device.prompts.stream().anyMatch(it -> it.permit() == permit)) {
+      return;
+    }
+    Line line = table.counting(device, table.namesakes.counting(device, asked, ""));
+    if (table.namesakes.mayHaveShells(device, line)) {
+      table.change(device, line, state -> state.lookedUp(permit, nowMs));
+      table.put(device, line, table.namesakes.forAFurtherShell(device, line));
+    } else {
+      add(device, new Prompt(nameOf(asked), permit, nowMs));
     }
   }
 
-  /** Takes back the look-up that a login has followed, under whichever address it was counted. */
-  void explainOne(Line asked, long nowMs) {
-    DeviceLines device = comeFirstOn(asked) ? numbering.keeperOf(asked) : null;
-    if (device == null) {
+  /**
+   * A password was typed, so one look-up was a prompt's, under whichever address it was counted.
+   *
+   * @param request the same for each copy
+   */
+  void attempted(Line asked, long request, long nowMs) {
+    DeviceLines device = keeperOf(asked, nowMs);
+    if (device == null
+        || !records.add(asked.device(), request)
+        || findPrompt(device, asked) != Lists.NOWHERE) {
       return;
     }
     Stream<Line> others = table.namesakes.of(device, asked).stream().map(TrackedLine::line);
@@ -43,8 +65,43 @@ record LookUps(LineTable table, Numbering numbering) {
       LineState after = state.withoutALookUp(nowMs);
       if (after.count().open() < state.count().open()) {
         table.put(device, line, after);
+        add(device, new Prompt(nameOf(asked), 0, nowMs));
         return;
       }
     }
+  }
+
+  void loggedIn(Line line, long nowMs) {
+    DeviceLines device = keeperOf(line, nowMs);
+    int prompt = device == null ? Lists.NOWHERE : findPrompt(device, line);
+    if (device != null && prompt != Lists.NOWHERE) {
+      device.prompts = Lists.without(device.prompts, prompt);
+    }
+  }
+
+  /** Drops its prompts that have timed out. */
+  private @Nullable DeviceLines keeperOf(Line line, long nowMs) {
+    DeviceLines known = comeFirstOn(line) ? numbering.keeperOf(line) : null;
+    if (known == null) {
+      return null;
+    }
+    DeviceLines device = table.own(known.key);
+    device.prompts =
+        Lists.keeping(device.prompts, it -> nowMs - it.atMs() <= Shell.LATEST_START_MS);
+    return device;
+  }
+
+  private static void add(DeviceLines device, Prompt prompt) {
+    List<Prompt> all = Lists.plus(device.prompts, prompt);
+    device.prompts = all.size() > MOST_PROMPTS ? Lists.without(all, 0) : all;
+  }
+
+  private static int findPrompt(DeviceLines device, Line line) {
+    Line name = nameOf(line);
+    return Lists.indexOf(device.prompts, it -> it.name().equals(name));
+  }
+
+  private static Line nameOf(Line line) {
+    return Line.of(line.device(), line.kind(), line.box(), line.loginName(), "", "");
   }
 }

@@ -52,6 +52,12 @@ final class Namesakes {
         : asked;
   }
 
+  /** Under any address, and also if they are only those that an admin has closed. */
+  boolean mayHaveShells(DeviceLines device, Line line) {
+    return table.stateOf(device, line).mayHaveShells()
+        || withOrWithoutShells(device, line).stream().anyMatch(it -> it.state().mayHaveShells());
+  }
+
   /** The line's state for a further shell, which may be of a login from any address. */
   LineState forAFurtherShell(DeviceLines device, Line line) {
     LineState state = table.stateOf(device, line);

@@ -129,7 +129,7 @@ final class RecordCounter {
   }
 
   private void countRestart(DeviceLines device, HeldRecord record) {
-    if (isFirstCopy(record)) {
+    if (isFirstCopy(device, record)) {
       endShellsBefore(device, record, _ -> true);
     }
   }
@@ -155,7 +155,7 @@ final class RecordCounter {
     boolean ours =
         table.lines.get(device, line) != null
             || (isAPrincipals(line) && numbering.isInReach(device, line));
-    return ours && isFirstCopy(record);
+    return ours && isFirstCopy(device, record);
   }
 
   private boolean isAPrincipals(Line line) {
@@ -166,13 +166,24 @@ final class RecordCounter {
    * A network keeps a record's id mixed with its box's address, and a single device keeps it plain.
    * Each looks for the other form too, since a box may have joined or left a network meanwhile.
    */
-  private boolean isFirstCopy(HeldRecord record) {
+  private boolean isFirstCopy(DeviceLines device, HeldRecord record) {
     String name = record.line().device();
     String box = record.line().box();
     long plain = record.report().id();
     long mixed = plain ^ Digest.of(record.address()).high();
-    return !records.contains(name, box.isEmpty() ? mixed : plain)
-        && records.add(name, box.isEmpty() ? plain : mixed);
+    long kept = box.isEmpty() ? plain : mixed;
+    if (records.contains(name, box.isEmpty() ? mixed : plain) || !records.add(name, kept)) {
+      return false;
+    }
+    if (record.kind() != HeldRecord.Kind.START
+        || record.report().times().madeS() != 0
+        || !table.has(Feature.SHELLS_IN_DOUBT)) {
+      return true;
+    }
+    // No time shows such a start to be from before the ids that the shard remembers.
+    List<Report.Id> untimed = device.untimedStarts();
+    table.own(device.key).addUntimedStarts(List.of(new Report.Id(kept)));
+    return untimed.stream().noneMatch(it -> it.id() == plain || it.id() == mixed);
   }
 
   /** A start from before the ids that are remembered may be a copy. Its box's clock tells. */

@@ -11,6 +11,9 @@ import latchkey.model.DeviceTimes;
  * @param arrivedAtMs in group time
  */
 public record Report(long id, String task, DeviceTimes times, long elapsedMs, long arrivedAtMs) {
+  /** Names a record that is no longer kept. */
+  public record Id(long id) {}
+
   public static final long UNTIMED = -1;
 
   /** As if it had been made when its shell began, so that no later shell's start fits it. */

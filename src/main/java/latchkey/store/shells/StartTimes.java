@@ -29,6 +29,15 @@ record StartTimes(long generation, long forgottenS, long olderS, long newerS) {
     return new StartTimes(current, forgottenS, 0, newerS != 0 ? newerS : olderS);
   }
 
+  /** With the same box's times under a former record, which are in the same generation. */
+  StartTimes following(StartTimes former) {
+    return new StartTimes(
+        former.generation,
+        Math.max(forgottenS, former.forgottenS),
+        olderS,
+        newerS != 0 ? newerS : former.newerS);
+  }
+
   boolean mayBeForgotten(long startS) {
     return startS != 0 && startS <= forgottenS && forgottenS - startS < LATEST_COPY_S;
   }
