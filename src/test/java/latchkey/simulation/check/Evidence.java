@@ -87,12 +87,21 @@ record Evidence(History history) {
                     && it.attempt().sentMs() <= byMs);
   }
 
-  /** The stop of a shell that was closed while open may be taken for one that has no start. */
+  /** A late stop of a shell that was closed while open may point to one that has no start. */
   private static boolean mayTakeAStopOf(List<Login> closed, Shell shell, long byMs) {
     return closed.stream()
         .flatMap(login -> login.shells.stream())
+        .filter(other -> other.login().box().habits().givesElapsed() && !stopsInTime(other))
         .map(other -> firstSentMs(other.stops))
         .anyMatch(stopMs -> stopMs <= byMs && stopMs <= acknowledgedMs(shell.starts));
+  }
+
+  /** Whether its stop's elapsed time, counted back from its arrival, leads to its own login. */
+  static boolean stopsInTime(Shell shell) {
+    return shell.login().shells.size() == 1
+        && shell.openedMs() <= shell.login().firstSentMs() + Conditions.CLOCK_SLACK_MS / 2
+        && acknowledgedMs(shell.stops) - Conditions.CLOCK_SLACK_MS / 2 <= shell.closedMs()
+        && shell.closedMs() != NEVER;
   }
 
   /** The start record of a shell that was closed without one may still come, and look like any. */
@@ -128,7 +137,7 @@ record Evidence(History history) {
                   .allMatch(exec -> isOnce(exec) && !exec.outcome().isYes());
       return uncounted ? 0 : NEVER;
     }
-    if (!isCountedOnce(shell) || mayLeaveALookUp(shell, line)) {
+    if (!isCountedOnce(shell) || mayLeaveALookUp(shell)) {
       return NEVER;
     }
     if (shell.openedMs() < history.upgradedMs && shell.starts.size() > 1) {
@@ -143,20 +152,13 @@ record Evidence(History history) {
     return shell.execs.size() <= 1 && shell.execs.stream().allMatch(Evidence::isOnce);
   }
 
-  /** A look-up does not say whose it is, so it is paired surely only if nothing comes between. */
-  private static boolean mayLeaveALookUp(Shell shell, List<Login> line) {
+  /** As an exec may count twice, so may a look-up. One that comes after its token explains none. */
+  private static boolean mayLeaveALookUp(Shell shell) {
     return !shell.lookUps.isEmpty()
         && (shell.lookUps.size() > 1
             || !isOnce(shell.lookUps.getFirst())
             || (shell == shell.login().shells.getFirst()
-                && shell.lookUps.getFirst().endedMs() > shell.login().firstSentMs())
-            || line.stream()
-                .flatMap(login -> login.shells.stream())
-                .anyMatch(
-                    other ->
-                        other != shell
-                            && firstSentMs(other.lookUps) <= acknowledgedMs(shell.starts)
-                            && firstSentMs(shell.lookUps) <= acknowledgedMs(other.starts)));
+                && shell.lookUps.getFirst().endedMs() > shell.login().firstSentMs()));
   }
 
   private static boolean isOnce(Attempt<?> exec) {
@@ -196,11 +198,19 @@ record Evidence(History history) {
     long settledMs = settledMs(login);
     return closesOf(login)
         .filter(chosen)
-        .filter(_ -> !login.box().isLinux()) // It ends only what was counted under one address.
+        .filter(close -> hasOneAddress(login, close.attempt().endedMs()))
         .filter(close -> close.attempt().outcome().isYes() && settledMs < close.listedMs())
         .mapToLong(close -> close.attempt().endedMs())
         .min()
         .orElse(NEVER);
+  }
+
+  /** On Linux a shell may be counted under any of its name's addresses, and a close ends one. */
+  private boolean hasOneAddress(Login login, long byMs) {
+    return history.logins.stream()
+        .filter(other -> LineKey.of(other).equals(LineKey.of(login)))
+        .filter(other -> firstCountedMs(other) <= byMs)
+        .allMatch(other -> other.caller().remoteAddress().equals(login.caller().remoteAddress()));
   }
 
   /** After this, none of the login's requests and records can add a shell to its line. */

@@ -124,9 +124,8 @@ final class LineHistory {
   private boolean mayLackItsOwnRights(Shell shell, long byMs) {
     return shell.login().box().isLinux()
         && logins.stream().anyMatch(login -> login.shells.size() > 1)
-        && Stream.concat(Stream.of(shell), othersThan(shell))
-            .anyMatch(
-                it -> it.openedMs() <= byMs && acknowledgedMs(it.starts) >= byMs - 2 * SLACK_MS);
+        && (acknowledgedMs(shell.starts) >= byMs - 2 * SLACK_MS
+            || Evidence.hasATwin(shell, logins));
   }
 
   private boolean mayBeTakenForAnother(Shell shell, long byMs) {
@@ -187,10 +186,7 @@ final class LineHistory {
   private boolean pointsToItsOwnLogin(Shell shell) {
     Login own = shell.login();
     return own.box().habits().givesElapsed()
-        && own.shells.size() == 1
-        && shell.openedMs() <= own.firstSentMs() + SLACK_MS / 2
-        && acknowledgedMs(shell.stops) - SLACK_MS / 2 <= shell.closedMs()
-        && shell.closedMs() != NEVER
+        && Evidence.stopsInTime(shell)
         && logins.stream()
             .allMatch(
                 other ->
