@@ -10,6 +10,8 @@ record CommandPattern(Re2Program program) {
   /** Compiling takes about one frame of the stack for each level. */
   static final int MAX_DEPTH = 2500;
 
+  private static final int SNOWMAN = 0x2603;
+
   /** Throws {@link Refused}, with a message that quotes nothing, if it is malformed or unsafe. */
   static CommandPattern of(String text) {
     PatternCost cost = PatternCost.of(text);
@@ -29,5 +31,12 @@ record CommandPattern(Re2Program program) {
     } catch (RuntimeException unforeseenByTheParser) {
       throw Refused.invalid("It is not valid RE2.");
     }
+  }
+
+  /** Whether some step asks for this letter, and not merely for any, or any but a few. */
+  boolean names(char letter) {
+    return program.steps().stream()
+        .filter(step -> step.kind() == Re2Program.Kind.LETTER && step.takes(letter))
+        .anyMatch(step -> !step.takes(SNOWMAN) && !"a1;|".chars().allMatch(step::takes));
   }
 }

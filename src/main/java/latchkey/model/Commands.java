@@ -2,6 +2,7 @@ package latchkey.model;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -10,6 +11,7 @@ final class Commands {
   static final int MAX_LENGTH = 8192;
 
   private static final String END = "<cr>";
+  private static final Pattern CHAIN = Pattern.compile("[;&`]|\\|\\||\\$\\(");
   private static final Pattern SIGN_AND_WORD = Pattern.compile(" ?+(>>?+|[|;]) ?+([\\w-]*+)");
 
   /** A command that needs a permit of its own. */
@@ -79,11 +81,34 @@ final class Commands {
   /**
    * For a rule that names a sign or a {@code do}, which no part holds: the line as it was sent,
    * then with spaced signs and its filters' full names, and a pipeline's parts with their full
-   * names and without its filters.
+   * names and without its filters. So too for each command of a chain, and without its {@code do}.
    */
   static List<String> spellings(String line, List<Part> parts, Grammar grammar) {
     String plain = ArgumentLists.plain(line);
     String sent = Names.fold(withSingleSpaces(plain, endOf(plain)));
+    var all = new LinkedHashSet<>(spellingsOf(sent, parts, grammar));
+    if (!grammar.has(Grammar.Trait.ARGUMENT_LISTS)) {
+      for (String link : parts.size() > 1 ? CHAIN.split(sent) : new String[] {sent}) {
+        String whole = link.strip();
+        String bare = whole.substring(CommandLine.pastDo(whole, 0));
+        boolean done = !bare.equals(whole);
+        if (done || (CommandLine.hasSigns(bare) && !bare.equals(sent))) {
+          List<Part> own = parts(bare, grammar);
+          List<String> spelt = spellingsOf(bare, own, grammar);
+          if (CommandLine.hasSigns(bare)) {
+            all.addAll(spelt);
+          }
+          if (done) {
+            all.add(whole);
+            spelt.forEach(it -> all.add(("do " + it).strip()));
+          }
+        }
+      }
+    }
+    return List.copyOf(all);
+  }
+
+  private static List<String> spellingsOf(String sent, List<Part> parts, Grammar grammar) {
     String inFull =
         SIGN_AND_WORD
             .matcher(sent)

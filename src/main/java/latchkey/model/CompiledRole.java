@@ -12,6 +12,7 @@ import latchkey.model.Commands.Alias;
 import latchkey.model.Commands.Part;
 import latchkey.model.PatternSet.Budget;
 import latchkey.model.Rights.Ruling;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A role with its patterns ready to match, in one pass over a command.
@@ -24,9 +25,7 @@ import latchkey.model.Rights.Ruling;
  * tried on the spellings that do hold it.
  */
 final class CompiledRole {
-  private static final Pattern SIGN = Pattern.compile("(?i)\\\\\\||\\[\\|]|[;&>]|\\bdo[ -]");
-  private static final Pattern LOOSE_SPACE =
-      Pattern.compile("(?i) \\||(?<!\\\\)\\| |^\\^? | \\$?$|<cr");
+  private static final Pattern DO = Pattern.compile("(?i)(?:\\b|\\\\b)do\\b");
 
   private final Role role;
   private final PatternSet patterns;
@@ -34,7 +33,6 @@ final class CompiledRole {
   private final int firstFlawedDeny;
   private final BitSet signed;
   private final BitSet slashed;
-  private final BitSet loose;
 
   /** {@code sound} has the patterns that can be tried, by the index of their rules. */
   CompiledRole(Role role, SortedMap<Integer, CommandPattern> sound) {
@@ -43,9 +41,11 @@ final class CompiledRole {
     firstDeny = first(denies(role, _ -> true));
     firstFlawedDeny = first(denies(role, index -> !sound.containsKey(index)));
     List<Role.Rule> rules = role.rules();
-    signed = denies(role, index -> SIGN.matcher(rules.get(index).patternToMatch()).find());
+    signed =
+        denies(
+            role,
+            index -> DO.matcher(rules.get(index).pattern()).find() || namesASign(sound.get(index)));
     slashed = denies(role, index -> rules.get(index).pattern().contains("/"));
-    loose = denies(role, index -> LOOSE_SPACE.matcher(rules.get(index).pattern()).find());
   }
 
   Role role() {
@@ -77,7 +77,7 @@ final class CompiledRole {
   /** The first rule that applies to the part's text or to an alias. */
   private Ruling rule(Part part, Budget budget) {
     String text = part.text();
-    int first = Math.min(firstMatch(text, budget), firstWithSpaces(text, budget));
+    int first = firstMatch(text, budget);
     for (Alias alias : part.aliases()) {
       int index = firstFor(alias, budget);
       if (index < first) {
@@ -96,22 +96,9 @@ final class CompiledRole {
       case START -> closed(patterns.firstThatMayMatch(text, this::denies, budget));
       case RUN -> {
         int index = firstMatch(text, budget);
-        yield Math.min(
-            denies(index) ? index : NONE,
-            Math.min(firstWithSpaces(text, budget), firstInADirectory(text, budget)));
+        yield Math.min(denies(index) ? index : NONE, firstInADirectory(text, budget));
       }
     };
-  }
-
-  /** For {@code reload | write erase}, each of whose halves has a space that no command does. */
-  private int firstWithSpaces(String text, Budget budget) {
-    int first = NONE;
-    if (!loose.isEmpty()) {
-      for (String padded : List.of(" " + text, text + " ", " " + text + " ")) {
-        first = Math.min(first, firstAmong(loose, padded, budget));
-      }
-    }
-    return first;
   }
 
   /**
@@ -124,18 +111,36 @@ final class CompiledRole {
       String sudo = command.startsWith("sudo ") ? "sudo " : "";
       for (String directory : Programs.SYSTEM_DIRECTORIES) {
         String start = sudo + directory;
-        int index = firstAmong(slashed, start + command.substring(sudo.length()), budget);
-        if (index < first && index != firstAmong(slashed, start + "unheard-of", budget)) {
-          first = index;
+        String path = start + command.substring(sudo.length());
+        var left = (BitSet) slashed.clone();
+        int index = firstAmong(left, path, budget);
+        while (index < first && matches(index, start + "unheard-of", budget)) {
+          left.clear(index);
+          index = firstAmong(left, path, budget);
         }
+        first = Math.min(first, index);
       }
     }
     return first;
   }
 
+  private boolean matches(int rule, String text, Budget budget) {
+    return patterns.firstMatch(text, index -> index == rule, budget) == rule;
+  }
+
+  /** The first of these denies that matches, unless a permit before it does. */
   private int firstAmong(BitSet rules, String text, Budget budget) {
-    int index = rules.isEmpty() ? NONE : firstMatch(text, budget);
-    return index != NONE && rules.get(index) ? index : NONE;
+    if (rules.isEmpty()) {
+      return NONE;
+    }
+    int index = patterns.firstMatch(text, it -> rules.get(it) || !denies(it), budget);
+    return index == PatternSet.TOO_COSTLY ? first(rules) : denies(index) ? index : NONE;
+  }
+
+  private static boolean namesASign(@Nullable CommandPattern pattern) {
+    return pattern != null
+        && ("|;&><`".chars().anyMatch(sign -> pattern.names((char) sign))
+            || (pattern.names('$') && pattern.names('(')));
   }
 
   private int firstMatch(String text, Budget budget) {

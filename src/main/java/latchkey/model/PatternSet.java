@@ -80,7 +80,13 @@ final class PatternSet {
 
   /** The lowest number of a pattern that matches the whole text, or one of the two constants. */
   int firstMatch(String text, Budget budget) {
-    return run(text, budget, state -> state.firstMatch);
+    return run(text, budget, state -> state.matches.length == 0 ? NONE : state.matches[0]);
+  }
+
+  /** The same for the patterns among these. */
+  int firstMatch(String text, IntPredicate among, Budget budget) {
+    return run(
+        text, budget, state -> Arrays.stream(state.matches).filter(among).min().orElse(NONE));
   }
 
   /** The same for the patterns among these that this start of a text does not rule out. */
@@ -191,7 +197,10 @@ final class PatternSet {
   private final class State {
     final Position position;
     final int work;
-    final int firstMatch;
+
+    /** The patterns that match a text which ends here, in order. */
+    final int[] matches;
+
     final @Nullable State[] afterAscii = new State[ASCII];
     final Map<Integer, State> afterOthers = new ConcurrentHashMap<>();
 
@@ -199,11 +208,12 @@ final class PatternSet {
       this.position = position;
       // Whatever comes next, no more steps are visited than if every condition held.
       work = position.steps.length + open(position.steps, -1).size();
-      int lowest = NONE;
-      for (Step step : open(position, NO_LETTER)) {
-        lowest = step.kind() == Kind.MATCH ? Math.min(lowest, step.argument()) : lowest;
-      }
-      firstMatch = lowest;
+      matches =
+          open(position, NO_LETTER).stream()
+              .filter(step -> step.kind() == Kind.MATCH)
+              .mapToInt(Step::argument)
+              .sorted()
+              .toArray();
     }
   }
 

@@ -26,9 +26,11 @@ public record Role(
       }
     }
 
-    /** No command is matched with a line break or its {@code <cr>}, so a deny does without them. */
+    /**
+     * No command has a line break, its {@code <cr>} or a loose space, so a deny does without them.
+     */
     public String patternToMatch() {
-      return permit ? pattern : LINE_END.matcher(pattern).replaceAll("");
+      return permit ? pattern : DeadSpaces.without(LINE_END.matcher(pattern).replaceAll(""));
     }
   }
 

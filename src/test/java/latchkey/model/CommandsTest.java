@@ -304,6 +304,55 @@ class CommandsTest {
     assertThat(permits(example.split(" ", 2)[0] + " show version | include up", role)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "show running-config \\| .* # iosxr do show running-config | include x",
+        "show .* > .* # nxos do show run > bootflash:x",
+        "show .* > .* # nxos terminal length 0 ; show run > bootflash:x",
+        "show .* \\| redirect .* # eos enable ; do-exec show run | inc x | red flash:x ; exit",
+        ".*\\$\\(.* # eos bash echo $(id)",
+        ".*`.* # eos bash echo `id`",
+        "bash .*<.* # eos bash cat < /tmp/x",
+        ".*[|<].* # eos show run | include x",
+        ".*\\Q|\\E.* # eos show run | include x",
+        "do( .*)? # ios do show version",
+        "do\\s.* # ios do show version",
+        "do .* # ios do-exec show version",
+        "do reload # nxos show clock ; do reload",
+        "write (erase | core) # ios write core",
+        "(?i)^( halt |reboot ) now$ # ios reboot now",
+        "(no )?(halt | reboot)( now)? # ios no reboot now",
+        "erase (<cr>|nvram:) # ios erase"
+      })
+  void aDenyHoldsHoweverItsSignsAndSpacesAreWritten(String pattern, String example) {
+    Role role = role("-" + pattern, "+.*");
+
+    assertThat(permits(example, role)).isFalse();
+    assertThat(permits(example.split(" ", 2)[0] + " show version", role)).isTrue();
+  }
+
+  @Test
+  void noDenyHidesALaterOne() {
+    assertThat(
+            permits(
+                "ios show run | redirect tftp://h/x",
+                role("-show .*tftp:.*", "-show .* \\| redirect .*", "+.*")))
+        .isFalse();
+    assertThat(permits("linux sudo reboot", role("-/sbin/.*", "-/sbin/reboot", "+.*"))).isFalse();
+  }
+
+  @Test
+  void aSpaceThatACommandCanHaveIsStillAskedFor() {
+    Role role = role("-(no |)shutdown .*", "-(default |no )?ip route .*", "-(sh |show )x.*", "+.*");
+
+    for (String command : List.of("shutdown", "ip route", "noshutdown x", "shx")) {
+      assertThat(permits("ios " + command, role)).as(command).isTrue();
+    }
+    assertThat(permits("ios no shutdown x", role)).isFalse();
+  }
+
   @Test
   void aStoredDenyThatEndsInALineBreakHolds() {
     assertThat(permits("ios reload", role("-reload( .*)?\n", "+.*"))).isFalse();

@@ -24,6 +24,16 @@ class JunosPatternsTest {
   }
 
   @Test
+  void aDenyWithSpacesAroundItsBarBindsBothHalves() {
+    for (String deny : List.of("request halt | request reboot", "request (halt | reboot)")) {
+      JunosPatterns junos = patterns("-" + deny, "+.*");
+
+      assertThat(List.of("request halt", "request reboot")).noneMatch(junos::lets);
+      assertThat(junos.lets("request support")).isTrue();
+    }
+  }
+
+  @Test
   void aPermitAfterADenyIsSentLessThatDeny() {
     JunosPatterns junos = patterns("-show configuration( .*)?", "+(show|ping)( .*)?");
 

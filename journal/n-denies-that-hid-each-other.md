@@ -1,0 +1,16 @@
+# Denies that hid each other, or missed a chained command
+
+**Found by** a model tester of clients and policy, with `permit-second-deny-or-do-switches-a-deny-off.py` and `permit-junos-ignores-a-deny-with-spaced-bars.py`. Rank 1. All of it was in the fix for [K23](k23-a-deny-that-never-matches.md).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Adding a deny made another deny permit | We took the first match of all rules on the whole line, and dropped it if it named no sign. A line that used up its budget was dropped in the same way | The matcher takes the first match among given rules, and fails closed |
+| `do`, or a command before a `;`, escaped a deny of `show .* > .*` | Only the whole line was spelt | So is each command of a chain, with and without its `do` |
+| Denies of a backtick, `<`, `$(` and `do( .*)?` never matched | The pattern's text was searched for a few signs | The compiled steps say which signs it asks for |
+| `write (erase \| core)` permitted `write core`, Junos ran both halves of `a \| b`, and `(no \|)shutdown .*` denied a bare `shutdown` | The command was padded with spaces, which Junos never does and which any space in the pattern could take | `DeadSpaces` takes out of the pattern the spaces that no command can have |
+
+**Cost.** A deny that only excludes a sign, as in `[^;]*`, is no longer tried on the whole line. A deny that names two commands of a chain still matches only the whole line.
+
+**Tests.** `CommandsTest.aDenyHoldsHoweverItsSignsAndSpacesAreWritten` and the two after it, and `JunosPatternsTest.aDenyWithSpacesAroundItsBarBindsBothHalves`.
+
+**What we considered.** Making every space beside a bar optional would have `(sh |show ).*` deny `shutdown`.
