@@ -95,6 +95,7 @@ final class ChangePlan {
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
     after = editor.done();
+    platforms.checkRolesOf(after);
     checkPolicySize();
     checkCodeSecrets(request, specs);
     differences = new Differences(before, after, kind -> names(kind).keySet());

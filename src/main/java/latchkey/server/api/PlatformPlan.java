@@ -2,9 +2,7 @@ package latchkey.server.api;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import latchkey.api.PlatformSpec;
 import latchkey.api.RoleSpec;
 import latchkey.model.Estate;
@@ -13,7 +11,6 @@ import latchkey.model.Platform;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Platforms;
 import latchkey.model.Refused;
-import latchkey.model.ReplyAttributes;
 import latchkey.model.Role;
 import latchkey.server.device.junos.JunosPatterns;
 import latchkey.wire.Feature;
@@ -23,20 +20,16 @@ final class PlatformPlan {
   private static final int MAX_PLATFORMS = 256;
   private static final String NEEDS_LEVEL = " feature level 3. Run 'latchkey upgrade' first.";
 
-  /** An allow that is sent this way would beat the role's denies. */
-  private static final Pattern JUNOS_PATTERN =
-      Pattern.compile("(allow|deny)-(commands|configuration)");
-
-  private static final Set<Integer> JUNOS_PATTERN_TYPES = Set.of(2, 3, 4, 5);
-
   private final Estate before;
   private final int level;
   private final Map<String, PlatformProfile> profiles = new TreeMap<>();
+  private final Map<String, PlatformProfile> profilesBefore;
 
   PlatformPlan(Estate before, int level) {
     this.before = before;
     this.level = level;
     before.platforms().all().forEach(profile -> profiles.put(profile.name(), profile));
+    profilesBefore = Map.copyOf(profiles);
   }
 
   /** Takes in a record of the request. */
@@ -74,6 +67,28 @@ final class PlatformPlan {
       throw Refused.invalid("A role's attributes need" + NEEDS_LEVEL);
     }
     Role.Addition addition = PlatformSpecs.addition(spec);
+    check(addition);
+    return addition;
+  }
+
+  /** A platform's edit must suit the roles that the request leaves as they are, too. */
+  void checkRolesOf(Estate after) {
+    for (Role role : after.policy().roles().values()) {
+      for (Role.Addition addition : role.additions()) {
+        PlatformProfile now = profiles.get(addition.platform());
+        if (now != null && !now.equals(profilesBefore.get(addition.platform()))) {
+          try {
+            check(addition);
+          } catch (Refused misfit) {
+            throw Refused.invalid(
+                "Change the role %s too. %s".formatted(role.name(), misfit.getMessage()));
+          }
+        }
+      }
+    }
+  }
+
+  private void check(Role.Addition addition) {
     PlatformProfile profile = profile(addition.platform());
     for (PlatformProfile.Reply reply : profile.replies()) {
       reply
@@ -86,20 +101,12 @@ final class PlatformPlan {
                         .formatted(profile.name(), name));
               });
     }
-    if (profile.junosPatterns() && hasJunosPatterns(addition.attributes())) {
+    if (profile.junosPatterns()
+        && !JunosPatterns.without(addition.attributes()).equals(addition.attributes())) {
       throw Refused.invalid(
           "On %s the role's rules give the patterns for commands and configuration, so its attributes cannot."
               .formatted(profile.name()));
     }
-    return addition;
-  }
-
-  private static boolean hasJunosPatterns(ReplyAttributes attributes) {
-    return attributes.tacacs().stream().anyMatch(it -> JUNOS_PATTERN.matcher(it.name()).lookingAt())
-        || attributes.radius().stream()
-            .anyMatch(
-                it ->
-                    it.vendor() == JunosPatterns.VENDOR && JUNOS_PATTERN_TYPES.contains(it.type()));
   }
 
   private PlatformProfile profile(String name) {

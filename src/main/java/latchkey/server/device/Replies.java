@@ -45,7 +45,7 @@ final class Replies {
     if (known == null) {
       Template.Values values = values(rights.privilege(), rights);
       Stream<String> pairs =
-          rights.profile().replyAt(rights.privilege()).tacacsWith(rights.addition()).stream()
+          rights.profile().replyAt(rights.privilege()).tacacsWith(additionOf(rights)).stream()
               .map(pair -> Template.fill(pair.template(), values));
       Stream<String> patterns = patterns(rights).map(it -> it.name() + "=" + it.value());
       known = new Arguments(Stream.concat(pairs, patterns).toList());
@@ -68,7 +68,7 @@ final class Replies {
     Rights rights = held == null ? Rights.of(NO_ROLE, profile) : held;
     Template.Values values = values(privilege, rights);
     List<Attribute> given =
-        profile.replyAt(privilege).radiusWith(rights.addition()).stream()
+        profile.replyAt(privilege).radiusWith(additionOf(rights)).stream()
             .map(it -> attribute(it, values))
             .toList();
     var all = new ArrayList<Attribute>();
@@ -116,5 +116,11 @@ final class Replies {
         .mapToObj(
             i -> new Juniper(values.size() == 1 ? name : name + (i + 1), number, values.get(i)))
         .toList();
+  }
+
+  /** Release 0.3.0 let a platform gain Junos's patterns under a role that had its own. */
+  private static ReplyAttributes additionOf(Rights rights) {
+    ReplyAttributes added = rights.addition();
+    return rights.profile().junosPatterns() ? JunosPatterns.without(added) : added;
   }
 }

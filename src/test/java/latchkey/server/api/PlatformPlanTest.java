@@ -208,6 +208,14 @@ class PlatformPlanTest {
     assertThat(flawsIn(roleAdding(platform, added))).contains(flaw);
   }
 
+  @Test
+  void norCanAPlatformBeEditedUnderSuchARole() throws IOException {
+    apply(ACME + roleAdding("acme", "tacacs: [allow-commands=.*]"));
+
+    assertThatThrownBy(() -> apply("platforms: [{name: acme, like: nxos, junos_patterns: true}]"))
+        .hasMessageContaining("Change the role r too");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '#',

@@ -1,7 +1,10 @@
 package latchkey.server.device.junos;
 
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import latchkey.model.Names;
+import latchkey.model.ReplyAttributes;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 
@@ -20,6 +23,18 @@ public record JunosPatterns(
     List<Integer> unsentRules) {
   /** Juniper's enterprise number. */
   public static final int VENDOR = 2636;
+
+  private static final Pattern NAMES = Pattern.compile("(allow|deny)-(commands|configuration)");
+  private static final Set<Integer> TYPES = Set.of(2, 3, 4, 5);
+
+  /** Less any such patterns. An allow among a role's own attributes would beat its denies. */
+  public static ReplyAttributes without(ReplyAttributes attributes) {
+    return new ReplyAttributes(
+        attributes.tacacs().stream().filter(it -> !NAMES.matcher(it.name()).lookingAt()).toList(),
+        attributes.radius().stream()
+            .filter(it -> it.vendor() != VENDOR || !TYPES.contains(it.type()))
+            .toList());
+  }
 
   public static JunosPatterns of(Rights rights) {
     return of(rights.roles());
