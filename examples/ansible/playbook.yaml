@@ -1,4 +1,5 @@
-# Ansible evaluates the lookup again for each task, so each connection has a token of its own.
+# Ansible evaluates the lookup again for each task, so each task has a token of its own. Use only
+# tasks that connect once, as `raw` does: a second connection would repeat the token, and be refused.
 # It needs sshpass, and a sign-in: run `latchkey login`, or set LATCHKEY_SERVERS, _CA and _KEY.
 #
 #   ansible-playbook -i core-1, playbook.yaml

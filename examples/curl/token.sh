@@ -32,6 +32,6 @@ if [[ ${2:-} == --json ]]; then
   echo "$minted"
 else
   user=$(echo "$minted" | field user)
-  [[ $user != *+* ]] || echo "Log in as $user." >&2
+  [[ $user != *+* && $user != _* ]] || echo "Log in as $user." >&2
   echo "$minted" | field token
 fi

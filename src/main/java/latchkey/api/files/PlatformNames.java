@@ -15,6 +15,8 @@ final class PlatformNames {
       Pattern.compile(
           "|cisco|arista|juniper|networks?|nokia|huawei|aruba|fortinet|paloalto|f5|os|v?[0-9]\\w*");
 
+  private static final Pattern IOS_XR = Pattern.compile("\\bios ?xr");
+
   /** A version may touch a name. */
   private static final List<Known> KNOWN =
       List.of(
@@ -42,7 +44,8 @@ final class PlatformNames {
     String words = words(text);
     List<String> named =
         KNOWN.stream().filter(it -> it.words().matcher(words).find()).map(Known::platform).toList();
-    return named.size() == 1 || named.equals(List.of("iosxr", "ios"))
+    boolean isXr = named.equals(List.of("iosxr", "ios")) && IOS_XR.matcher(words).find();
+    return named.size() == 1 || isXr
         ? Optional.of(named.getFirst()).filter(it -> !it.isEmpty())
         : Optional.empty();
   }

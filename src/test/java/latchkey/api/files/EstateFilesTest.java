@@ -308,6 +308,7 @@ class EstateFilesTest {
     "Junos 12.3 (EOS), junos",
     "Arista 7050 (EOS), eos",
     "Junos or EOS,",
+    "Cisco IOS 15.2 (Catalyst 2960-XR),",
     "Apple iOS,",
     "Juniper ScreenOS,"
   })
