@@ -221,11 +221,12 @@ public final class Replay {
 
   /**
    * A box that had another record most likely has that one's secret. It is then told no, where with
-   * a wrong secret it would get no answer, and might let somebody in by itself.
+   * a wrong secret it would get no answer, and might let somebody in by itself. That goes for a
+   * rename too, since the records do not say whether it came with a new secret.
    */
   private void shutIfKnownBefore(Device added, Estate before) {
     Device former = before.deviceAt(added.prefix());
-    if (former != null && planner.hasTheStandIn(added) && !planner.hasTheStandIn(former)) {
+    if (former != null && !planner.hasTheStandIn(former)) {
       var reseal =
           new Edit.ResealDevice(added.name(), added.sealedSecrets(), former.sealedSecrets());
       mirror.step(new Delta.Edited(List.of(reseal)));

@@ -73,7 +73,21 @@ class AuditReplayTest {
         .isEqualTo(lost.view().estate().devices().values().toList());
     assertThat(view.estate().policy().roles()).isEqualTo(lost.view().estate().policy().roles());
     assertThat(view.marks().isRevokedForGood(Sample.KEY.subject())).isTrue();
-    assertThat(view.marks().locks()).isEmpty();
+    assertThat(locked())
+        .as("the rename may have come with a new secret")
+        .containsExactly(Subject.device("core-2"));
+  }
+
+  @Test
+  void aRenameLeavesNoReplacedSecretUnlocked() {
+    apply(
+        "{'devices': [{'name': 'core-1', 'address': '192.0.2.0/30', 'platform': 'nxos', 'region': 'east', 'secret': 'sixteen-characters'}]}");
+    apply(
+        "{'devices': [{'name': 'core-2', 'address': '192.0.2.0/30', 'platform': 'nxos', 'region': 'east'}], 'remove': {'devices': ['core-1']}}");
+
+    replay();
+
+    assertThat(locked()).contains(Subject.device("core-2"));
   }
 
   @Test
