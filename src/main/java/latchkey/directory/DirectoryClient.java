@@ -176,7 +176,7 @@ public final class DirectoryClient {
    * which on it has done so. May be repeated.
    */
   public CompletableFuture<Long> handOver(View earlier) {
-    var find = new DirectoryRequest.FindRestore(earlier.index());
+    var find = new DirectoryRequest.FindRestore(earlier.index(), earlier.level());
     return group
         .call(() -> find, DirectoryRequest.FoundRestore.class, Lane.BULK, DECISION_TIMEOUT_MS)
         .thenCompose(

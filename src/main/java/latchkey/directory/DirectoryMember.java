@@ -167,13 +167,12 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           replica.barrier().thenApply(_ -> state.locksOn(subject));
       case DirectoryRequest.ListCodeLocks(String after, int most) ->
           replica.barrier().thenApply(_ -> state.codeLocksAfter(after, most));
-      case DirectoryRequest.FindRestore(long index) ->
-          replica
-              .barrier()
+      case DirectoryRequest.FindRestore(long index, int level) ->
+          onceAtLevel(level)
               .thenApply(
                   _ ->
                       new DirectoryRequest.FoundRestore(
-                          state.lastRestore().lacking(index), markIndex()));
+                          state.lastRestore().lacking(index, state.mirror().view()), markIndex()));
       case DirectoryRequest.Deny(LateDenials late) -> deny(caller, late);
       case DirectoryRequest.Advance(Growth growth) ->
           replica
@@ -224,6 +223,13 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   /** The next entry is what tells the followers of a commit. */
   private void tellFollowers() {
     replica.barrier();
+  }
+
+  /** A restore or an override may have lost the commit of a level that a witness has reached. */
+  private CompletableFuture<Object> onceAtLevel(int level) {
+    return level > state.level() && state.isFounded()
+        ? replica.submit(new DirectoryCommand.Raise(level), level)
+        : replica.barrier();
   }
 
   private CompletableFuture<Object> raise(DirectoryRequest.Raise raise) {

@@ -76,9 +76,12 @@ sealed interface DirectoryRequest {
   @Since(3)
   record ListCodeLocks(String after, int most) implements DirectoryRequest {}
 
-  /** Gives {@link FoundRestore}, for a witness at this index that has met a later era. */
+  /**
+   * Gives {@link FoundRestore}, for a witness at this index and feature level that has met a later
+   * era.
+   */
   @Since(3)
-  record FindRestore(long index) implements DirectoryRequest {}
+  record FindRestore(long index, @Since(4) int level) implements DirectoryRequest {}
 
   /**
    * @param restore empty if, by this index, the directory had all that the witness denies

@@ -140,7 +140,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     if (!Feature.CODES_BY_SECRET.isOnAt(level())) {
       codes.recent(nowMs).forEach(this::inheritSpend);
     }
-    return publish(new Delta.Raised(level));
+    Saved saved = publish(new Delta.Raised(level));
+    lastRestore.noteDevices(view());
+    return saved;
   }
 
   /** A secret leaves its engineer by a change of the estate, and that leaves a mark on the name. */

@@ -45,16 +45,31 @@ final class LastRestore {
     }
   }
 
-  /** The restore, if a witness at this index may deny more than the directory does. */
-  Optional<Restore> lacking(long index) {
+  /**
+   * A restore below level 4 noted no devices. Those of this view are the nearest that are known.
+   */
+  void noteDevices(View view) {
+    state = new State(state.restore().map(it -> it.withDevicesOf(view)), state.heard());
+  }
+
+  /**
+   * The restore, if a witness at this index may deny more than the directory does. Its basis is of
+   * that witness's era, if an earlier restore or override noted one.
+   */
+  Optional<Restore> lacking(long index, View view) {
+    long kept = Eras.newestBeside(index, view.lost().kept());
     boolean isHeard =
         LongStream.of(state.heard()).anyMatch(it -> index <= it && Eras.of(index) == Eras.of(it));
-    return state.restore().filter(restore -> !isHeard && Eras.of(index) < restore.era());
+    return state
+        .restore()
+        .filter(restore -> !isHeard && Eras.of(index) < restore.era())
+        .filter(_ -> kept == 0 || index > kept)
+        .map(it -> kept == 0 || Eras.of(index) == Eras.of(it.basis()) ? it : it.from(kept));
   }
 
   /** Each index is heard once, so that a late copy does not undo an admin's unlock. */
   Taken take(LateDenials late, Mirror mirror) {
-    if (lacking(late.index()).isEmpty()) {
+    if (lacking(late.index(), mirror.view()).isEmpty()) {
       return new Taken(mirror.index(), List.of());
     }
     if (!late.more()) {

@@ -84,9 +84,21 @@ public record Restore(
             .sorted(Comparator.comparing(Known::name))
             .toList(),
         estate.policy().grants().keySet().stream().map(name -> Known.grant(name, estate)).toList(),
-        Feature.CAUTIOUS_RESTORES.isOnAt(restored.level())
-            ? Optional.of(new DevicePrints(estate).all())
-            : Optional.empty());
+        devicesOf(restored));
+  }
+
+  Restore from(long otherBasis) {
+    return new Restore(era, otherBasis, accounts, grants, devices);
+  }
+
+  Restore withDevicesOf(View view) {
+    return new Restore(era, basis, accounts, grants, devices.or(() -> devicesOf(view)));
+  }
+
+  private static Optional<long[]> devicesOf(View view) {
+    return Feature.CAUTIOUS_RESTORES.isOnAt(view.level())
+        ? Optional.of(new DevicePrints(view.estate()).all())
+        : Optional.empty();
   }
 
   /**

@@ -1,5 +1,7 @@
 package latchkey.feed;
 
+import java.util.stream.LongStream;
+
 /**
  * The feed's indexes by era. An override or a restore may lose deltas, so each begins an era whose
  * indexes lie above any that an earlier one could have used.
@@ -16,5 +18,10 @@ public final class Eras {
 
   public static long of(long index) {
     return index >>> INDEX_BITS;
+  }
+
+  /** The highest of these indexes that is of the same era as this one, or 0. */
+  public static long newestBeside(long index, long[] indexes) {
+    return LongStream.of(indexes).filter(it -> of(it) == of(index)).max().orElse(0);
   }
 }

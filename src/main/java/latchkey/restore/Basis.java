@@ -1,7 +1,6 @@
 package latchkey.restore;
 
 import java.util.List;
-import java.util.stream.LongStream;
 import latchkey.directory.Restore;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -56,7 +55,7 @@ public final class Basis {
 
   /** How far the changes of this index's era were kept, or 0. */
   private long keptBeside(long other) {
-    return LongStream.of(lost.kept()).filter(it -> Eras.of(it) == Eras.of(other)).max().orElse(0);
+    return Eras.newestBeside(other, lost.kept());
   }
 
   boolean isInAnEarlierEra(long other) {

@@ -42,10 +42,12 @@ import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Role;
+import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
 import latchkey.restore.Survivors;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Invitee;
@@ -57,6 +59,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 
 /** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
 class LostDirectoryTest {
@@ -387,6 +390,47 @@ class LostDirectoryTest {
     world.runFor(ofSeconds(10));
 
     assertTakenAway(world);
+  }
+
+  @InWorlds
+  void oneThatWasMerelyBehindThroughTwoRestoresBringsNothingBack(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    long lock = west.lock(Subject.principal(DEPLOY));
+    world.runFor(ofSeconds(2));
+    cutOffEast(world);
+    assertThat(west.unlock(Subject.principal(DEPLOY), lock)).isEqualTo(SAVED);
+    assertThat(west.apply(regrouped(ROUTER))).isEqualTo(SAVED);
+    for (int restores = 0; restores < 2; restores++) {
+      var backup = at(world, WEST).backUp();
+      world.directory().forEach(Member::wipe);
+      at(world, WEST).restore(backup, world.directory());
+      awaitNewEra(world, backup, EAST.others());
+    }
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(lateDenials(world)).isEmpty();
+    assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void aWitnessBringsBackTheFeatureLevelThatARestoreLost(long seed) {
+    var world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    world.foundAt(Feature.BACKUPS.level());
+    world.boot();
+    world.runFor(ofSeconds(10));
+    var backup = at(world, EAST).backUp();
+    world.region(WEST).server().upgrade().awaitYes();
+    assertThat(world.region(WEST).apply(regrouped(ROUTER))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(Member::wipe);
+
+    at(world, EAST).restoreAlone(backup, world.directory());
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(lateDenials(world)).containsExactly("lock device:" + ROUTER.name());
   }
 
   @InWorlds

@@ -35,11 +35,22 @@ public record Recovery(Server server) {
     mirror.jumpTo(backup.view());
     var survivors = new Survivors(server.around());
     var heard = server.ask(_ -> survivors.catchUp(mirror), _ -> Outcome.DONE).awaitYes();
+    startOn(mirror, backup, members);
+    return heard;
+  }
+
+  /** The same, where no witness is in reach. */
+  public void restoreAlone(Backup.Contents backup, List<Member> members) {
+    var mirror = new Mirror();
+    mirror.jumpTo(backup.view());
+    startOn(mirror, backup, members);
+  }
+
+  private void startOn(Mirror mirror, Backup.Contents backup, List<Member> members) {
     var rebuilt = Rebuilt.from(mirror, mirror.index(), backup.heading().timeMs(), server.around());
     for (Member member : members) {
       member.takeRestored(rebuilt.log());
       member.start();
     }
-    return heard;
   }
 }

@@ -115,7 +115,11 @@ public final class World {
 
   /** Call it before {@link #boot}, for a cluster that the previous release founded. */
   public void foundAtTheFirstLevel() {
-    firstLevel = Level.FIRST;
+    foundAt(Level.FIRST);
+  }
+
+  public void foundAt(int level) {
+    firstLevel = level;
   }
 
   public int firstLevel() {
