@@ -86,6 +86,28 @@ class ClocksTest {
 
   @ParameterizedTest
   @ValueSource(longs = {-48, 48})
+  void itsLoginsAndItsNewTokensKeepTheirLifetimes(long hours) {
+    var world = World.threeRegions(1);
+    var west = world.region(WEST);
+    var alice = west.signIn(ALICE);
+    var shell = west.logIn(alice, ROUTER);
+    world.homeOf(ROUTER).forEach(Member::cutPower);
+    jump(world.homeOf(ROUTER).getFirst(), hours);
+    world.homeOf(ROUTER).forEach(Member::start);
+    world.runFor(ofSeconds(10));
+    var inTime = west.connect(alice, ROUTER);
+    var tooLate = west.connect(alice, ROUTER);
+
+    world.runFor(ofSeconds(55));
+
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+    assertThat(inTime.redeem()).isEqualTo(ACCEPTED);
+    world.runFor(ofSeconds(6));
+    assertThat(tooLate.redeem()).isEqualTo(UNKNOWN_TOKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-48, 48})
   void aGroupThatRestartsWithOneWrongClockKeepsTime(long hours) {
     keepsTimeThrough(Member::kill, hours);
   }

@@ -186,6 +186,27 @@ class RestoresTest {
     assertThat(west.logIn(DEPLOY, ROUTER).run("show version")).isEqualTo(PERMITTED);
   }
 
+  /** To every process that stayed up, this is a loss of power just after the backup. */
+  @InWorlds
+  void norThoughEveryDirectoryMemberSawTheShardUpToItsBackup(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var shell = west.connect(west.signIn(BACKUP), ROUTER);
+    List<Member> shard = world.homeOf(ROUTER);
+    world.runFor(ofSeconds(1));
+    shard.forEach(Member::backUp);
+    assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+
+    shard.forEach(Member::cutPower);
+    shard.forEach(Member::rollBack);
+    shard.forEach(Member::giveUpLaterEntries);
+    world.runFor(ofSeconds(2));
+    shard.forEach(Node::start);
+    world.runFor(ofSeconds(15));
+
+    assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN);
+  }
+
   @InWorlds
   void afterAFalseWordARegionWhoseMarksHaveDivergedRefuses(long seed) {
     var world = World.threeRegions(seed);

@@ -1,8 +1,12 @@
 package latchkey.simulation.check;
 
 import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.Settings;
+import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Login;
+import latchkey.simulation.world.World;
 
 /**
  * What a shard may refuse once it has gone on from disks that nobody could show to be current. It
@@ -15,7 +19,7 @@ record Blackouts(Judge judge) {
   /** Whether the login's token may have been unspent at such a time, up to then. */
   boolean mayEndTheToken(Login login, long byMs) {
     long mintedMs = login.mint().attempt().beganMs();
-    return timesIn(login.mint().device().region())
+    return timesAt(login.mint().device())
         .anyMatch(atMs -> mintedMs <= atMs + SLACK_MS && atMs <= byMs);
   }
 
@@ -33,11 +37,28 @@ record Blackouts(Judge judge) {
             || byMs >= judge.world().settings().markLifetime().toMillis());
   }
 
-  /** Whether a stop with no start may by then pass for that of a lost shell, and end no rights. */
-  boolean mayKeepRights(Login login, long byMs) {
+  /**
+   * Whether a stop with no start may have passed for that of a lost shell, and ended no rights. No
+   * login keeps them past its expiry.
+   */
+  boolean mayKeepRights(Login login, LineHistory line, Attempt<?> request) {
+    Settings settings = judge.world().settings();
+    long longestMs =
+        settings.tokenLifetime().plus(settings.loginLifetime()).toMillis() + 2 * SLACK_MS;
     return !login.box().hasOwnPorts()
         && !login.box().habits().sendsStarts()
-        && timesIn(login.mint().device().region()).anyMatch(atMs -> atMs <= byMs);
+        && timesAt(login.mint().device()).anyMatch(atMs -> atMs <= request.endedMs())
+        && line.logins.stream()
+            .filter(it -> it.firstSentMs() <= request.endedMs())
+            .anyMatch(it -> request.beganMs() - longestMs <= it.mint().attempt().endedMs());
+  }
+
+  /** Those of its home shard. A growth passes a sender's doubts on. */
+  private Stream<Long> timesAt(Device device) {
+    World world = judge.world();
+    return world.grownLayout().equals(world.layout())
+        ? world.homeOf(device).getFirst().group().restartsInDoubtMs().stream()
+        : timesIn(device.region());
   }
 
   private Stream<Long> timesIn(String region) {

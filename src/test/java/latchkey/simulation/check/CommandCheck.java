@@ -40,7 +40,7 @@ record CommandCheck(Judge judge, Bars bars) {
     Box box = shell.login().box();
     long index = judge.truth().bindingIndex(request, request.endedMs());
     if (line.isSurelyOver(request.beganMs(), request.endedMs(), index)
-        && !new Blackouts(judge).mayKeepRights(shell.login(), request.endedMs())
+        && !new Blackouts(judge).mayKeepRights(shell.login(), line, request)
         && judge.moves().of(box, request.endedMs()).noneMatch(move -> move.boxes.contains(box))) {
       judge.denied(A_LINE_ENDS_WITH_ITS_SHELLS, request, shell);
     }
