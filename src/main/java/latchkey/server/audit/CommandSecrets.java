@@ -51,11 +51,16 @@ final class CommandSecrets {
   /** A password in a URL. Its {@code @} shows where it ends, whatever signs it holds. */
   private static final Pattern IN_A_URL = Pattern.compile("://[^\\s:/]*+:([^\\s]{1,256})@");
 
-  /** An assignment, or a crypt hash. The group that matched is the secret. */
+  private static final String ASSIGNING =
+      "(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])";
+
+  /**
+   * A query's parameter, another assignment, or a crypt hash. The group that matched is the secret.
+   */
   private static final Pattern INSIDE_A_WORD =
       Pattern.compile(
-          "(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])"
-              + "(\"[^\"]*+\"|'[^']*+'|(?:[^\\s\"&;]|;(?=\\S))++)"
+          ("[?&][\\w.-]{0,40}?" + ASSIGNING + "(?![\"'])((?:[^\\s\"&;]|;(?=\\S))++)|")
+              + (ASSIGNING + "(\"[^\"]*+\"|'[^']*+'|(?:[^\\s\"&;]|[\"&;](?=\\S))++)")
               + "|(\\$(?:[0-9][a-z]?|y|sha1)\\$[^\\s\"']++)");
 
   /** Details hold a device's {@code name=value} pairs, or else the server's own reason. */
@@ -87,7 +92,7 @@ final class CommandSecrets {
       int wordEnd = wordEnds.nextSetBit(from + 1);
       to = wordEnd < 0 ? value.length() : wordEnd;
       for (found.region(from, to); found.find(); ) {
-        int group = found.start(1) >= 0 ? 1 : 2;
+        int group = found.start(1) >= 0 ? 1 : found.start(2) >= 0 ? 2 : 3;
         hidden.set(found.start(group), found.end(group));
       }
     }
@@ -105,6 +110,7 @@ final class CommandSecrets {
     int secretEnd = -1;
     boolean oneWord = false;
     boolean filtered = false;
+    boolean inFirstHop = false;
     for (Command each : commands) {
       boolean signsAreText = each.signsAreText && !filtered;
       var command = new MaskedCommand(each.words, signsAreText, hidden);
@@ -114,7 +120,8 @@ final class CommandSecrets {
       each.scripts.forEach(script -> hideIn(script, feedsPasswords, hidden, wordEnds));
       boolean program = ProgramSecrets.hideIn(command, feedsPasswords);
       if (!program) {
-        ConfigurationSecrets.hideIn(command);
+        ConfigurationSecrets.hideIn(command, inFirstHop);
+        inFirstHop |= ConfigurationSecrets.isOfAFirstHop(command);
       }
       if (secretEnd < 0) {
         oneWord = program;

@@ -198,7 +198,8 @@ final class CommandWords {
     }
     String name = text.substring(text.lastIndexOf('/') + 1);
     command.endsInAScriptOption =
-        BEFORE_A_SCRIPT.matcher(text).matches() && !command.lastOperand.endsWith("grep");
+        (BEFORE_A_SCRIPT.matcher(text).matches() && !command.lastOperand.endsWith("grep"))
+            || (text.equals("command") && command.lastOperand.equals("cli"));
     command.runsALine |= RUNNING_A_LINE.contains(name);
     command.lastOperand = text.startsWith("-") ? command.lastOperand : name;
     inShell |=

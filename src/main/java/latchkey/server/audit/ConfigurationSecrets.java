@@ -72,16 +72,21 @@ final class ConfigurationSecrets {
   private final boolean ipsec;
   private final boolean firstHop;
 
-  private ConfigurationSecrets(MaskedCommand command) {
+  private ConfigurationSecrets(MaskedCommand command, boolean inFirstHop) {
     this.command = command;
     snmp = command.words().stream().anyMatch(word -> word.text().startsWith("snmp"));
     snmpUser = snmp && command.has(Set.of("user", "username"));
     ipsec = command.has(Set.of("spi", "session-key"));
-    firstHop = command.has(FIRST_HOP);
+    firstHop = isOfAFirstHop(command) || (inFirstHop && command.word(0).equals("authentication"));
   }
 
-  static void hideIn(MaskedCommand command) {
-    var secrets = new ConfigurationSecrets(command);
+  static boolean isOfAFirstHop(MaskedCommand command) {
+    return command.has(FIRST_HOP);
+  }
+
+  /** {@code inFirstHop} says that an earlier command of the line may have entered such a mode. */
+  static void hideIn(MaskedCommand command, boolean inFirstHop) {
+    var secrets = new ConfigurationSecrets(command, inFirstHop);
     int at = 0;
     while (at + 1 < command.size() && !secrets.startsFreeText(at)) {
       at = secrets.hideAfter(at);

@@ -32,6 +32,11 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
     return words.size();
   }
 
+  /** Its words from this one on, as a command of their own. */
+  MaskedCommand from(int first) {
+    return new MaskedCommand(words.subList(first, size()), signsAreText, hidden);
+  }
+
   /** In lower case. Empty where there is no word. */
   String word(int at) {
     return at >= 0 && at < size() ? words.get(at).text() : "";
@@ -64,6 +69,11 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
       hidden.set(words.get(at).start(), words.get(at).end());
     }
     return at + 1;
+  }
+
+  /** For a secret that follows so many characters in its word. */
+  void hideFrom(int at, int offset) {
+    hidden.set(words.get(at).start() + offset, words.get(at).end());
   }
 
   /** A secret with spaces in it runs to a redirect or one of these words, unless it is quoted. */

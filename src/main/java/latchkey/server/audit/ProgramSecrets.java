@@ -37,6 +37,9 @@ final class ProgramSecrets {
 
   private static final Set<String> TAKING_PORTS = setOf("ssh scp sftp");
 
+  private static final Pattern SSH_OPTION_WITH_A_VALUE =
+      Pattern.compile("-[46AaCfGgKkMNnqsTtVvXxYy]*+[BbcDEeFIiJLlmOoPpQRSWw]");
+
   /** These go on with another program's name. */
   private static final Set<String> WRAPPERS = setOf("sudo env nohup timeout nice time");
 
@@ -69,15 +72,20 @@ final class ProgramSecrets {
     for (int at = 0; feedsPasswords && at < command.size(); at++) {
       if (nameAt(command, at).matches("echo|printf|<<<")) {
         at = command.hidePhrase(at + 1, Set.of()) - 1;
+      } else if (command.word(at).startsWith("<<<")) {
+        command.hideFrom(at, "<<<".length());
       }
     }
     int start = programAt(command);
     String program = nameAt(command, start);
-    if (CONFIGURING.contains(program)
-        || !(command.word(0).startsWith("/") || KNOWN.contains(command.word(0)))) {
+    if (CONFIGURING.contains(program) || !isAProgram(command, 0)) {
       return false;
     }
-    for (int at = start + 1; at + 1 < command.size() && !NO_KEYWORDS.contains(program); at++) {
+    int inner = NO_KEYWORDS.contains(program) ? command.size() : deviceCommandIn(command, start);
+    ConfigurationSecrets.hideIn(command.from(inner), false);
+    for (int at = start + 1;
+        at < inner && at + 1 < command.size() && !NO_KEYWORDS.contains(program);
+        at++) {
       boolean option = command.word(at).startsWith("-");
       String next = command.word(at + 1);
       if ((command.isKeyword(at) || command.word(at).equals("community"))
@@ -86,7 +94,9 @@ final class ProgramSecrets {
           && !(program.equals("show") && !command.word(at - 1).equals("snmp"))
           && !(command.word(at).equals("community") && !command.word(at - 1).startsWith("snmp"))
           && (option || !(next.startsWith("-") || next.startsWith("/")))) {
-        at = command.hide(next.matches("[0-9]") && at + 2 < command.size() ? at + 2 : at + 1) - 1;
+        boolean numbered =
+            next.matches(command.word(at - 2).equals("user") ? "[0-9]{1,2}" : "[0-9]");
+        at = command.hide(numbered && at + 2 < command.size() ? at + 2 : at + 1) - 1;
       }
     }
     if (program.equals("htpasswd") || command.word(start + 1).equals("passwd")) {
@@ -95,10 +105,44 @@ final class ProgramSecrets {
     return true;
   }
 
+  /**
+   * Where a network device's command may start among a program's arguments, or else their end. A
+   * list of arguments has no quotes to show that.
+   */
+  private static int deviceCommandIn(MaskedCommand command, int program) {
+    for (int at = program; at < command.size(); at++) {
+      if (nameAt(command, at).equals("ssh")) {
+        int line = pastSshOptions(command, pastSshOptions(command, at + 1) + 1);
+        if (line < command.size()
+            && !isAProgram(command, line)
+            && !NO_KEYWORDS.contains(command.word(line))) {
+          return line;
+        }
+        at = line - 1;
+      } else if (CONFIGURING.contains(nameAt(command, at))) {
+        return at;
+      }
+    }
+    return command.size();
+  }
+
+  private static int pastSshOptions(MaskedCommand command, int from) {
+    int at = from;
+    while (command.word(at).startsWith("-")) {
+      at += SSH_OPTION_WITH_A_VALUE.matcher(command.asTyped(at)).matches() ? 2 : 1;
+    }
+    return at;
+  }
+
+  private static boolean isAProgram(MaskedCommand command, int at) {
+    return command.word(at).startsWith("/") || KNOWN.contains(command.word(at));
+  }
+
   /** An option counts from its program's name on, and its value may touch it. */
   private static void hideOptions(MaskedCommand command) {
     var options = new HashSet<String>();
     String flags = "";
+    boolean inSshpass = false;
     for (int at = 0; at < command.size(); at++) {
       String word = command.asTyped(at);
       int length = optionIn(word, options, flags);
@@ -107,14 +151,14 @@ final class ProgramSecrets {
         at = command.hide(at + 1) - 1;
         at = header ? pastHeader(command, at) : at;
       } else if (length > 0) {
-        command
-            .hidden()
-            .set(command.words().get(at).start() + length, command.words().get(at).end());
+        command.hideFrom(at, length);
         at = header ? pastHeader(command, at) : at;
-      } else if (TAKING_PORTS.contains(nameAt(command, at))) {
+      } else if (inSshpass && TAKING_PORTS.contains(nameAt(command, at))) {
         options.clear();
+        inSshpass = false;
       } else {
         String name = nameAt(command, at);
+        inSshpass |= name.equals("sshpass");
         flags = FLAGS.getOrDefault(name, flags);
         options.addAll(OPTIONS.getOrDefault(name.startsWith("snmp") ? "snmp" : name, Set.of()));
       }

@@ -96,6 +96,19 @@ class CommandSecretsTest {
         tool --password {Canary} --verbose PGPASSWORD={'a b'} next
         echo {bob:Canary} | sudo chpasswd
         /usr/bin/sshpass -p {Canary} ssh -p 2222 core-1
+        /usr/bin/ssh r1 enable secret level 15 {Canary}
+        /usr/bin/sshpass -p {x} ssh -tt -i key -l bob r1 snmp-server host 192.0.2.1 version 2c {Canary}
+        /usr/bin/ssh jump ssh r1 standby 1 authentication {Canary}
+        /usr/bin/ssh h /usr/bin/tool --password {Canary} wipe all
+        /usr/bin/docker exec bgp vtysh -c ip ospf message-digest-key 1 md5 {Canary}
+        /usr/bin/python3 /usr/local/bin/config snmp community add {Canary} RO
+        /usr/sbin/useradd -G ssh -p {Canary} bob
+        /usr/bin/curl -T /var/log/ssh -u {bob:Canary} ftp://h
+        /usr/bin/wget --password={a&Can"ary} ftp://h
+        /usr/bin/curl https://h/?a=b&api_key={Canary}&token={Canary}&c=d
+        /usr/bin/ipmitool user set password 10 {Canary}
+        /bin/bash -c chpasswd <<<{bob:Canary}
+        action 1.0 cli command "username bob secret {Canary}"
         /usr/bin/sudo -u root /usr/sbin/useradd -p{Canary} bob
         /usr/bin/ipmitool -U bob -P {Canary} -p 623 power status
         /usr/bin/openssl passwd -6 {Canary}
@@ -203,6 +216,8 @@ class CommandSecretsTest {
           eos             # bash PGPASSWORD={abc};Canary;token={def}|tee x
           linux           # /bin/sh -c export token={abc}>/etc/Canary
           linux           # /bin/sh -c sshpass -p {abc}&&Canary
+          linux           # /bin/sh -c TOKEN={abc}&&Canary
+          nxos            # configure terminal ; interface Vlan1 ; hsrp 1 ; authentication {abc} (SUCCESS)
           linux           # true; /usr/local/bin/config tacacs passkey {abc}; reboot
           """)
   void aSignEndsASecretOnlyWhereItStartsAnotherCommand(String platforms, String example) {
