@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -45,8 +47,11 @@ public final class Disconnector implements AutoCloseable {
   private static final List<Duration> WAITS =
       List.of(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofSeconds(4));
 
-  /** A page is sent within a second of its reading, before its ports have other shells. */
+  /** A page is sent within a second of its reading. */
   private static final int PAGE = 50;
+
+  /** A listing that took longer, as if this server was paused, proves nothing of a port. */
+  private static final long OLDEST_LISTING_MS = 1000;
 
   private final Broker broker;
   private final String processId;
@@ -163,11 +168,12 @@ public final class Disconnector implements AutoCloseable {
             () -> {
               Exchange.Result result = Exchange.Result.SILENCE;
               try {
-                result = disconnect(shard, request);
+                result = disconnect(request, () -> mayEndTheLine(shard, ledger, request));
               } finally {
                 ledger.ended(request, result, nowMs());
                 sockets.release();
               }
+              closeIfEnded(shard, ledger, request.covers().getFirst(), result);
             });
         Thread.sleep(GAP);
       }
@@ -180,7 +186,7 @@ public final class Disconnector implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  private Exchange.Result disconnect(Layout.Shard shard, Ledger.Request request) {
+  private Exchange.Result disconnect(Ledger.Request request, BooleanSupplier mayEndTheLine) {
     Device device = request.device();
     Due due = request.covers().getFirst();
     Line line = due.key().line();
@@ -189,9 +195,12 @@ public final class Disconnector implements AutoCloseable {
         Exchange.firstAnswer(
             device.addresses().stream()
                 .map(it -> new InetSocketAddress(it.firstAddress(), device.disconnectPort()))
-                .map(to -> new Exchange(from, to, broker.secretsOf(device), WAITS))
+                .map(to -> new Exchange(from, to, broker.secretsOf(device), WAITS, mayEndTheLine))
                 .toList(),
             it -> it.disconnect(line, users, due.key().session(), request.mayWiden()));
+    if (result.equals(Exchange.Result.WITHHELD)) {
+      return result;
+    }
     broker
         .audit()
         .record(
@@ -208,20 +217,50 @@ public final class Disconnector implements AutoCloseable {
             due.key().token(),
             "details",
             result.details());
-    if (result.endedLine() && !due.key().isCoarse()) {
-      broker
-          .roster()
-          .close(shard, new StoreCommand.Close(line, Scope.LINE, due.seen().confirmedByTheDevice()))
-          .whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  LOG.warn(
-                      "A disconnected login on {} may stay listed: {}",
-                      line.device(),
-                      failure.getMessage());
-                }
-              });
-    }
     return result;
+  }
+
+  /** A good shell may have taken the port since the last listing, however short a time ago. */
+  private boolean mayEndTheLine(Layout.Shard shard, Ledger ledger, Ledger.Request request) {
+    Line line = request.covers().getFirst().key().line();
+    var query = new LoginQuery(line.user(), line.device(), true);
+    long after = 0;
+    do {
+      long askedAtMs = nowMs();
+      LoginPage page;
+      try {
+        page = broker.roster().list(shard, query, 0, after, PAGE).join();
+      } catch (CompletionException shardIsSilent) {
+        return false;
+      }
+      if (ledger.mayEndTheLine(request, page, broker.view())) {
+        return nowMs() - askedAtMs < OLDEST_LISTING_MS;
+      }
+      after = page.next();
+    } while (after != 0);
+    return false;
+  }
+
+  /** No server takes a removed device's stop records, so its acknowledgements stand for them. */
+  private void closeIfEnded(Layout.Shard shard, Ledger ledger, Due due, Exchange.Result result) {
+    Line line = due.key().line();
+    boolean removed = broker.view().estate().devices().get(line.device()) == null;
+    if (!result.isAcknowledged()
+        || due.key().isCoarse()
+        || !(result.endedLine() || (removed && ledger.hasEndedAllBeside(due)))) {
+      return;
+    }
+    broker
+        .roster()
+        .close(shard, new StoreCommand.Close(line, Scope.LINE, due.seen().confirmedByTheDevice()))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.warn(
+                    "A disconnected login on {} may stay listed: {}",
+                    line.device(),
+                    failure.getMessage());
+              }
+            });
   }
 }

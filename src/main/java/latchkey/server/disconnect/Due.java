@@ -37,6 +37,11 @@ record Due(
     boolean isCoarse() {
       return !line.isOverRadius();
     }
+
+    /** Whether it is for a line that is listed only while a mark is meant for all its shells. */
+    boolean isOfAnUnnamedLine() {
+      return token.isEmpty() && !isCoarse();
+    }
   }
 
   /** The page lists only what is revoked. */

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import latchkey.model.Line;
 import latchkey.radius.Attribute;
 import latchkey.radius.MalformedPacketException;
@@ -29,8 +31,14 @@ import org.jspecify.annotations.Nullable;
  * One Disconnect-Request with its resends, on a socket of its own. It blocks.
  *
  * @param waits how long to wait after each copy, and so also how many are sent
+ * @param mayEndTheLine is asked just before each copy that names no session, and may block
  */
-record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<Duration> waits) {
+record Exchange(
+    InetAddress from,
+    InetSocketAddress to,
+    List<byte[]> keys,
+    List<Duration> waits,
+    BooleanSupplier mayEndTheLine) {
   /**
    * How it ended, in the audit log's words.
    *
@@ -42,12 +50,21 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     static final Result ENDED_SESSION = new Result("ok", "", false);
     static final Result SILENCE = new Result("no_answer", "");
 
+    /** Nothing was sent, since it might have ended a good shell. */
+    static final Result WITHHELD = new Result("withheld", "");
+
     Result(String outcome, String details) {
       this(outcome, details, false);
     }
 
     boolean isAcknowledged() {
       return outcome.equals(ENDED_LINE.outcome);
+    }
+
+    /** After a refusal, the result of the next request, if that is sent. */
+    private Result orIfRefused(Supplier<Result> asking) {
+      Result next = outcome.equals(NAK) ? asking.get() : this;
+      return next.equals(WITHHELD) ? this : next;
     }
   }
 
@@ -84,15 +101,15 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
       return new Result("unsupported", "the port's name was not UTF-8, and cannot be repeated");
     }
     Result result = ask(line, users, sessionId);
-    return result.outcome().equals(Result.NAK) && !sessionId.isEmpty() && mayWiden
-        ? ask(line, users, "")
+    return !sessionId.isEmpty() && mayWiden
+        ? result.orIfRefused(() -> ask(line, users, ""))
         : result;
   }
 
   private Result ask(Line line, List<String> users, String sessionId) {
     Result result = ask(line, users.getFirst(), sessionId);
-    return result.outcome().equals(Result.NAK) && users.size() > 1
-        ? ask(line, users.subList(1, users.size()), sessionId)
+    return users.size() > 1
+        ? result.orIfRefused(() -> ask(line, users.subList(1, users.size()), sessionId))
         : result;
   }
 
@@ -100,12 +117,12 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
   private Result ask(Line line, String user, String sessionId) {
     List<Attribute> named = identify(line, user, sessionId);
     named.add(Attribute.nasAddress(to.getAddress()));
-    Result result = send(named);
-    return result.outcome().equals(Result.NAK) ? send(identify(line, user, sessionId)) : result;
+    BooleanSupplier maySend = sessionId.isEmpty() ? mayEndTheLine : () -> true;
+    return send(named, maySend).orIfRefused(() -> send(identify(line, user, sessionId), maySend));
   }
 
   /** During a rotation the device may hold either secret, so each copy goes out under both. */
-  private Result send(List<Attribute> attributes) {
+  private Result send(List<Attribute> attributes, BooleanSupplier maySend) {
     var requests = new ArrayList<Signed>();
     int identifier = ThreadLocalRandom.current().nextInt(256);
     for (byte[] key : keys) {
@@ -114,8 +131,16 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     }
     try (var socket = new DatagramSocket(new InetSocketAddress(from, 0))) {
       socket.connect(to);
-      for (Duration wait : waits) {
-        Result result = attempt(socket, requests, System.nanoTime() + jitteredNs(wait));
+      for (int copy = 0; copy < waits.size(); copy++) {
+        if (maySend.getAsBoolean()) {
+          for (Signed signed : requests) {
+            byte[] bytes = signed.request().toBytes();
+            socket.send(new DatagramPacket(bytes, bytes.length));
+          }
+        } else if (copy == 0) {
+          return Result.WITHHELD;
+        }
+        Result result = await(socket, requests, System.nanoTime() + jitteredNs(waits.get(copy)));
         if (result != null) {
           return result;
         }
@@ -149,12 +174,8 @@ record Exchange(InetAddress from, InetSocketAddress to, List<byte[]> keys, List<
     return attributes;
   }
 
-  private static @Nullable Result attempt(DatagramSocket socket, List<Signed> requests, long endNs)
+  private static @Nullable Result await(DatagramSocket socket, List<Signed> requests, long endNs)
       throws IOException {
-    for (Signed signed : requests) {
-      byte[] bytes = signed.request().toBytes();
-      socket.send(new DatagramPacket(bytes, bytes.length));
-    }
     Result result = null;
     while (result == null && endNs - System.nanoTime() > 0) {
       var datagram = new DatagramPacket(new byte[Packet.MAX_BYTES], Packet.MAX_BYTES);

@@ -114,6 +114,26 @@ final class Ledger {
     return requests;
   }
 
+  /**
+   * Whether this later page still shows a shell of the request's, for which its line may be ended.
+   */
+  synchronized boolean mayEndTheLine(Request request, LoginPage page, View view) {
+    List<Due.Key> keys = request.covers().stream().map(Due::key).toList();
+    return Due.allIn(page, view.marks()).stream()
+        .filter(due -> keys.contains(due.key()))
+        .anyMatch(due -> due.key().isOfAnUnnamedLine() || mayEndTheLine(due));
+  }
+
+  /** Whether the device has acknowledged the end of as many sessions as this one's line counts. */
+  synchronized boolean hasEndedAllBeside(Due due) {
+    return due.shells()
+        <= attempts.values().stream()
+            .filter(it -> it.ended() && it.dueAtMs() == NEVER)
+            .map(it -> it.first().key())
+            .filter(key -> key.line().equals(due.key().line()) && !key.session().isEmpty())
+            .count();
+  }
+
   /** The pass has reached the end of the shard's list. */
   synchronized void finish(long nowMs) {
     attempts.keySet().retainAll(listed);
@@ -185,7 +205,7 @@ final class Ledger {
     }
     if (due.key().token().isEmpty() && mark > last.mark()) {
       // It may have hit another of the logins that have no names.
-      return harmless || !due.key().isCoarse();
+      return harmless || due.key().isOfAnUnnamedLine();
     }
     return last.dueAtMs() != NEVER
         && (nowMs >= last.dueAtMs() || mark > last.mark() || !device.equals(last.device()))

@@ -146,7 +146,7 @@ public final class ShellListing {
 
   private long listLines(Filter filter, Ground ground, long cursor, int limit, long nowMs) {
     long first = cursor >> LINE_PLACE_BITS;
-    List<TrackedLine> some = table.linesAfter(Math.max(0, first - 1), RECORDS_PER_SCAN);
+    List<TrackedLine> some = linesFrom(first, filter);
     for (TrackedLine tracked : some) {
       Line line = tracked.line();
       if (!filter.wants(line.user(), line.device())
@@ -183,6 +183,22 @@ public final class ShellListing {
     return some.size() < RECORDS_PER_SCAN
         ? COARSE
         : (some.getLast().number() + 1) << LINE_PLACE_BITS;
+  }
+
+  /**
+   * The sender of disconnects often asks for one principal on one device, so that needs no scan.
+   */
+  private List<TrackedLine> linesFrom(long number, Filter filter) {
+    if (filter.principal().isEmpty() || filter.device().isEmpty()) {
+      return table.linesAfter(Math.max(0, number - 1), RECORDS_PER_SCAN);
+    }
+    return table
+        .linesOf(table.device(filter.device()), filter.principal(), 0, Long.MAX_VALUE)
+        .stream()
+        .filter(it -> it.number() >= number)
+        .sorted(Comparator.comparingLong(TrackedLine::number))
+        .limit(RECORDS_PER_SCAN)
+        .toList();
   }
 
   private @Nullable UnnamedRow lineRow(

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -25,6 +26,9 @@ class ExchangeTest {
   private static final List<Duration> PATIENT = List.of(Duration.ofMinutes(1));
 
   @AutoClose private final DisconnectPort device = new DisconnectPort("127.0.0.1", "held");
+
+  /** How many more that name no session may be sent. */
+  private final AtomicInteger idlessCopies = new AtomicInteger(100);
 
   ExchangeTest() throws IOException {}
 
@@ -46,7 +50,8 @@ class ExchangeTest {
     List<byte[]> keys = List.of("held".getBytes(UTF_8));
     List<Exchange> exchanges =
         Stream.of(ofAnotherFamily, device.address())
-            .map(to -> new Exchange(InetAddress.getLoopbackAddress(), to, keys, PATIENT))
+            .map(
+                to -> new Exchange(InetAddress.getLoopbackAddress(), to, keys, PATIENT, () -> true))
             .toList();
     var line = new Line("router", "alice", "", "radius/7", LineKind.UNASKED, 0, "");
     var result =
@@ -134,6 +139,28 @@ class ExchangeTest {
   }
 
   @Test
+  void butNotIfAGoodShellHasTakenItMeanwhile() throws Exception {
+    idlessCopies.set(0);
+    var result = start("7", 0, "0000002A", PATIENT, "held");
+
+    device.answer(device.take(), Code.DISCONNECT_NAK);
+    device.answer(device.take(), Code.DISCONNECT_NAK);
+
+    assertThat(result.join().outcome()).isEqualTo(Exchange.Result.NAK);
+    assertThat(device.isQuiet()).isTrue();
+  }
+
+  @Test
+  void norIsARequestForTheWholeLineThenSentOrRepeated() throws Exception {
+    idlessCopies.set(1);
+    assertThat(start("7", List.of(BRIEF, BRIEF), "held").join()).isEqualTo(Exchange.Result.SILENCE);
+    assertThat(start("7", PATIENT, "held").join()).isEqualTo(Exchange.Result.WITHHELD);
+
+    device.take();
+    assertThat(device.isQuiet()).isTrue();
+  }
+
+  @Test
   void aNumberedNameThatIsRefusedIsTriedInItsEarlierSpelling() throws Exception {
     var result = start("7", 1, "", PATIENT, "held");
 
@@ -177,7 +204,13 @@ class ExchangeTest {
   private CompletableFuture<Exchange.Result> start(
       String port, long number, String session, List<Duration> waits, String... secrets) {
     List<byte[]> keys = Stream.of(secrets).map(secret -> secret.getBytes(UTF_8)).toList();
-    var exchange = new Exchange(InetAddress.getLoopbackAddress(), device.address(), keys, waits);
+    var exchange =
+        new Exchange(
+            InetAddress.getLoopbackAddress(),
+            device.address(),
+            keys,
+            waits,
+            () -> idlessCopies.getAndDecrement() > 0);
     var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED, number, "");
     return CompletableFuture.supplyAsync(
         () ->

@@ -196,6 +196,30 @@ class LedgerTest {
   }
 
   @Test
+  void aRequestUnderWayMayEndItsLineOnlyWhileThatHasItsShellAndNoGoodOne() {
+    logins.add(login("box", 1, false, "A"));
+    Ledger.Request request = ledger.take(page(), mirror.view(), nowMs).getFirst();
+    assertThat(ledger.mayEndTheLine(request, page(), mirror.view())).isTrue();
+
+    logins.set(0, login("box", 1, true, "A"));
+    assertThat(ledger.mayEndTheLine(request, page(), mirror.view())).isFalse();
+    logins.clear();
+    assertThat(ledger.mayEndTheLine(request, page(), mirror.view())).isFalse();
+  }
+
+  @Test
+  void aLineHasEndedOnceAllItsSessionsAreAcknowledged() {
+    logins.add(login("box", 1, false, "A"));
+    Due due = Due.allIn(page(), mirror.view().marks()).getFirst();
+    pass(NAK);
+    assertThat(ledger.hasEndedAllBeside(due)).isFalse();
+
+    runFor(6, ENDED_SESSION);
+    assertThat(ledger.hasEndedAllBeside(due)).isTrue();
+    assertThat(ledger.hasEndedAllBeside(new Due(due.key(), SEEN, false, 2, true, false))).isFalse();
+  }
+
+  @Test
   void aRemovedDeviceIsSentItsRequestsUntilAnotherRecordHasItsAddress() {
     logins.add(login("box", 1, false, "A"));
     edit(new Edit.RemoveDevice("box"));
@@ -231,8 +255,7 @@ class LedgerTest {
 
   private List<String> pass(Exchange.Result answer) {
     ledger.begin(false, nowMs);
-    List<Ledger.Request> requests =
-        ledger.take(new LoginPage(logins, List.of(), 0, unnamed), mirror.view(), nowMs);
+    List<Ledger.Request> requests = ledger.take(page(), mirror.view(), nowMs);
     ledger.finish(nowMs);
     requests.forEach(request -> ledger.ended(request, answer, nowMs));
     return requests.stream()
@@ -244,6 +267,10 @@ class LedgerTest {
                         it.covers().getFirst().key().session(),
                         it.mayWiden() ? "" : " only"))
         .toList();
+  }
+
+  private LoginPage page() {
+    return new LoginPage(logins, List.of(), 0, unnamed);
   }
 
   private void edit(Edit... edits) {
