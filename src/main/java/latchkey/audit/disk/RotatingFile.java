@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
 import latchkey.audit.Batch;
 import latchkey.audit.Page;
@@ -76,11 +75,9 @@ final class RotatingFile implements Closeable {
         rotate();
       }
       OpenFile file = current();
-      var added = new ArrayList<Page>();
       long at = end;
       for (Batch batch : batches) {
         var lines = scratch.bytesOf(batch.lines());
-        added.add(new Page(at, lines.remaining(), batch.extent()));
         while (lines.hasRemaining()) {
           at += file.channel().write(lines);
         }
@@ -90,8 +87,12 @@ final class RotatingFile implements Closeable {
         displaced = true;
         throw new IOException(file.path() + " has been moved or changed");
       }
-      end = at;
-      added.forEach(catalogue.live()::appended);
+      for (Batch batch : batches) {
+        var lines = scratch.bytesOf(batch.lines());
+        var page = new Page(end, lines.remaining(), batch.extent());
+        catalogue.live().appended(page, lines);
+        end = page.end();
+      }
     } catch (IOException e) {
       close();
       throw e;

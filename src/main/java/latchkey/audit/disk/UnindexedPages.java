@@ -5,11 +5,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
 import latchkey.audit.Key;
 import latchkey.audit.Page;
 
-/** A file with no index of keys: a plain one, or a segment that has not ended. */
-record UnindexedPages(FileChannel file, List<Page> pages, boolean compressed) implements Pages {
+/**
+ * A file with no index of keys: a plain one, or a segment that has not ended.
+ *
+ * @param checksums by offset, of the plain pages for which they are known
+ */
+record UnindexedPages(
+    FileChannel file, List<Page> pages, Map<Long, Long> checksums, boolean compressed)
+    implements Pages {
   /** Takes the lines of one page, and where they start. */
   interface Visitor {
     void visit(long offset, String lines) throws IOException;
@@ -42,9 +50,16 @@ record UnindexedPages(FileChannel file, List<Page> pages, boolean compressed) im
 
   @Override
   public byte[] read(Page page) throws IOException {
-    return compressed
-        ? Frames.read(file, page.offset(), page.length(), false)
-        : Pages.readAt(file, page.offset(), page.length());
+    if (compressed) {
+      return Frames.read(file, page.offset(), page.length(), false);
+    }
+    byte[] lines = Pages.readAt(file, page.offset(), page.length());
+    var sum = new CRC32C();
+    sum.update(lines);
+    if (checksums.getOrDefault(page.offset(), sum.getValue()) != sum.getValue()) {
+      throw new Archive.DamagedException("the lines from byte " + page.offset() + " have changed");
+    }
+    return lines;
   }
 
   @Override

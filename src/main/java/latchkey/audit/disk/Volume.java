@@ -10,8 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import latchkey.audit.Extent;
 import latchkey.audit.Page;
 import latchkey.audit.Piece;
@@ -39,6 +42,9 @@ final class Volume {
   private volatile boolean hasUnreadableEnd;
   private boolean endsMidPage;
   private final List<Page> pages = new ArrayList<>();
+
+  /** By offset, of the plain pages that this process has written. The file has no room for them. */
+  private final Map<Long, CRC32C> checksums = new HashMap<>();
 
   /** Its extent is empty until it is {@linkplain #load loaded}. */
   Volume(Path path) {
@@ -178,6 +184,9 @@ final class Volume {
     boolean midPage;
     Pages opened;
     synchronized (this) {
+      if (!indexed && pages.isEmpty()) {
+        return Optional.empty(); // Its file may have yet to be made.
+      }
       midPage = endsMidPage;
       opened = open();
     }
@@ -202,14 +211,18 @@ final class Volume {
   }
 
   /** Notes lines that have been synced. */
-  synchronized void appended(Page added) {
+  synchronized void appended(Page added, ByteBuffer lines) {
     Page last = pages.isEmpty() ? null : pages.getLast();
-    if (last != null && last.end() == added.offset() && last.length() < Page.BYTES) {
+    if (last != null
+        && last.end() == added.offset()
+        && last.length() < Page.BYTES
+        && checksums.containsKey(last.offset())) {
       Extent both = last.extent().plus(added.extent());
       pages.set(pages.size() - 1, new Page(last.offset(), last.length() + added.length(), both));
     } else {
       pages.add(added);
     }
+    checksums.computeIfAbsent(pages.getLast().offset(), _ -> new CRC32C()).update(lines);
     extent = extent.plus(added.extent());
   }
 
@@ -249,9 +262,12 @@ final class Volume {
   }
 
   synchronized Pages open() throws IOException {
-    return indexed
-        ? Archive.open(path)
-        : new UnindexedPages(openFile(), List.copyOf(pages), isCompressed());
+    if (indexed) {
+      return Archive.open(path);
+    }
+    var sums = new HashMap<Long, Long>();
+    checksums.forEach((offset, sum) -> sums.put(offset, sum.getValue()));
+    return new UnindexedPages(openFile(), List.copyOf(pages), sums, isCompressed());
   }
 
   /** Writes the archive that is to take a closed file's place. */
@@ -265,6 +281,9 @@ final class Volume {
           sorter.add(indexed ? lines : lines.substring(0, lines.lastIndexOf('\n') + 1));
         }
       } else {
+        for (Page page : source.all()) {
+          source.read(page); // damage must not get a checksum of its own
+        }
         var numbering = new Numbering();
         UnindexedPages.cut(
             source.file(),
@@ -287,6 +306,7 @@ final class Volume {
       extent = all;
       hasUnnumbered = false;
       pages.clear();
+      checksums.clear();
     }
   }
 

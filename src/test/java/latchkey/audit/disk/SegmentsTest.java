@@ -249,6 +249,16 @@ class SegmentsTest {
     }
   }
 
+  @Test
+  void aSegmentThatIsAskedForBeforeItsFileIsMadeIsNotForgotten() throws IOException {
+    var catalogue = new Catalogue(dir);
+    Volume volume = Volume.growing(dir.resolve(NAME));
+    catalogue.startGrowing(volume);
+
+    assertThat(new Parcels(catalogue).after(new Tail(NAME, 0))).isEmpty();
+    assertThat(catalogue.named(NAME)).isSameAs(volume);
+  }
+
   private Batch next(int count) {
     for (int i = 0; i < count; i++) {
       int seq = written.size() + 1;

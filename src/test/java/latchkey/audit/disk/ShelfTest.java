@@ -1,6 +1,7 @@
 package latchkey.audit.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static latchkey.audit.Key.Kind.DEVICE;
 import static latchkey.audit.Key.Kind.EVENT;
 import static latchkey.audit.Key.Kind.USER;
@@ -10,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +102,23 @@ class ShelfTest {
           .containsExactly(1L, 1L, 2L, 10L);
     }
     assertThat(unpacked(7).replaceAll(",\"run\":.*}", "}")).isEqualTo(old + "not a record\n" + old);
+  }
+
+  @Test
+  void aRecordThatChangesInTheLiveFileIsNotPassedOn() throws IOException {
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      shelf.keep(batch(1), false).join();
+      shelf.keep(batch(2), false).join();
+      try (var file = FileChannel.open(dir.resolve(Shelf.LIVE_FILE), WRITE)) {
+        file.write(ByteBuffer.wrap(new byte[] {'A'}), batch(1).lines().indexOf("alice"));
+      }
+
+      assertThat(shelf.read(batch(1).ranges()).handle((batch, _) -> batch).join()).isNull();
+
+      await(() -> shelf.stock().join().held().isEmpty());
+      shelf.keep(batch(3), false).join();
+      assertThat(shelf.read(batch(3).ranges()).join()).isEqualTo(batch(3));
+    }
   }
 
   @Test
