@@ -389,6 +389,9 @@ public final class Logins {
     String[] fields = fields(asker, refusal == null ? "ok" : refusal.code(), redemption);
     if (refusal == Refusal.NOT_A_TOKEN || refusal == Refusal.UNKNOWN_TOKEN) {
       core.audit.noteStranger(asker.device().name(), "redeem", fields);
+    } else if (refusal == Refusal.ALREADY_USED || (refusal != null && redemption.resend())) {
+      // By token, so that a flood of wrong passwords at the device hides no replay.
+      core.audit.noteStranger(redemption.tokenId(), "redeem", fields);
     } else if (refusal != null) {
       core.audit.note("redeem", fields);
     } else {

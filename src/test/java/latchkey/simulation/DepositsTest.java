@@ -187,6 +187,18 @@ class DepositsTest {
         .containsOnly("ok");
   }
 
+  @InWorlds
+  void theRecordsOfATokensReplaysAreRationedApartFromItsDevices(long seed) {
+    var world = remembering(seed);
+    var west = world.region(WEST);
+    var shell = west.logIn(BACKUP, ROUTER);
+
+    assertThat(west.reuse(shell).redeem().isYes()).isFalse();
+
+    assertThat(west.server().audit().rationedBy)
+        .containsExactly(kept(world).getLast().get("token"));
+  }
+
   private static void deafenTo(List<Member> members, Server server) {
     server.machine().isolate(members.stream().map(Member::machine).toList()::contains, false, true);
   }

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.Health;
 import latchkey.server.Audit;
@@ -31,6 +33,9 @@ public final class SimulatedAudit implements Audit {
 
   /** The records that were kept since {@link #remember}: by default, of mints and logins. */
   public final List<Map<String, String>> kept = new ArrayList<>();
+
+  /** The sources whose records are subject to the limit for strangers. */
+  public final Set<String> rationedBy = new HashSet<>();
 
   private List<String> remembered = List.of();
 
@@ -62,6 +67,12 @@ public final class SimulatedAudit implements Audit {
     all[fields.length] = "time";
     all[fields.length + 1] = Long.toString(wallMs);
     return recordVital(event, all);
+  }
+
+  @Override
+  public void noteStranger(String source, String event, String... fields) {
+    rationedBy.add(source);
+    note(event, fields);
   }
 
   @Override

@@ -1,0 +1,13 @@
+# Masking missed listed secrets in wrapped commands
+
+**Found by** a model tester of clients and devices, with `security-masking-misses-wrapped-and-signed-secrets.py`. Fifteen commands were logged in clear, each beside a twin that was masked.
+
+| What went wrong | The cause | The fix |
+|---|---|---|
+| A device's command after `ssh HOST`, `docker exec ... vtysh -c` or `python3 .../config` | Linux sends no quotes, and only the first program was looked at | A device's rules apply from such a word on, unless `ssh` runs a Unix program |
+| `--password=a&b` | An assignment ended at `&` or a quote, for the sake of URLs | Only a query's parameter does |
+| `useradd -G ssh -p X` | Any word `ssh` ended the program's options | Only those of `sshpass` |
+| NX-OS's `hsrp 1 ; authentication X` | Each command was read alone | The mode carries on to the end of the line |
+| `ipmitool user set password 10 X`, `chpasswd <<<bob:X`, EEM's `cli command "..."` | Narrow rules | Each is wider |
+
+The cost is that a little more is hidden: the rest of an unknown remote command after the word `password`, and what follows `&` in `curl -d password=a&b=c`. The new examples in `CommandSecretsTest` show it.
