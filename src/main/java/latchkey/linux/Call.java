@@ -5,6 +5,7 @@ enum Call {
   READ(0, 63),
   WRITE(1, 64),
   CLOSE(3, 57),
+  RT_SIGACTION(13, 134),
   SOCKET(41, 198),
   CONNECT(42, 203),
   SENDTO(44, 206),

@@ -13,9 +13,16 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import java.lang.invoke.MethodHandles;
+import latchkey.linux.Signals;
 
 /** JRaft's options for one member, which also hand it our parts in place of its own. */
 final class NodeSetup extends NodeOptions implements JRaftServiceFactory {
+  static {
+    // As this class loads, JRaft takes the signal, to write diagnostics to the working folder.
+    Signals.keepingUsr2(NodeSetup::loadNodeClass);
+  }
+
   private final Outbox outbox;
   private final Storage storage;
   private final SnapshotStorage snapshots;
@@ -61,6 +68,14 @@ final class NodeSetup extends NodeOptions implements JRaftServiceFactory {
       throw new IllegalStateException("Raft could not start from " + member.dataDirectory());
     }
     return node;
+  }
+
+  private static void loadNodeClass() {
+    try {
+      MethodHandles.lookup().ensureInitialized(NodeImpl.class);
+    } catch (IllegalAccessException impossible) {
+      throw new LinkageError("JRaft's node is not public", impossible);
+    }
   }
 
   /** To JRaft a member's process id is its host name. The link knows the real address. */
