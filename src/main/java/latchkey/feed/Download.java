@@ -2,51 +2,37 @@ package latchkey.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Brings a mirror up to what some source has, one page at a time and from one source at a time. */
+/** Brings a mirror up to what some source has, from one source at a time. */
 public final class Download {
   /** Where pages come from. */
   public interface Fetch {
     CompletableFuture<Page> page(String source, Want want);
   }
 
-  private record Asked(String source, Want want) {}
-
-  /** Each is about 256 KiB, and hundreds of servers may ask one member at once. */
-  private static final int NEARBY_PARTS_AHEAD = 5;
-
   private final class Transfer {
     final String offerer;
-    String source;
+    ReadAhead pages;
     long target;
-
-    /** Parts of an image that were asked for before their turn. */
-    final Map<Asked, CompletableFuture<Page>> ahead = new HashMap<>();
-
-    int partCount;
 
     Transfer(String offerer, long target) {
       this.offerer = offerer;
-      this.source = offerer;
+      this.pages = new ReadAhead(fetch, offerer);
       this.target = target;
     }
 
     void next() {
       Want want = mirror.want();
-      source = sourceFor(want);
-      pageFor(want)
-          .thenCompose(
-              page -> {
-                partCount = page instanceof Page.Part part ? part.count() : 0;
-                return this == running ? accept.apply(page) : completedFuture(null);
-              })
+      String source = sourceFor(want);
+      pages = source.equals(pages.source) ? pages : new ReadAhead(fetch, source);
+      pages
+          .page(want, target)
+          .thenCompose(page -> this == running ? accept.apply(page) : completedFuture(null))
           .whenComplete(
               (_, failure) -> {
                 if (this != running) {
@@ -63,28 +49,12 @@ public final class Download {
               });
     }
 
-    /** One part at a time, an image would take a hundred round trips between busy threads. */
-    private CompletableFuture<Page> pageFor(Want want) {
-      CompletableFuture<Page> page = ahead.remove(new Asked(source, want));
-      if (page == null) {
-        ahead.clear();
-        page = fetch.page(source, want);
-      }
-      int end = want.image() == 0 ? 0 : Math.min(partCount, want.part() + 1 + partsAhead);
-      for (int part = want.part() + 1; part < end; part++) {
-        ahead.computeIfAbsent(
-            new Asked(source, new Want(want.after(), want.image(), part)),
-            asked -> fetch.page(asked.source(), asked.want()));
-      }
-      return page;
-    }
-
     /** An image comes from one source, so a change of source starts it again. */
     private String sourceFor(Want want) {
       if (near == null) {
         return offerer;
       }
-      boolean begunNear = want.image() != 0 && source.equals(near);
+      boolean begunNear = want.image() != 0 && pages.source.equals(near);
       return begunNear || (nearIndex > want.after() && nearIndex >= want.image()) ? near : offerer;
     }
   }
@@ -93,7 +63,6 @@ public final class Download {
   private final Fetch fetch;
   private final Function<Page, CompletableFuture<?>> accept;
   private final @Nullable String near;
-  private final int partsAhead;
   private final Set<String> overtakers = new HashSet<>();
   private long nearIndex;
   private @Nullable Transfer running;
@@ -109,7 +78,6 @@ public final class Download {
       Function<Page, CompletableFuture<?>> accept,
       @Nullable String near) {
     this.near = near;
-    partsAhead = near == null ? NEARBY_PARTS_AHEAD : 0;
     this.mirror = mirror;
     this.fetch = fetch;
     this.accept = accept;
@@ -155,7 +123,7 @@ public final class Download {
     if (source.equals(near)) {
       nearIndex = 0;
     }
-    if (running != null && running.source.equals(source)) {
+    if (running != null && running.pages.source.equals(source)) {
       running = null;
     }
   }
