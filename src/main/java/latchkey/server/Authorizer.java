@@ -18,6 +18,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Subject;
+import latchkey.runtime.Pauses;
 import latchkey.store.LineSummary;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
@@ -27,15 +28,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a shell may open and a command may run. Any thread may call it.
  *
- * <p>Every result completes normally within 2 s, and is complete already if the line is cached.
+ * <p>Every result completes normally within 2 s, unless the process is paused meanwhile, and is
+ * complete already if the line is cached.
  */
 public final class Authorizer {
   /** An answer, and the request as it was named for that. */
   private record Decided(Asker asker, Authorization answer) {}
 
+  /** Every try at one exec goes under the same number, so that its shell counts once. */
+  private final class ExecId {
+    private long number;
+
+    /** Call it on the loop. */
+    long get() {
+      number = number == 0 ? core.around.random().nextLong() | 1 : number;
+      return number;
+    }
+  }
+
   private final Core core;
   private final LineCache cache;
   private final Naming naming;
+  private final Pauses pauses;
   private final Map<Layout.Shard, LineReads> reads = new ConcurrentHashMap<>();
   private final LongAdder permits = new LongAdder();
 
@@ -43,6 +57,8 @@ public final class Authorizer {
     this.core = core;
     this.cache = cache;
     naming = new Naming(core);
+    pauses = new Pauses(core.loop::monotonicMs);
+    core.loop.every(Pauses.ASK_EVERY_MS, pauses::count);
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
@@ -60,6 +76,10 @@ public final class Authorizer {
     return permits.sum();
   }
 
+  public Pauses pauses() {
+    return pauses;
+  }
+
   private CompletableFuture<Authorization> authorize(Asker asker, @Nullable String command) {
     Line line = asker.line();
     long nowMs = core.loop.monotonicMs();
@@ -75,23 +95,34 @@ public final class Authorizer {
     return completedFuture(audited(asker, command, byRules(rights, command)));
   }
 
+  /** Every time limit counts a pause, so a request that has run out in one is asked once more. */
   private CompletableFuture<Authorization> later(Asker asker, @Nullable String command) {
-    return naming
-        .ask(
-            asker,
-            Core.HOLD_MS,
-            named ->
-                ask(named, command)
-                    .thenApply(
-                        answer -> {
-                          naming.requireProven(named);
-                          return new Decided(named, answer);
-                        }))
+    int pausesBefore = pauses.count();
+    var id = new ExecId();
+    return decide(asker, command, id)
+        .exceptionallyCompose(
+            failure ->
+                Refused.reasonOf(failure).undecided() && pauses.count() != pausesBefore
+                    ? decide(asker, command, id)
+                    : failedFuture(failure))
         .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
         .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
   }
 
-  private CompletableFuture<Authorization> ask(Asker asker, @Nullable String command) {
+  private CompletableFuture<Decided> decide(Asker asker, @Nullable String command, ExecId id) {
+    return naming.ask(
+        asker,
+        Core.HOLD_MS,
+        named ->
+            ask(named, command, id)
+                .thenApply(
+                    answer -> {
+                      naming.requireProven(named);
+                      return new Decided(named, answer);
+                    }));
+  }
+
+  private CompletableFuture<Authorization> ask(Asker asker, @Nullable String command, ExecId id) {
     Line line = asker.line();
     long startMs = core.loop.monotonicMs();
     if (command == null && asker.device().platform().looksUpBeforeLogin()) {
@@ -101,12 +132,12 @@ public final class Authorizer {
               _ -> {
                 Authorization answer = lookUp(line);
                 return answer instanceof Authorization.Permit && countsALookUp(line)
-                    ? countInTurn(asker, startMs).thenApply(_ -> answer)
+                    ? countInTurn(asker, id, startMs).thenApply(_ -> answer)
                     : completedFuture(answer);
               });
     }
     if (command == null && isCounted(line)) {
-      return countInTurn(asker, startMs);
+      return countInTurn(asker, id, startMs);
     }
     return naming
         .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
@@ -124,10 +155,10 @@ public final class Authorizer {
     return line.kind() == LineKind.SHARED && Feature.SHELLS_IN_DOUBT.isOnAt(core.mirror.level());
   }
 
-  private CompletableFuture<Authorization> countInTurn(Asker asker, long startMs) {
+  private CompletableFuture<Authorization> countInTurn(Asker asker, ExecId id, long startMs) {
     StoreClient home = core.homeOf(asker.device());
     return core.turns.call(
-        Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, home, startMs)));
+        Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, id, home, startMs)));
   }
 
   private Authorization denial(Asker asker, Refusal reason) {
@@ -146,10 +177,11 @@ public final class Authorizer {
    * One login can carry several shells, so a shared line counts each before it may open. A shell
    * that was counted and then denied would stay counted, so its rights are read before the count.
    */
-  private CompletableFuture<Authorization> count(Asker asker, StoreClient home, long startMs) {
+  private CompletableFuture<Authorization> count(
+      Asker asker, ExecId id, StoreClient home, long startMs) {
     Line line = asker.line();
     long endMs = startMs + Core.DEVICE_PATIENCE_MS;
-    long permit = core.around.random().nextLong() | 1;
+    long permit = id.get();
     return core.lease
         .require(endMs - core.loop.monotonicMs())
         .thenCompose(

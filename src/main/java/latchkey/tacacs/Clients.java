@@ -13,4 +13,9 @@ public interface Clients {
 
   /** Something was dropped. The text is ours, never the sender's. A sender can cause many calls. */
   void complain(InetAddress sender, String problem);
+
+  /** As {@link latchkey.runtime.Pauses#count}, if the owner decides again after a pause. */
+  default int pauses() {
+    return 0;
+  }
 }

@@ -27,15 +27,6 @@ final class Exchanges {
   static final int MAX_OPEN_PER_TYPE = 4096;
   static final long PROMPT_MS = 120_000;
 
-  /** No device gives up sooner. */
-  static final long LEAST_PATIENCE_MS = 3000;
-
-  /** A decision comes sooner, unless the server is stalled. Silence would let the command run. */
-  private static final long DENY_ANYWAY_MS = 1800;
-
-  private static final long WAY_BACK_MS = 200;
-  private static final long LEAST_TRY_MS = 1000;
-
   /** With the longest user name, port and remote address. */
   private static final long PROMPT_BYTES = 2048;
 
@@ -143,20 +134,14 @@ final class Exchanges {
 
   /** A record is worth keeping even then. */
   private boolean hasGivenUp() {
-    return transport.waitedMs() >= LEAST_PATIENCE_MS && transport.hasPeerClosed();
+    return transport.waitedMs() >= Deadlines.LEAST_PATIENCE_MS && transport.hasPeerClosed();
   }
 
-  /**
-   * A request is not denied for its age alone. Its device may have more than the least patience.
-   */
   private CompletableFuture<AuthorizationReply> inTime(
       CompletableFuture<AuthorizationReply> decision, Client client) {
-    if (decision.isDone()) {
-      return decision;
+    if (!decision.isDone()) {
+      transport.deadlines().add(transport, decision, client::outOfTime);
     }
-    long leftMs = LEAST_PATIENCE_MS - WAY_BACK_MS - transport.waitedMs();
-    long tryMs = leftMs < LEAST_TRY_MS ? DENY_ANYWAY_MS : Math.min(leftMs, DENY_ANYWAY_MS);
-    transport.deadlines().add(transport.monotonicMs() + tryMs, decision, client::outOfTime);
     return decision;
   }
 

@@ -40,13 +40,16 @@ final class Worker {
   final Batch batch = new Batch();
   final ByteBuffer spare = Batch.newSpace();
   final Backlog backlog = new Backlog();
-  final Deadlines deadlines = new Deadlines();
+  final Deadlines deadlines;
   final Clients clients;
   final Admission admission;
   final Holdings<DeviceSocket> holdings;
   private final List<Door> doors;
   private final PollingThread thread;
   private long sampleAtMs = monotonicMs();
+
+  /** The gap counts from here, since the process may be paused before the turn ends. */
+  private long sampledAtMs;
 
   /** Of this turn, or -1. Held connections are served promptly even while new ones queue. */
   private long longestWaitMs = -1;
@@ -62,6 +65,7 @@ final class Worker {
       long maxHeldBytes) {
     this.doors = listening.stream().map(Door::new).toList();
     this.clients = clients;
+    this.deadlines = new Deadlines(clients::pauses);
     this.admission = admission;
     this.holdings = new Holdings<>(maxHeldBytes);
     doors.forEach(door -> door.watch(true));
@@ -85,7 +89,7 @@ final class Worker {
     if (longestWaitMs >= 0) {
       long nowMs = monotonicMs();
       backlog.note(longestWaitMs, nowMs);
-      sampleAtMs = longestWaitMs < Backlog.PROMPT_MS ? nowMs + SAMPLE_GAP_MS : nowMs;
+      sampleAtMs = longestWaitMs < Backlog.PROMPT_MS ? sampledAtMs + SAMPLE_GAP_MS : nowMs;
       longestWaitMs = -1;
     }
     sendLateReplies();
@@ -110,6 +114,7 @@ final class Worker {
     if (nowMs < sampleAtMs) {
       return 0;
     }
+    sampledAtMs = nowMs;
     long waitedMs = sockets.quietMs(fd);
     longestWaitMs = Math.max(longestWaitMs, waitedMs);
     return waitedMs;

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionTest {
@@ -62,7 +63,7 @@ class ConnectionTest {
   @Test
   void onlyARecordIsTakenFromADeviceThatHasGivenUp() throws Exception {
     device.disk.complete(KEPT);
-    wire.waitedMs = Exchanges.LEAST_PATIENCE_MS;
+    wire.waitedMs = Deadlines.LEAST_PATIENCE_MS;
     assertThat(wire.feed(opening(SHOW, 1, true)).reply()).isEqualTo(PERMIT);
 
     wire.peerClosed = true;
@@ -70,18 +71,35 @@ class ConnectionTest {
     assertThat(wire.feed(opening(STOP, 3, true)).reply()).isEqualTo(KEPT);
   }
 
-  @Test
-  void aCommandThatWaitedInTheKernelIsDeniedBeforeItsDeviceWouldRunIt() {
+  @ParameterizedTest
+  @CsvSource({"0, 1800", "1800, 2800", "1801, 2800", "2790, 2800", "2900, 2950", "3000, 4800"})
+  void aCommandThatWaitedInTheKernelIsDeniedBeforeItsDeviceWouldRunIt(long waitedMs, long dueMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
-    wire.waitedMs = 1800;
+    wire.waitedMs = waitedMs;
 
     wire.feed(opening(SHOW, 1, true));
 
-    wire.pass(999);
-    assertThat(never).isNotDone();
+    assertDeniedAfter(dueMs - waitedMs, never);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1800, 2800", "2500, 2800", "2900, 2950", "4000, 5800"})
+  void oneThatWasHeldThroughAPauseGetsAnotherTryWithinTheSamePatience(long pauseMs, long dueMs) {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.feed(opening(SHOW, 1, true));
+
+    wire.pause(pauseMs);
+
+    assertDeniedAfter(dueMs - pauseMs, never);
+  }
+
+  private void assertDeniedAfter(long ms, CompletableFuture<AuthorizationReply> decision) {
+    wire.pass(ms - 1);
+    assertThat(decision).isNotDone();
     wire.pass(1);
-    assertThat(never).isCompletedWithValue(device.outOfTime());
+    assertThat(decision).isCompletedWithValue(device.outOfTime());
   }
 
   @Test

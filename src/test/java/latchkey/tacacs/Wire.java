@@ -15,7 +15,8 @@ final class Wire implements Transport {
   long waitedMs;
   boolean peerClosed;
   private final ByteBuffer unread = ByteBuffer.allocate(2 * Packet.MAX_BYTES);
-  private final Deadlines deadlines = new Deadlines();
+  private int pauses;
+  private final Deadlines deadlines = new Deadlines(() -> pauses);
   private long nowMs;
   private Header lastReply;
 
@@ -51,6 +52,11 @@ final class Wire implements Transport {
 
   Header lastReply() {
     return lastReply;
+  }
+
+  void pause(long ms) {
+    pauses++;
+    pass(ms);
   }
 
   void pass(long ms) {

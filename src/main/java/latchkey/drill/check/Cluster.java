@@ -97,7 +97,7 @@ final class Cluster {
         region(request.region()).storeMayBeDown.overlap(when)
             || region(request.home()).storeMayBeDown.overlap(when)
             || mayMissHome(request)
-            || servers.mayHaveHeldBack(server, when)
+            || servers.mayHaveHadNoTime(server, when)
             || (servers.mayReachNobody(server, when)
                 && (request.answer() != Answer.NO || !hasNoFallback(request)));
     return unsure ? Cause.FAULT : null;

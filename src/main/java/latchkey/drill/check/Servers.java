@@ -23,12 +23,16 @@ final class Servers {
       return Damage.endsProcess(fault);
     }
 
-    boolean holdsBack(Span when) {
-      return switch (fault.action()) {
-        case STARVE -> excused().overlaps(when);
-        case PAUSE -> when.fromUs() <= fault.appliedUs() && fault.undoUs() <= when.toUs();
-        default -> false;
-      };
+    boolean leftNoTime(Span when) {
+      long tookUs = when.toUs() - when.fromUs();
+      return excused().overlaps(when)
+          && switch (fault.action()) {
+            case STARVE -> tookUs >= Times.SHORTEST_HOLD;
+            case PAUSE ->
+                when.fromUs() <= fault.undoneUs()
+                    && Math.abs(tookUs - Times.LEAST_PATIENCE) <= Times.LAST_MOMENT;
+            default -> false;
+          };
     }
 
     long backUs() {
@@ -124,9 +128,12 @@ final class Servers {
             fault -> fault.from().equals(Optional.of(Fault.Side.ALL)) && impairs(fault, when));
   }
 
-  /** Whether it may have had no CPU with this request in hand, so that its hold ran out. */
-  boolean mayHaveHeldBack(int server, Span when) {
-    return absences.get(server).stream().anyMatch(absence -> absence.holdsBack(when));
+  /**
+   * Whether it had to answer before it could judge: it was starved through a whole hold, or came
+   * out of a pause just before the device might have run the command.
+   */
+  boolean mayHaveHadNoTime(int server, Span when) {
+    return absences.get(server).stream().anyMatch(absence -> absence.leftNoTime(when));
   }
 
   private static boolean impairs(FaultSpan fault, Span when) {

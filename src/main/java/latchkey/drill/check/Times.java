@@ -23,6 +23,15 @@ final class Times {
   /** P14: how long an open shell may wait for an answer under overload. */
   static final long TO_ANSWER = 2 * SECOND;
 
+  /** No device waits less for an answer. */
+  static final long LEAST_PATIENCE = 3 * SECOND;
+
+  /** A server that has no decision denies this near to the end of that. */
+  static final long LAST_MOMENT = SECOND / 4;
+
+  /** A server waits at least this long for a lease or a shard before it denies. */
+  static final long SHORTEST_HOLD = 1_400_000;
+
   /** P14: how long after an overload new work may still be refused. */
   static final long TO_RECOVER = 2 * SECOND;
 

@@ -12,6 +12,7 @@ import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
+import latchkey.runtime.Pauses;
 import latchkey.server.Broker;
 import latchkey.server.metrics.RequestMetrics;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the sender of each packet in the broker's current view. */
 abstract sealed class Inventory<D extends KnownDevice> {
   static final class OverTacacs extends Inventory<TacacsDevice> implements latchkey.tacacs.Clients {
+    private final Pauses pauses;
+
     OverTacacs(Broker broker, RequestMetrics metrics, Predicate<InetAddress> balancers) {
       super(
           "TACACS+",
@@ -26,6 +29,12 @@ abstract sealed class Inventory<D extends KnownDevice> {
           new Port(broker, metrics),
           balancers,
           TacacsDevice::new);
+      pauses = broker.authorizer().pauses();
+    }
+
+    @Override
+    public int pauses() {
+      return pauses.count();
     }
   }
 

@@ -26,9 +26,11 @@ import static latchkey.drill.workload.Fault.Action.KILL;
 import static latchkey.drill.workload.Fault.Action.WIPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import latchkey.drill.history.Exchange;
 import latchkey.drill.workload.Fault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class FaultsTest {
@@ -82,6 +84,34 @@ class FaultsTest {
     assertThat(drill.violations()).containsExactly(P11, Check.P12, WRONG_DENIAL);
     drill.hit(action, "west-store-0-1", 5, 15);
     assertThat(drill.violations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PAUSE, 7.75, 2.8, true",
+    "PAUSE, 7.5, 2.51, false",
+    "PAUSE, 9, 4.01, false",
+    "STARVE, 9, 1.5, true",
+    "STARVE, 9, 0.2, false"
+  })
+  void aServerThatStoodStillMayDenyOnlyWhenItsTimeIsUp(
+      Fault.Action action, double until, double took, boolean excused) {
+    drill.hit(action, "west-server-0", 5.01, until);
+    drill
+        .logIn(IOS, 1)
+        .add(
+            new Exchange(
+                Exchange.Kind.COMMAND,
+                Script.SHOW,
+                0,
+                Script.WEST_0,
+                Script.us(5),
+                0,
+                (int) Script.us(took),
+                NO,
+                ""));
+
+    assertThat(drill.violations().contains(WRONG_DENIAL)).isNotEqualTo(excused);
   }
 
   @Test

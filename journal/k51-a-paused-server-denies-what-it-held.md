@@ -1,0 +1,20 @@
+# K51: a paused server denied the good commands that it had read
+
+**Found by** a model tester of the core, with `denial-paused-server-denies-what-it-held.py`.
+
+**The cause.** Three time limits all count a pause: the port's, the hold for a lease and a shard, and the link's. On waking they ran out before the shard's reply was read.
+
+**The fix.** `Pauses` counts the times that the whole process stood still for 750 ms. A command or exec that fails for want of a decision after one is asked once more, under a fresh lease, and its port waits for that.
+An exec keeps its number, so its shell counts once. The loop and the port's threads ask the same counter, so they agree, and one busy thread is no pause. Otherwise an overloaded server would put off its denials.
+
+Stopping the clocks during a pause would have been less code, but leases must count it.
+
+**A denial by 2.8 s is back.** Since 7b56746, a command that was read 1.8 to 3 s after it arrived got a further 1.8 s. So a server that could not decide was silent when the device gave up, and the device might run the command.
+`ConnectionTest` demands the denial again.
+
+**What no fix can mend.** A server that wakes 2.79 s after a command arrived has no lease. The shell may have been revoked meanwhile or not, and the two look alike until the witness answers.
+Silence would run the revoked one at 3 s, so both are denied. The drill's checker now excuses only that, and a starved server's denial after a whole hold. It used to excuse any denial that was held through a pause or sent to a starved server.
+
+**The cost** is one timer in each server, and the denials of that last moment, which a device with more patience would not have needed. It works at every level.
+
+**The tests** are `PausedServerTest`, and `ConnectionTest.oneThatWasHeldThroughAPauseGetsAnotherTryWithinTheSamePatience`.

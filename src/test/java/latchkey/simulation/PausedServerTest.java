@@ -1,0 +1,89 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** P11: a pause costs the requests that a server had read only time. */
+class PausedServerTest {
+  private static final List<Long> PAUSES_MS = List.of(1400L, 1700L, 2500L, 9000L);
+
+  @InWorlds
+  void aGoodCommandIsPermittedAfterWhicheverStepThePauseBegins(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell shell = west.logIn(MONITOR, ROUTER);
+
+    for (long pauseMs : PAUSES_MS) {
+      for (int steps = 1; steps <= 4; steps++) {
+        world.runFor(ofSeconds(6));
+        var command = shell.runAt(west.server(), "show version");
+        pauseAfter(steps, west, pauseMs);
+
+        assertThat(command.await()).isEqualTo(PERMITTED);
+      }
+    }
+  }
+
+  @InWorlds
+  void anExecThatIsAskedAgainCountsOneShell(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+
+    for (int steps = 1; steps <= 6; steps++) {
+      Shell shell = west.connect(west.signIn(MONITOR), SWITCH);
+      shell.redeem();
+      var exec = shell.execAt(west.server());
+      pauseAfter(steps, west, 2500);
+      assertThat(exec.await()).isEqualTo(PERMITTED);
+
+      shell.open();
+      shell.start();
+      shell.stop();
+      world.runFor(ofSeconds(6));
+      assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
+    }
+  }
+
+  @InWorlds
+  void theSecondTryKnowsOfARevocationDuringThePause(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell shell = west.logIn(ALICE, ROUTER);
+    west.server().machine().setUnplugged(true);
+    world.runFor(ofSeconds(6));
+    Attempt<?> command = shell.runAt(west.server(), "show version");
+    world.scheduler().runFor(100);
+
+    west.server().process().pause();
+    west.server().machine().setUnplugged(false);
+    assertThat(world.region(EAST).revoke(ALICE)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+    west.server().process().resume();
+
+    assertThat(command.await()).isEqualTo(REVOKED);
+  }
+
+  private static void pauseAfter(int steps, Client client, long pauseMs) {
+    var process = client.server().process();
+    process.interruptAfter(steps, process::pause);
+    client.world().runUntil(() -> !process.isRunning());
+    client.world().scheduler().runFor(pauseMs);
+    process.resume();
+  }
+}
