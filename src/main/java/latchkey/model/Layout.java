@@ -121,4 +121,9 @@ public record Layout(List<Region> regions, Growths growths) {
     String prefix = regions.get(shard.region()).name() + "-store-" + shard.number() + "-";
     return List.of(prefix + 0, prefix + 1, prefix + 2);
   }
+
+  /** What the id of a store member has in common with those of its shard's other members. */
+  public static String shardNameOf(String member) {
+    return member.substring(0, member.lastIndexOf('-') + 1);
+  }
 }

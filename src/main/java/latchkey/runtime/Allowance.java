@@ -33,6 +33,11 @@ final class Allowance {
   /** A backlog that new work cannot correct is often a stall, and says less of the capacity. */
   private static final double WEIGHT_IF_VERY_LATE = 0.3;
 
+  /** One that comes back as soon as the rate has risen is no stall. */
+  private static final long RELAPSE_WITHIN_MS = 5000;
+
+  private static final long SAME_BACKLOG_MS = 1000;
+
   /**
    * A flood begins at this many times the capacity, retries included, and is whole at twice that.
    */
@@ -47,6 +52,7 @@ final class Allowance {
   private final LongSupplier backlogMs;
   private final double leastPerS;
   private final Capacity capacity;
+  private final UsualRate usual = new UsualRate();
   private double perS = UNLIMITED_PER_S;
   private double demandPerS;
   private double credit;
@@ -54,6 +60,8 @@ final class Allowance {
   private long steppedAtMs;
   private long lastBacklogMs;
   private double earlierBacklogMs;
+  private long veryLateAtMs = Long.MIN_VALUE / 2;
+  private boolean relapsed;
 
   /** These three are since the last step. */
   private long offered;
@@ -130,7 +138,10 @@ final class Allowance {
     earlierBacklogMs = moved(earlierBacklogMs, (double) lastBacklogMs, elapsedMs / TREND_OVER_MS);
     lastBacklogMs = backlogMs.getAsLong();
     estimate(elapsedMs);
-    perS = Math.max(leastPerS, Math.min(share() * capacity.roomPerS(), capacity.ceilingPerS()));
+    double usualPerS = usual.roomPerS(demandPerS, capacity.confidence());
+    double share = share(Math.max(capacity.perS(), usualPerS));
+    double measuredPerS = Math.min(share * capacity.roomPerS(), capacity.ceilingPerS());
+    perS = Math.max(leastPerS, Math.max(measuredPerS, share * usualPerS));
 
     steppedAtMs = nowMs;
     offered = 0;
@@ -142,19 +153,30 @@ final class Allowance {
     capacity.noteStarted(taken, elapsedMs);
     // Nobody saw the backlog between the steps. A gap while work waited was this process's pause.
     long seenMs = Math.min(elapsedMs, LONGEST_SEEN_MS);
-    if (lastBacklogMs < (capacity.confidence() > 0 ? FULL_MS : OVERLOADED_MS)) {
+    boolean prompt = lastBacklogMs < (capacity.confidence() > 0 ? FULL_MS : OVERLOADED_MS);
+    usual.note(taken * 1000.0 / elapsedMs, elapsedMs, prompt, heldBack);
+    if (prompt) {
       capacity.notePrompt(heldBack ? seenMs : elapsedMs, heldBack);
       return;
     }
+    boolean mayBeAStall = lastBacklogMs >= VERY_LATE_MS && !isRelapse(steppedAtMs + elapsedMs);
     capacity.noteFull(
-        seenMs * (lastBacklogMs < VERY_LATE_MS ? 1 : WEIGHT_IF_VERY_LATE),
+        seenMs * (mayBeAStall ? WEIGHT_IF_VERY_LATE : 1),
         Math.max(0, lastBacklogMs - earlierBacklogMs) / TREND_OVER_MS);
   }
 
+  /** Notes that the backlog is very late now, and says whether an earlier one has just been. */
+  private boolean isRelapse(long nowMs) {
+    long gapMs = nowMs - veryLateAtMs;
+    relapsed = gapMs < SAME_BACKLOG_MS ? relapsed : gapMs < RELAPSE_WITHIN_MS;
+    veryLateAtMs = nowMs;
+    return relapsed;
+  }
+
   /** More than the whole while the backlog is shorter than wanted, and then less. */
-  private double share() {
+  private double share(double fitsPerS) {
     double wantedMs = moved(OVERLOADED_MS, FLOODED_MS, flood());
-    double surplus = Math.clamp(2 * (demandPerS / (1 + capacity.perS()) - 1), 0, 1);
+    double surplus = Math.clamp(2 * (demandPerS / (1 + fitsPerS) - 1), 0, 1);
     double lateMs = lastBacklogMs / moved(LENIENCE, 1, surplus);
     return Math.max(0, VERY_LATE_MS - lateMs) / (VERY_LATE_MS - wantedMs);
   }

@@ -58,7 +58,12 @@ public final class Pressure {
 
   /** For work that brings more work to the whole region. */
   Throttle regionalThrottle(Throttle.Limits limits) {
-    return added(new Throttle(loop, limits, () -> unlessStarting(Math.max(ownMs(), regionMs()))));
+    return added(new Throttle(loop, limits, () -> unlessStarting(Math.max(ownMs(), othersMs()))));
+  }
+
+  /** Another's backlog is never hopeless: it may be a leader's that is about to be replaced. */
+  private long othersMs() {
+    return Math.min(regionMs(), Throttle.HOPELESS_MS - 1);
   }
 
   /** For when the device ports open: commands get a new server's first CPU. */

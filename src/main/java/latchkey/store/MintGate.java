@@ -38,6 +38,8 @@ public final class MintGate {
   private final long room;
   private final String region;
   private final Throttle fromOtherRegions;
+  private final LongSupplier regionBacklogMs;
+  private final StallPasses passes = new StallPasses();
   private final Backlog backlog = new Backlog();
   private long nextProbeMs = Long.MIN_VALUE;
 
@@ -47,6 +49,7 @@ public final class MintGate {
     room = heapBytes / HEAP_BYTES_EACH;
     this.loop = loop;
     this.region = region;
+    this.regionBacklogMs = regionBacklogMs;
     fromOtherRegions = new Throttle(loop, FROM_OTHER_REGIONS, regionBacklogMs);
   }
 
@@ -61,6 +64,7 @@ public final class MintGate {
               "You hold too many unused tokens or open logins on these devices. Use or end some, or ask an admin."));
     }
     return caller.region().equals(region)
+            || passes.take(regionBacklogMs.getAsLong(), loop.monotonicMs())
         ? completedFuture(true)
         : fromOtherRegions.enter(principal).thenAccept(MintGate::requireAdmitted);
   }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import latchkey.link.Identity;
+import latchkey.model.Layout;
 
 /**
  * Works out from their polls how late a region's processes are, so that any server can hold back
@@ -38,7 +39,7 @@ final class RegionStrain {
   private long sharedOutAtMs = Long.MIN_VALUE / 2;
 
   void heard(Identity caller, Strain strain, boolean serving, long nowMs) {
-    Reporter reporter = reporters.computeIfAbsent(caller.id(), _ -> new Reporter());
+    Reporter reporter = reporters.computeIfAbsent(reporterOf(caller), _ -> new Reporter());
     reporter.server = caller.kind() == Identity.Kind.SERVER;
     reporter.serving = serving;
     reporter.backlogMs = strain.backlogMs();
@@ -50,6 +51,11 @@ final class RegionStrain {
     }
     reporter.heardAtMs = nowMs;
     lateAtMs = strain.backlogMs() > 0 ? nowMs : lateAtMs;
+  }
+
+  /** A shard's new leader takes the place of the old one, whose backlog has gone with its lead. */
+  private static String reporterOf(Identity caller) {
+    return caller.kind() == Identity.Kind.STORE ? Layout.shardNameOf(caller.id()) : caller.id();
   }
 
   /** The commands are shared among the servers that could take them now. */

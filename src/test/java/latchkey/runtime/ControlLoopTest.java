@@ -52,6 +52,15 @@ class ControlLoopTest {
     assertThat(admittedPerS(seconds.subList(110, 130)) / CAPACITY_PER_S).isBetween(0.85, 1.15);
   }
 
+  @ParameterizedTest
+  @CsvSource({"USUAL, 0.5, 40", "USUAL, 0.3, 3", "SHORT, 0.5, 20", "LONG, 0.5, 20"})
+  void refusalsEndWithTheLackOfCpuThatCausedThem(Sessions sessions, double speed, int forS) {
+    var seconds = new LoadModel(SEED, sessions).run(120, _ -> 0.7, during(60, 60 + forS, speed, 1));
+
+    assertThat(slowestMs(seconds)).isLessThan(PROMISED_MS);
+    assertThat(refused(seconds.subList(62 + forS, 120))).isZero();
+  }
+
   @Test
   void aBusyServerWithShortPausesRefusesNothing() {
     var random = new Random(SEED);

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import latchkey.store.MintGate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThrottleTest {
   private static final Throttle.Limits BY_RATE =
@@ -57,6 +60,54 @@ class ThrottleTest {
     backlogMs = 0;
     offer(throttle, 4000);
     assertThat(admitted(offer(throttle, 1000))).isEqualTo(1000);
+  }
+
+  @Test
+  void afterARelapseTheRateRisesSlowlyAndStillAllTheWay() {
+    var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
+    backlogMs = 600;
+    offer(throttle, 3000);
+    backlogMs = 0;
+    assertThat(admitted(offer(throttle, 2000))).isGreaterThan(300);
+
+    backlogMs = 600;
+    offer(throttle, 8000);
+    backlogMs = 0;
+
+    assertThat(admitted(offer(throttle, 2000))).isLessThan(200);
+    offer(throttle, 4000);
+    assertThat(admitted(offer(throttle, 1000))).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1000", "1200, 1900", "2500, 500"})
+  void aHandOversBacklogCostsSteadyDemandNoRefusal(int forMs, long lateMs) {
+    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs);
+    offer(throttle, 15_000);
+
+    backlogMs = lateMs;
+    var turns = offer(throttle, forMs);
+    backlogMs = 0;
+    turns.addAll(offer(throttle, 5000));
+    offer(throttle, 100);
+
+    assertThat(admitted(turns)).isEqualTo(turns.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 1000", "8000, 1000", "8000, 3000", "15000, 700"})
+  void theUsualRateIsLetInAsSoonAsALongStallIsOver(int forMs, long lateMs) {
+    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs);
+    offer(throttle, 15_000);
+    backlogMs = lateMs;
+    offer(throttle, forMs);
+    backlogMs = 0;
+    offer(throttle, 500);
+
+    var turns = offer(throttle, 5000);
+    offer(throttle, 100);
+
+    assertThat(admitted(turns)).isEqualTo(5000);
   }
 
   @Test

@@ -81,6 +81,27 @@ class OverloadTest {
     }
   }
 
+  /** The second backlog meets a shard that has seen none of that region's mints. */
+  @InWorlds
+  void aBacklogAsShortAsAHandOverCostsNoRegionsMints(long seed) {
+    var world = World.threeRegions(seed);
+    var late = world.server(WEST, 0);
+    var shell = late.logIn(ALICE, ROUTER);
+    var job = late.signIn(BACKUP);
+    var lateUntilMs = new AtomicLong();
+    late.server().seemLate(() -> world.scheduler().nowMs() < lateUntilMs.get() ? 2500 : 0);
+    var near = world.server(WEST, 1);
+    for (int i = 0; i < 4; i++) {
+      flood(near, job, shell, late);
+    }
+
+    for (Client other : List.of(near, world.region(EAST))) {
+      lateUntilMs.set(world.scheduler().nowMs() + 1000);
+      assertThat(flood(other, job, shell, late)).containsOnlyKeys(OK);
+      world.runFor(ofSeconds(4));
+    }
+  }
+
   @InWorlds
   void oneStarvedServerHoldsBackNoOthersMints(long seed) {
     var world = World.threeRegions(seed);

@@ -28,6 +28,21 @@ class RegionStrainTest {
     assertThat(overShare(400, 0, 0)).isEmpty();
   }
 
+  @Test
+  void aShardsBacklogEndsWithItsLeadersLead() {
+    var region = new RegionStrain();
+    region.heard(member("west-store-1-0"), new Strain(900, 0), false, 0);
+    region.heard(member("west-store-2-0"), new Strain(0, 0), false, 100);
+    assertThat(region.backlogMs(100)).isEqualTo(900);
+
+    region.heard(member("west-store-1-2"), new Strain(0, 0), false, 200);
+    assertThat(region.backlogMs(200)).isZero();
+  }
+
+  private static Identity member(String id) {
+    return new Identity(id, Identity.Kind.STORE, "west");
+  }
+
   /** Which servers are over their share, after a second at these rates. */
   private static List<Integer> overShare(int... permitsPerS) {
     var region = new RegionStrain();
