@@ -1,5 +1,6 @@
 package latchkey.audit;
 
+import java.util.List;
 import java.util.Optional;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
@@ -52,9 +53,14 @@ sealed interface AuditRequest {
    */
   record HoldBack(Optional<Ranges> delivered) implements AuditRequest {}
 
-  /** The reply is a {@link Report}. The caller has the base with this id, or gives 0. */
+  /**
+   * The reply is a {@link Report}. The caller has the base with this id, or gives 0.
+   *
+   * @param writers those whose records the report is to cover, or none for all
+   */
   @Since(3)
-  record Compare(long baseId, Optional<Unshared> unshared) implements AuditRequest {}
+  record Compare(long baseId, Optional<Unshared> unshared, @Since(4) List<String> writers)
+      implements AuditRequest {}
 
   /** The reply is a {@link Holding}. */
   @Since(3)

@@ -147,6 +147,6 @@ public final class Backlog {
   /** A server exports its members' records too. They have no exporter, and very few records. */
   private Ranges exportedOf(Ranges records) {
     var exported = Stream.concat(Stream.of(server), regionsMembers.get().stream());
-    return Ranges.union(exported.map(records::ofServer).toList());
+    return records.ofServers(exported.toList());
   }
 }

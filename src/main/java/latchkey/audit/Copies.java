@@ -158,6 +158,10 @@ public final class Copies {
     return coverage.spare();
   }
 
+  long monotonicMs() {
+    return loop.monotonicMs();
+  }
+
   String machine() {
     return machine;
   }
@@ -212,6 +216,9 @@ public final class Copies {
             && (stock == null || (!searched && stock.held().isEmpty()));
     if (idle || !withMembers()) {
       return completedFuture(null);
+    }
+    if (!searched) {
+      members.askOnlyAbout(own.lastHeld().orElse(Ranges.NONE));
     }
     boolean reports = watching.has(Feature.AUDIT_REPORTS);
     return reports && self.kind() == Identity.Kind.SERVER

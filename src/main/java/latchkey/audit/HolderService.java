@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import latchkey.link.Identity;
 import latchkey.link.Service;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store member's side of the audit lane. Any server may search and take stock. All else is for
@@ -19,6 +21,11 @@ public final class HolderService implements Service {
   /** A report with more changes than this starts a new base. */
   private static final int MOST_CHANGES = 2000;
 
+  /** Well under the gap between a server's polls, so that each sees what it had sent before. */
+  private static final long STOCK_SHARED_MS = 100;
+
+  private record Taken(long atMs, CompletableFuture<Stock> stock, List<Tail> tails) {}
+
   private final String region;
   private final Holder own;
   private final Copies copies;
@@ -26,6 +33,7 @@ public final class HolderService implements Service {
   private Ranges base = Ranges.NONE;
   private long baseId;
   private long lossesAtBase;
+  private @Nullable Taken taken;
 
   /**
    * @param firstBaseId must differ from one start of the process to the next
@@ -63,10 +71,15 @@ public final class HolderService implements Service {
           completedFuture(
               AuditRequest.RANGES.encode(
                   copies.claims().tell(new Claims.Claim(caller.id(), delivered))));
-      case AuditRequest.Compare(long known, Optional<Unshared> unshared) -> {
+      case AuditRequest.Compare(long known, Optional<Unshared> unshared, List<String> writers) -> {
         unshared.ifPresent(it -> copies.hear(caller.id(), it));
         int level = AuditRequest.levelOf(bytes);
-        yield stock().thenApply(stock -> AuditRequest.REPORT.encode(report(stock, known), level));
+        Taken now = caller.kind() == Identity.Kind.SERVER ? shared() : take();
+        yield now.stock()
+            .thenApply(
+                it ->
+                    writers.isEmpty() ? report(it, known) : report(it, now.tails(), known, writers))
+            .thenApply(report -> AuditRequest.REPORT.encode(report, level));
       }
       case AuditRequest.Dispel(Doubt doubt) ->
           copies
@@ -74,7 +87,7 @@ public final class HolderService implements Service {
               .thenApply(AuditRequest.Dispelled::new)
               .thenApply(AuditRequest.DISPELLED::encode);
       case AuditRequest.Describe() ->
-          stock().thenApply(stock -> AuditRequest.HOLDING.encode(copies.holding(stock)));
+          shared().stock().thenApply(stock -> AuditRequest.HOLDING.encode(copies.holding(stock)));
       case AuditRequest.Look(Search search) -> {
         List<String> spare = copies.spareMembers();
         boolean young = copies.mayLackTheNewest();
@@ -106,6 +119,37 @@ public final class HolderService implements Service {
     return own.stock()
         .thenApply(
             it -> new Stock(it.held(), it.roomBytes(), it.diskBytes(), leads.getAsBoolean()));
+  }
+
+  /** Taking stock costs in proportion to the servers, so it is not done for each of them. */
+  private synchronized Taken shared() {
+    if (taken == null || copies.monotonicMs() - taken.atMs() >= STOCK_SHARED_MS) {
+      taken = take();
+    }
+    return taken;
+  }
+
+  private Taken take() {
+    return new Taken(copies.monotonicMs(), stock(), own.tails());
+  }
+
+  /** For a process that holds no copies, and so needs nothing but these writers' records. */
+  private synchronized Report report(
+      Stock stock, List<Tail> tails, long knownBaseId, List<String> writers) {
+    Ranges held = stock.held().ofServers(writers);
+    Ranges before = base.ofServers(writers);
+    List<String> prefixes =
+        Stream.concat(writers.stream().map(Piece::prefixOf), Stream.of(Piece.FILE_PREFIX)).toList();
+    return new Report(
+        stock.with(held.minus(before)),
+        before.minus(held),
+        baseId,
+        Optional.of(new Report.Base(before, List.of(), List.of()))
+            .filter(_ -> knownBaseId != baseId),
+        copies.expired().ofServers(writers),
+        copies.owed(),
+        tails.stream().filter(it -> prefixes.stream().anyMatch(it.segment()::startsWith)).toList(),
+        copies.machine());
   }
 
   private synchronized Report report(Stock stock, long knownBaseId) {

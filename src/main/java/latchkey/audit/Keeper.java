@@ -64,6 +64,9 @@ final class Keeper {
     /** Those that have been asked, have not answered, and are still expected to. */
     final List<Member> expected = new ArrayList<>();
 
+    /** Those that were waited for in vain, and have not answered since. */
+    final List<Member> overdue = new ArrayList<>();
+
     boolean expectsOwn = !ownIsBad;
     Loop.Timer timer = loop.schedule(PATIENCE_MS, this::losePatience);
     final List<Member> unanswered = new ArrayList<>();
@@ -137,15 +140,27 @@ final class Keeper {
           .send(member, piece, batch, vital)
           .whenComplete(
               (_, failure) -> {
-                if (expected.remove(member) && failure != null) {
+                if ((expected.remove(member) || overdue.remove(member)) && failure != null) {
                   member.shun();
                 }
                 unanswered.remove(member);
                 if (failure == null) {
                   synced.add(member);
+                  shunThoseOvertakenBy(member);
                 }
                 answered(failure);
               });
+    }
+
+    /**
+     * When this server or all of its members are slow, a turn to another member gains nothing, and
+     * costs both of them a new segment.
+     */
+    void shunThoseOvertakenBy(Member quicker) {
+      List<Member> slower =
+          tried.subList(0, tried.indexOf(quicker)).stream().filter(overdue::contains).toList();
+      slower.forEach(Member::shun);
+      overdue.removeAll(slower);
     }
 
     void answered(@Nullable Throwable failure) {
@@ -170,7 +185,7 @@ final class Keeper {
       }
       ownIsBad |= expectsOwn;
       expectsOwn = false;
-      expected.forEach(Member::shun);
+      overdue.addAll(expected);
       expected.clear();
       timer = loop.schedule(PATIENCE_MS, this::losePatience);
       askEnough();

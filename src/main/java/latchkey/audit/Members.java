@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -73,6 +74,7 @@ final class Members {
     /** A new level may add to the base, so the member then has to send it again. */
     private int baseLevel;
 
+    private List<String> baseWriters = List.of();
     private Ranges base = Ranges.NONE;
     private boolean asking;
 
@@ -199,16 +201,19 @@ final class Members {
 
     private CompletableFuture<Stock> compare(Optional<Unshared> unshared) {
       int level = channel.level().getAsInt();
+      List<String> asked = writers;
+      long known = level == baseLevel && asked.equals(baseWriters) ? baseId : 0;
       return holder
-          .compare(level == baseLevel ? baseId : 0, unshared, level)
-          .thenApply(report -> take(report, level));
+          .compare(known, unshared, asked, level)
+          .thenApply(report -> take(report, asked, level));
     }
 
-    private Stock take(Report report, int level) {
+    private Stock take(Report report, List<String> asked, int level) {
       if (report.base().isPresent()) {
         base = report.base().get().held();
         baseId = report.baseId();
         baseLevel = level;
+        baseWriters = asked;
         listener.remembers(this, report.base().get(), level);
       }
       machine = report.machine();
@@ -231,6 +236,9 @@ final class Members {
   private final Supplier<Layout> layouts;
   private final Channel channel;
   private int shardsKnown;
+
+  /** Those whose records the members are asked about, or none for all. */
+  private List<String> writers = List.of();
 
   /** It is replaced when the region gains shards. */
   volatile List<Member> all = List.of();
@@ -282,6 +290,17 @@ final class Members {
                                     id,
                                     _ -> new Member(new RemoteHolder(channel.link(), id), shard))))
             .toList();
+  }
+
+  /**
+   * From the next poll on, the stocks need cover only the writers of these records, and those that
+   * this process exports. Hundreds of servers would otherwise each follow all the others.
+   */
+  void askOnlyAbout(Ranges held) {
+    var wanted = new TreeSet<>(layouts.get().membersIn(self.region()));
+    wanted.add(self.id());
+    held.list().forEach(range -> wanted.add(range.server()));
+    writers = List.copyOf(wanted);
   }
 
   /** Asks each for its stock. Waits only for those that answered last time, and never fails. */

@@ -13,6 +13,11 @@ import java.util.regex.Pattern;
 public record Piece(String segment, long offset, byte[] bytes, List<Page> pages, Ending ending) {
   private static final Pattern NAME = Pattern.compile("audit-[\\w.-]{1,200}-\\w+\\.jsonl\\.zst");
 
+  private static final Pattern NOT_IN_A_NAME = Pattern.compile("[^\\w.-]");
+
+  /** How the name starts under which a whole numbered file is copied. */
+  public static final String FILE_PREFIX = "audit-file-";
+
   /** Where the bytes stop. */
   public enum Ending {
     /** After a whole record, in a page that goes on. */
@@ -30,9 +35,14 @@ public record Piece(String segment, long offset, byte[] bytes, List<Page> pages,
 
   /** The name of the segment that starts with this record. Those of one run sort in order. */
   static String nameFrom(Ranges.Range start) {
-    String server = start.server().replaceAll("[^\\w.-]", "_");
-    return String.format(
-        Locale.ROOT, "audit-%.100s-%s-%012d.jsonl.zst", server, start.run(), start.first());
+    return prefixOf(start.server())
+        + String.format(Locale.ROOT, "%s-%012d.jsonl.zst", start.run(), start.first());
+  }
+
+  /** How the name of each of this server's segments starts. */
+  static String prefixOf(String server) {
+    String plain = NOT_IN_A_NAME.matcher(server).replaceAll("_");
+    return "audit-" + plain.substring(0, Math.min(plain.length(), 100)) + '-';
   }
 
   public static boolean namesSegment(String fileName) {

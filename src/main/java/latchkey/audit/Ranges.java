@@ -199,6 +199,10 @@ public record Ranges(List<Range> list) {
     return new Ranges(own);
   }
 
+  public Ranges ofServers(Collection<String> servers) {
+    return union(servers.stream().map(this::ofServer).toList());
+  }
+
   /** Costs little if either is small. */
   public boolean overlaps(Ranges other) {
     if (other.list.size() < list.size()) {

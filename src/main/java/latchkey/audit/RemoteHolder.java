@@ -1,5 +1,6 @@
 package latchkey.audit;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.link.Lane;
@@ -31,8 +32,9 @@ record RemoteHolder(Link link, String id) {
     return ask(new AuditRequest.Find(search), TIMEOUT_MS).thenApply(AuditRequest.FOUND::decode);
   }
 
-  CompletableFuture<Report> compare(long baseId, Optional<Unshared> unshared, int level) {
-    byte[] request = new AuditRequest.Compare(baseId, unshared).encode(level);
+  CompletableFuture<Report> compare(
+      long baseId, Optional<Unshared> unshared, List<String> writers, int level) {
+    byte[] request = new AuditRequest.Compare(baseId, unshared, writers).encode(level);
     return link.call(id, Lane.AUDIT, request, STOCK_TIMEOUT_MS)
         .thenApply(reply -> AuditRequest.REPORT.decode(reply, AuditRequest.levelOf(request)));
   }

@@ -150,6 +150,7 @@ final class SimulatedRegion {
     final TreeMap<Place, Stored> disk = new TreeMap<>();
     final SimulatedSegments segments = new SimulatedSegments();
     int plainBatches;
+    int stocksTaken;
     Copies copies;
     RecordClock clock;
     Channel channel;
@@ -278,6 +279,7 @@ final class SimulatedRegion {
 
     @Override
     public CompletableFuture<Stock> stock() {
+      stocksTaken++;
       if (forgetful) {
         wipe();
       }

@@ -90,7 +90,7 @@ final class Parcels {
       throw e;
     }
     String hash = HexFormat.of().formatHex(digest.digest(), 0, NAME_BYTES);
-    String name = "audit-file-" + hash + ".jsonl" + Volume.COMPRESSED;
+    String name = Piece.FILE_PREFIX + hash + ".jsonl" + Volume.COMPRESSED;
     named.put(name, volume);
     names.put(volume.path(), name);
   }
