@@ -69,6 +69,11 @@ public final class GroupClient<Q> {
     return leader.showsLife();
   }
 
+  /** Whether the leader, or else a majority, has answered in the last seconds. */
+  public boolean hasLatelyAnswered() {
+    return leader.hasLatelyAnswered();
+  }
+
   /** For a request that may safely be decided more than once. */
   public <T> CompletableFuture<T> call(Q request, Class<T> reply, long timeoutMs) {
     return call(() -> request, reply, Lane.LIVE, timeoutMs);

@@ -51,6 +51,9 @@ final class LeaderSearch {
   private static final long RELAY_AFTER_MS = 100;
   private static final long DIRECT_AGAIN_MS = 500;
   private static final long LATELY_MS = 750;
+  private static final long SLOWEST_ANSWERS_MS = 2000;
+  private static final long LONGEST_REST_MS = 300;
+  private static final int RESTS_PER_WAIT = 8;
 
   /** Each takes a turn of the leader's loop, and a busy leader reads a full link in fewer. */
   private static final int OVERTAKINGS_FOR_A_RELAY = 4;
@@ -65,6 +68,7 @@ final class LeaderSearch {
   /** When each route may next be asked whether it leads to the leader. */
   private final Map<Route, Long> askAgainAtMs = new HashMap<>();
 
+  private final Map<Route, Long> quickestMs = new HashMap<>();
   private final Map<String, Long> answeredAtMs = new HashMap<>();
 
   private @Nullable Route route;
@@ -100,8 +104,17 @@ final class LeaderSearch {
 
   boolean showsLife() {
     long sinceMs = loop.monotonicMs() - LATELY_MS;
-    return heardAtMs > sinceMs
-        || answeredAtMs.values().stream().filter(atMs -> atMs > sinceMs).count() >= 2;
+    return heardAtMs > sinceMs || aMajorityAnsweredAfter(sinceMs);
+  }
+
+  /** Unlike {@link #showsLife}, it counts no time in which nothing was asked. */
+  boolean hasLatelyAnswered() {
+    long sinceMs = loop.monotonicMs() - SLOWEST_ANSWERS_MS;
+    return (route != null && heardAtMs > sinceMs) || aMajorityAnsweredAfter(sinceMs);
+  }
+
+  private boolean aMajorityAnsweredAfter(long sinceMs) {
+    return answeredAtMs.values().stream().filter(atMs -> atMs > sinceMs).count() >= 2;
   }
 
   /** The leader has answered, or nothing has been asked of it. */
@@ -144,12 +157,23 @@ final class LeaderSearch {
           .whenComplete(
               (status, failure) -> {
                 open.remove(asked);
-                askAgainAtMs.put(asked, loop.monotonicMs() + PERIOD_MS / 2);
+                long restMs = failure == null ? restMs(asked, loop.monotonicMs() - askedAtMs) : 0;
+                askAgainAtMs.put(asked, loop.monotonicMs() + Math.max(PERIOD_MS / 2, restMs));
                 if (failure == null) {
                   answered(asked, status, askedAtMs);
                 }
               });
     }
+  }
+
+  /**
+   * An answer that took longer than it can has waited in a queue. Every server searches at once
+   * when a leader is slow, so each leaves such a member alone for a while, or they would keep it
+   * so.
+   */
+  private long restMs(Route asked, long tookMs) {
+    long waitedMs = tookMs - quickestMs.merge(asked, tookMs, Math::min);
+    return Math.min(RESTS_PER_WAIT * waitedMs, LONGEST_REST_MS);
   }
 
   private void answered(Route asked, MemberStatus status, long askedAtMs) {

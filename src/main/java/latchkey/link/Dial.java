@@ -25,10 +25,14 @@ import java.util.function.Consumer;
  * slow peer wants a long one. So one attempt is kept throughout, and beside it a fresh one replaces
  * the last each second. The time from a heal to a denial begins with a member's dial, so a member
  * makes more attempts between those while none has connected, which costs the peer nothing.
+ *
+ * <p>Servers are many, so each makes fresh attempts only while a call waits, and ever more seldom
+ * while they connect and get no answer. Each of those costs a slow peer another handshake.
  */
 final class Dial {
   private static final long RETRY_MS = 1000;
   private static final long KNOCK_MS = 250;
+  private static final long LONGEST_GAP_MS = 8000;
 
   private final Credentials credentials;
   private final String processId;
@@ -42,6 +46,9 @@ final class Dial {
 
   private boolean heardLately;
   private long elapsedMs;
+  private long gapMs = RETRY_MS;
+  private long dueAtMs;
+  private volatile boolean awaited = true;
 
   private Dial(
       Credentials credentials,
@@ -73,6 +80,31 @@ final class Dial {
     return result;
   }
 
+  /** Says whether any call waits for the connection. For any one thread. */
+  void setAwaited(boolean now) {
+    if (awaited != now && isAServers()) {
+      awaited = now;
+      Transport.BACKGROUND.execute(this::renewIfDue);
+    }
+  }
+
+  private boolean isAServers() {
+    return credentials.identity().kind() == Identity.Kind.SERVER;
+  }
+
+  private void renewIfDue() {
+    if ((awaited || dueAtMs == 0) && !heardLately && elapsedMs >= dueAtMs && !result.isDone()) {
+      gapMs = isAServers() && hasConnected() ? Math.min(2 * gapMs, LONGEST_GAP_MS) : RETRY_MS;
+      dueAtMs = elapsedMs + gapMs;
+      keepOnly(1);
+      resolveAndAttempt();
+    }
+  }
+
+  private boolean hasConnected() {
+    return !attempts.isEmpty() && attempts.getLast().isActive();
+  }
+
   private void tick() {
     if (elapsedMs >= Credentials.HANDSHAKE_MS) {
       result.completeExceptionally(new IOException("no answer"));
@@ -81,17 +113,19 @@ final class Dial {
       return;
     }
     if (elapsedMs % RETRY_MS == 0) {
-      if (!heardLately) {
-        keepOnly(1);
-        resolveAndAttempt();
-      }
+      renewIfDue();
       heardLately = false;
     } else if (!attempts.isEmpty() && attempts.stream().noneMatch(Channel::isActive)) {
       resolveAndAttempt();
     }
-    long waitMs = credentials.identity().kind() == Identity.Kind.SERVER ? RETRY_MS : KNOCK_MS;
-    elapsedMs += waitMs;
-    Transport.BACKGROUND.schedule(this::tick, waitMs, MILLISECONDS);
+    long waitMs = isAServers() ? RETRY_MS : KNOCK_MS;
+    Transport.BACKGROUND.schedule(
+        () -> {
+          elapsedMs += waitMs;
+          tick();
+        },
+        waitMs,
+        MILLISECONDS);
   }
 
   private void keepOnly(int count) {

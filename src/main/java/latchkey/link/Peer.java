@@ -105,6 +105,9 @@ final class Peer {
     if (connection == null && dial == null && !resting && !waiting.isEmpty()) {
       startDialling();
     }
+    if (dial != null) {
+      dial.setAwaited(!waiting.isEmpty());
+    }
     while (dial == null
         && connection != null
         && connection.channel().isWritable()
@@ -130,6 +133,7 @@ final class Peer {
     if (dial == null && silentSinceMs <= loop.monotonicMs() - SILENCE_MS) {
       startDialling();
     }
+    advance();
   }
 
   private void startDialling() {

@@ -9,6 +9,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import latchkey.model.Digest;
 import latchkey.model.Refusal;
+import latchkey.model.Standing;
 import latchkey.store.Deposit;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
@@ -197,11 +198,17 @@ final class Depositor {
     }
   }
 
+  /** Other servers, which are not cut off, can look after another region's shard. */
+  private boolean isDue(long nowMs) {
+    if (nowMs >= askAtMs && !near && core.lease.standing() != Standing.CURRENT) {
+      askAtMs = nowMs + FROM_AFAR_MS;
+    }
+    return nowMs >= askAtMs;
+  }
+
   private void settle() {
     long nowMs = core.loop.monotonicMs();
-    if (asking
-        || !Feature.DEPOSITS.isOnAt(core.mirror.level())
-        || (nowMs < askAtMs && !hasKept())) {
+    if (asking || !Feature.DEPOSITS.isOnAt(core.mirror.level()) || !(hasKept() || isDue(nowMs))) {
       return;
     }
     asking = true;

@@ -47,6 +47,11 @@ public final class StoreClient {
     return group.showsLife();
   }
 
+  /** See {@link GroupClient#hasLatelyAnswered}. */
+  public boolean hasLatelyAnswered() {
+    return group.hasLatelyAnswered();
+  }
+
   public CompletableFuture<MemberStatus> describe(String member) {
     return group.describe(member);
   }

@@ -17,6 +17,7 @@ public final class Relay implements AutoCloseable {
   private final ServerSocket door = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final AtomicInteger changes = new AtomicInteger();
   private final AtomicInteger clogs = new AtomicInteger();
+  private final AtomicInteger accepted = new AtomicInteger();
   private volatile InetSocketAddress target;
   private volatile boolean cut;
   private volatile boolean losesReplies;
@@ -29,6 +30,7 @@ public final class Relay implements AutoCloseable {
         () -> {
           while (!door.isClosed()) {
             Socket near = door.accept();
+            accepted.incrementAndGet();
             run(() -> connect(near));
           }
         });
@@ -36,6 +38,10 @@ public final class Relay implements AutoCloseable {
 
   public InetSocketAddress address() {
     return (InetSocketAddress) door.getLocalSocketAddress();
+  }
+
+  int accepted() {
+    return accepted.get();
   }
 
   public void retarget(InetSocketAddress target) {

@@ -222,6 +222,20 @@ class TlsLinkTest {
   }
 
   @Test
+  void aServerDialsAfreshOnlyWhileACallWaits() throws Exception {
+    var relay = closeLater(new Relay(address));
+    var link = link(credentials(SERVER), relay.address());
+    relay.cut();
+    assertThat(failureOf(call(link, "unsent", 100))).hasMessageEndingWith("before it was sent");
+
+    Thread.sleep(4500);
+
+    assertThat(relay.accepted()).isLessThanOrEqualTo(2);
+    relay.heal();
+    assertThat(call(link, "after", PATIENT_MS).get(15, SECONDS)).hasSize(5);
+  }
+
+  @Test
   void aHandshakeSlowerThanTheRetriesStillSucceeds() throws Exception {
     var relay = closeLater(new Relay(address));
     relay.delayConnections(2500);

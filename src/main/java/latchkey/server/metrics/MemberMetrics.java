@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import latchkey.audit.ClusterSearch;
 import latchkey.consensus.MemberStatus;
+import latchkey.model.Standing;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Series;
 import latchkey.server.Broker;
@@ -22,6 +23,7 @@ import latchkey.wire.Feature;
  * right password makes an entry and a wrong one does not, so their number must stay private.
  */
 public final class MemberMetrics {
+  private static final int PERIODS_PER_QUESTION_IN_A_CUT = 12;
   private static final String UNREACHABLE = "unreachable";
   private static final List<String> STATES = List.of("leader", "follower", "waiting", UNREACHABLE);
 
@@ -32,6 +34,7 @@ public final class MemberMetrics {
   private final Histogram commits;
   private final Histogram syncs;
   private volatile boolean canSave = true;
+  private long periodsInCut;
 
   private MemberMetrics(PrometheusRegistry metrics, Broker broker, Supplier<List<String>> members) {
     this.broker = broker;
@@ -81,7 +84,18 @@ public final class MemberMetrics {
     loop.every(MemberStatus.WINDOW_MS, () -> members.get().forEach(all::ask));
     loop.every(
         MemberStatus.WINDOW_MS, () -> members.get().forEach(it -> all.askForCopies(it, audit)));
-    loop.every(MemberStatus.WINDOW_MS, () -> broker.canSave().thenAccept(can -> all.canSave = can));
+    loop.every(MemberStatus.WINDOW_MS, all::askDirectory);
+  }
+
+  /** A region that is cut can seldom save, and each question then costs a long search. */
+  private void askDirectory() {
+    Standing standing = broker.status().standing();
+    periodsInCut = standing == Standing.CUT || standing == Standing.STALE ? periodsInCut + 1 : 0;
+    if (periodsInCut == 1) {
+      canSave = false;
+    } else if (periodsInCut % PERIODS_PER_QUESTION_IN_A_CUT == 0) {
+      broker.canSave().thenAccept(can -> canSave = can);
+    }
   }
 
   private boolean isUnwell(String member) {

@@ -1,0 +1,61 @@
+package latchkey.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import latchkey.link.Identity;
+import latchkey.runtime.Loop;
+import latchkey.simulation.machine.Network;
+import latchkey.simulation.machine.Scheduler;
+import org.junit.jupiter.api.Test;
+
+/** Hundreds of servers search at once, and must not keep a busy group from electing a leader. */
+class LeaderSearchTest implements LeaderSearch.Client {
+  private static final MemberStatus FOLLOWER =
+      new MemberStatus(false, 1, 0, Optional.empty(), 0, 0, Optional.empty(), "");
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final Loop loop =
+      new Network(scheduler, 80)
+          .add(new Identity("west-server-0", Identity.Kind.SERVER, "west"), 0)
+          .startProcess();
+  private final LeaderSearch search = new LeaderSearch(loop, List.of("member"), this);
+  private long answerMs;
+  private int questions;
+
+  @Test
+  void aMemberWhoseAnswersHaveBecomeSlowIsAskedSeldom() {
+    loop.every(LeaderSearch.PERIOD_MS, search::search);
+
+    assertThat(questionsInThreeSeconds(1)).isGreaterThan(70);
+    assertThat(questionsInThreeSeconds(50)).isLessThan(12);
+    assertThat(questionsInThreeSeconds(1)).isGreaterThan(60);
+  }
+
+  @Test
+  void oneThatIsMerelyFarAwayIsNot() {
+    loop.every(LeaderSearch.PERIOD_MS, search::search);
+
+    assertThat(questionsInThreeSeconds(50)).isGreaterThan(35);
+  }
+
+  private int questionsInThreeSeconds(long answeredInMs) {
+    answerMs = answeredInMs;
+    questions = 0;
+    scheduler.runFor(3000);
+    return questions;
+  }
+
+  @Override
+  public CompletableFuture<MemberStatus> describe(Route route) {
+    questions += route.relayed() ? 0 : 1;
+    return loop.after(answerMs).thenApply(_ -> FOLLOWER);
+  }
+
+  @Override
+  public void found(Route route, boolean lastIsSound) {
+    throw new AssertionError("nobody leads");
+  }
+}
