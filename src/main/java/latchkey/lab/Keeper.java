@@ -45,7 +45,7 @@ public final class Keeper {
     var processes = new Processes(folder);
     var limits = new HashMap<String, Thread>();
     long enforced = -1;
-    while (plan.owner() == null || plan.owner().running()) {
+    while (plan.owner() == null || !plan.owner().hasSurelyEnded()) {
       CutBoard.Wish wish = board.wish();
       if (wish.number() != enforced) {
         plan = Plan.read(folder); // A lab that has grown posts its wish again.

@@ -41,4 +41,12 @@ record Pid(long number, String boot, long startTicks) {
   boolean running() {
     return of(number).filter(this::equals).isPresent();
   }
+
+  /** Unlike {@link #running}, it is not misled when this process can open no more files. */
+  boolean hasSurelyEnded() {
+    Optional<Pid> now = of(number);
+    return now.isPresent()
+        ? !equals(now.get())
+        : Files.notExists(Path.of("/proc/" + number + "/cwd"));
+  }
 }

@@ -47,6 +47,16 @@ class ProcessesTest {
   }
 
   @Test
+  void onlyAProcessThatIsGoneHasSurelyEnded() {
+    Pid pid = processes.pid("sleeper").orElseThrow();
+    assertThat(pid.hasSurelyEnded()).isFalse();
+
+    processes.kill(SLEEPER);
+
+    assertThat(pid.hasSurelyEnded()).isTrue();
+  }
+
+  @Test
   void aProcessThatOnlyHasTheSameNumberIsLeftAlone() {
     Pid stranger = processes.pid("sleeper").orElseThrow();
     var earlier = new Pid(stranger.number(), stranger.boot(), stranger.startTicks() - 1);

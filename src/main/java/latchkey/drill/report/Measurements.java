@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -114,9 +115,13 @@ final class Measurements {
     sessions.add(session);
     addCalls(Operation.ofMint(run, session), session.mints());
     int home = run.devices().get(session.device()).region();
+    var lastAttempts = new HashMap<Request, Integer>();
+    session.exchanges().forEach(it -> lastAttempts.merge(Request.of(it), it.attempt(), Math::max));
     for (var exchange : session.exchanges()) {
       var operation = Operation.of(session, exchange);
-      boolean last = Answers.decided(exchange) || !wasRetried(exchange, session);
+      boolean last =
+          Answers.decided(exchange)
+              || exchange.attempt() == lastAttempts.getOrDefault(Request.of(exchange), 0);
       count(operation, exchange, last);
       if (operation == Operation.REDEEM) {
         redemptions.get(home).add(exchange, last);
@@ -149,12 +154,10 @@ final class Measurements {
     }
   }
 
-  private static boolean wasRetried(Exchange exchange, Session session) {
-    return session.exchanges().stream()
-        .anyMatch(
-            other ->
-                other.kind() == exchange.kind()
-                    && other.dueUs() == exchange.dueUs()
-                    && other.attempt() > exchange.attempt());
+  /** What the attempts at one request of a session have in common. */
+  private record Request(Exchange.Kind kind, long dueUs) {
+    static Request of(Exchange exchange) {
+      return new Request(exchange.kind(), exchange.dueUs());
+    }
   }
 }
