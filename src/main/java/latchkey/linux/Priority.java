@@ -26,6 +26,7 @@ public final class Priority {
 
   private static final int LOWEST = 19;
   private static final double WEIGHT_PER_STEP = 1.25;
+  private static final Path SESSION = Path.of("/proc/self/autogroup");
 
   private Priority() {}
 
@@ -45,6 +46,11 @@ public final class Priority {
    */
   public static void lowerOptimizingCompiler() {
     setNice(name -> name.startsWith("C2 Compiler"), LOWEST);
+  }
+
+  /** Both come in bursts, which on a small share of a CPU would hold up commands for seconds. */
+  public static void lowerCompilersAndHandshakes() {
+    setNice(name -> name.contains("Compiler") || name.startsWith("link-handshake"), STEPS);
   }
 
   /** Puts this thread before others of its session, if the process has the right to. */
@@ -74,11 +80,32 @@ public final class Priority {
     if (linux.call(Call.GETSID, 0) != ProcessHandle.current().pid()) {
       return;
     }
+    // If it fails, sessions are not groups here, or this one keeps its ordinary share.
+    setSessionNice(-stepsFor(sessions));
+  }
+
+  /** By how much a nice value must fall to give so many times the share. */
+  static int stepsFor(double shares) {
+    return (int) Math.round(Math.log(shares) / Math.log(WEIGHT_PER_STEP));
+  }
+
+  /** Whether Linux shares CPUs out by session, and nobody else has a say in this one's share. */
+  static boolean ownsAnOrdinarySession() {
     try {
-      long nice = -Math.round(Math.log(sessions) / Math.log(WEIGHT_PER_STEP));
-      Files.writeString(Path.of("/proc/self/autogroup"), Long.toString(nice));
+      String group = Files.readString(SESSION).strip();
+      return new Linux().call(Call.GETSID, 0) == ProcessHandle.current().pid()
+          && group.endsWith(" nice 0");
     } catch (IOException _) {
-      // Sessions are not groups here, or this one keeps its ordinary share.
+      return false;
+    }
+  }
+
+  static boolean setSessionNice(int nice) {
+    try {
+      Files.writeString(SESSION, Long.toString(nice));
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

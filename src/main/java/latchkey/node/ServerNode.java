@@ -18,6 +18,7 @@ import latchkey.config.ServerOptions;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.linux.CrowdShare;
 import latchkey.linux.Priority;
 import latchkey.linux.Sodium;
 import latchkey.model.Keyring;
@@ -37,6 +38,7 @@ import latchkey.server.metrics.RequestMetrics;
 import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +49,10 @@ public final class ServerNode {
   private static final int MOST_DEVICE_THREADS = 8;
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
-  /** Turned off by the JVM flags for servers with little load. */
+  /** Set by the JVM flags for servers that have less than a core each. */
+  private static final boolean CROWDED = Boolean.getBoolean("latchkey.crowded");
+
+  /** Turned off by the JVM flags for processes that end soon. */
   private static final boolean WARMS_UP = !Boolean.getBoolean("latchkey.start_cold");
 
   private final ServerConfig config;
@@ -71,11 +76,15 @@ public final class ServerNode {
   }
 
   public static void run(Path configFile) throws IOException, InterruptedException {
-    new ServerNode(ServerConfig.read(configFile)).run();
+    CrowdShare share = CROWDED ? CrowdShare.ofThisProcess() : null;
+    new ServerNode(ServerConfig.read(configFile)).run(share);
   }
 
-  private void run() throws IOException, InterruptedException {
+  private void run(@Nullable CrowdShare share) throws IOException, InterruptedException {
     node.loop.execute(this::dialWitness);
+    if (share != null) {
+      node.loop.every(CrowdShare.PERIOD_MS, () -> share.tick(node.loop.monotonicMs()));
+    }
     Priority.lowerOptimizingCompiler();
     var log = new ServerAudit(node, config.options(), metrics);
     var audit = new CountingAudit(log.writer, metrics);
@@ -92,6 +101,10 @@ public final class ServerNode {
       warmUp(log, broker, region);
     }
     broker.whenOpen().join();
+    if (share != null) {
+      share.serve(broker.authorizer()::permits);
+    }
+    broker.whenStillOpen().join();
     log.readOldFiles();
     // A closed port sends a client on to its next server at once, where a slow one would hold it.
     node.own(
@@ -104,9 +117,13 @@ public final class ServerNode {
             node.id(),
             metrics,
             requests));
+    broker.whenItKnowsItsDevices().join();
     node.own(DevicePorts.open(devicePorts(), broker, requests));
     broker.pressure().startSlowly();
     devicePortsOpen = true;
+    if (CROWDED) {
+      Priority.lowerCompilersAndHandshakes();
+    }
     node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
@@ -122,7 +139,8 @@ public final class ServerNode {
   /** A server that cannot finish this still serves, if slowly at first. */
   private void warmUp(ServerAudit audit, Broker broker, String region) {
     try (AuditWriter log = audit.discarding(node.id())) {
-      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
+      WarmUp.run(
+          broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region, CROWDED);
     } catch (IOException e) {
       LOG.info("The warm-up ended early: {}", e.getMessage());
     }

@@ -17,7 +17,6 @@ import latchkey.consensus.Surroundings;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
-import latchkey.feed.Want;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
@@ -47,7 +46,6 @@ public final class Broker {
    */
   public record Status(Standing standing, long markIndex, long confirmationAgeMs) {}
 
-  private static final long OPEN_ANYWAY_MS = 5000;
   private static final long NOTE_PERIOD_MS = 1000;
   private static final long UPGRADE_NEWS_MS = 400;
   private static final int MAX_OPENED_SECRETS = 100_000;
@@ -71,14 +69,10 @@ public final class Broker {
   private final Intake intake;
   private final Spreading spreading;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
-  private final CompletableFuture<Void> opening;
+  private final Opening opening;
 
   private Broker(
-      Core core,
-      LineCache cache,
-      Hashing passwords,
-      BooleanSupplier portsOpen,
-      CompletableFuture<Void> opening) {
+      Core core, LineCache cache, Hashing passwords, BooleanSupplier portsOpen, Opening opening) {
     this.opening = opening;
     this.portsOpen = portsOpen;
     this.core = core;
@@ -121,7 +115,7 @@ public final class Broker {
             new LineCache(around.loop(), mirror.touches(), core::localLocks),
             passwords,
             portsOpen,
-            new CompletableFuture<>());
+            new Opening(core));
     around.loop().execute(broker::follow);
     return broker;
   }
@@ -320,18 +314,26 @@ public final class Broker {
   }
 
   /**
-   * Completes when the device ports should open: once this server can answer, so that devices use
-   * another meanwhile, or after 5 s with no progress, so that it can at least refuse.
+   * Completes when the ports should open: once this server can answer, so that devices use another
+   * meanwhile, or once it has given up waiting, so that it can at least refuse.
    */
   public CompletableFuture<Void> whenOpen() {
-    return opening;
+    return opening.open;
+  }
+
+  /** The same, once more. A lease may have lapsed in a warm-up that was short of CPU. */
+  public CompletableFuture<?> whenStillOpen() {
+    return core.loop.call(opening::awaitLeaseAgain);
+  }
+
+  /** Until then an open device port could give only silence, for want of the devices' secrets. */
+  public CompletableFuture<Void> whenItKnowsItsDevices() {
+    return opening.informed;
   }
 
   /** Completes with {@link #whenOpen}, or sooner if catching up makes no progress for so long. */
   public CompletableFuture<Void> whenOpenOrStalledFor(long ms) {
-    CompletableFuture<Void> either = opening.copy();
-    core.loop.execute(() -> onStall(ms, () -> either.complete(null)));
-    return either;
+    return opening.orStalledFor(ms);
   }
 
   /** The device's shared secrets, in the clear. Nobody may change them. */
@@ -358,27 +360,13 @@ public final class Broker {
     var wellness = new Wellness(core.loop, core.lease, core.mirror, keyFit::fits);
     wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
     new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
-    onStall(OPEN_ANYWAY_MS, () -> opening.complete(null));
+    opening.watch();
     startDepositors();
   }
 
   /** Call it again whenever shards may have been added. */
   private void startDepositors() {
     layout().shards().forEach(shard -> core.depositorOf(shard).start());
-  }
-
-  /** Runs the action once the mirror has not moved for so long. Opening ends the watch. */
-  private void onStall(long ms, Runnable action) {
-    Want before = core.mirror.want();
-    core.loop.schedule(
-        ms,
-        () -> {
-          if (core.mirror.want().equals(before)) {
-            action.run();
-          } else if (!opening.isDone()) {
-            onStall(ms, action);
-          }
-        });
   }
 
   private final class Leaseholder implements Follower.Owner {
@@ -406,6 +394,7 @@ public final class Broker {
     @Override
     public void diverged() {
       wellness.diverged();
+      opening.diverged();
     }
 
     @Override
@@ -426,10 +415,7 @@ public final class Broker {
       spreading.heard(renewal.overShare());
       wellness.renewed();
       saver.progressed();
-      // Past the ceiling no other server would do better, and a closed port refuses nothing.
-      if (core.lease.standing() != Standing.UNSURE) {
-        opening.complete(null);
-      }
+      opening.renewed();
     }
 
     @Override

@@ -1,0 +1,53 @@
+# K45 and K46: three hundred servers on one machine
+
+**Found by** the project's own drills (A16, A17, A24), and by a model tester who ran `restart-storm.json --scale 0.1 --servers 300,2,2 --wan-rtt 80ms` on 32 CPUs.
+
+## How it showed
+
+At 4c7ee04, seed 196507216 denied 44,477 of 497,577 good commands, from the third second on. The witness reached term 41. Servers took 25 cores for about 4,000 requests a second.
+The lab's keeper then took the whole lab down in the run's last seconds, so that run's 18,356 "permits" are nearly all closed ports, and P13 went unjudged. Seven were real time-outs.
+
+## The causes and their fixes
+
+| Cause | Fix | Test |
+|---|---|---|
+| Each server read every member's ranges and growing segments twice a second, which grows with the square of the servers | From level 4 a server names the writers that it holds or exports, and hears of no others | `ManyServersTest.aServerIsToldNothingOfOtherServersRecords` |
+| A member took stock for each of those polls, through a queue of 16 that repairs share. A poll that found it full made the member count as silent | Servers share one stock for 100 ms, at every level | `aMemberDoesNotTakeStockForEachServer` |
+| A batch that took 200 ms turned its server to another member, even if the server itself was the slow one. Seventy servers made 5,564 files in two minutes | A member is shunned only if it fails, or one that was asked later answers first | `aServerStaysWithItsMemberWhileTheOthersAreJustAsSlow` |
+| When the leader was slow, every server asked each member for it 25 times a second, and through each follower too | A member is left alone for eight times as long as its answer queued, up to 300 ms | `LeaderSearchTest` |
+| One call across a cut made a server dial afresh each second for a minute, which took 4 to 6 cores in all. A slow member was sent a new handshake each second | A server dials afresh only while a call waits, and backs off while its attempts connect | `TlsLinkTest.aServerDialsAfreshOnlyWhileACallWaits` |
+| In a cut, each server kept asking other regions' shards for stray records, and the directory for a metric | It leaves the shards to servers that are not cut off, and asks the directory once a minute | Only the drill |
+| A server opened after 5 s with no progress, though it or its witness was only slow, and then denied good commands. With no snapshot it opened with no inventory, and was silent | `Opening` tells down from slow. Device ports wait for an inventory | `OpeningTest` |
+| Linux gave the witness's leader the share of one server in 300, and the same to a server that answered half a region | A server with `crowded.options` asks for a share that follows its commands (`CrowdShare`) | `CrowdShareTest` |
+| Such a server met its first commands with no class loaded, beside a compiler and handshakes of equal priority | It plays two sessions first, and lowers those threads once it is open | Only the drill |
+
+Two faults of the drill were mended, and none of its rules changed. The keeper read any failure to open its owner's file in `/proc` as the owner's death. We think that it had run out of descriptors for the dials above, but did not see that.
+And the report looked through a whole session for each unanswered request, which took minutes.
+
+## The runs
+
+These had 8 CPUs, of which members and the load took three, and the lab's files were in memory. So they are harder on CPU than 300 servers on 32, and easier on the disk. Each had a fresh seed. "Short" is 100 s with one storm.
+
+| Build | Servers, scale | Good commands denied | Owed a denial, and got none | The witness's last term |
+|---|---|---|---|---|
+| 4c7ee04, on the disk, beside a build | 70, 0.025 | Stopped in the report | | 89 |
+| The first five rows but the third, on the disk | 70, 0.025 | Stopped: every sync on the machine took seconds | | |
+| The first seven rows, the two sessions, and a tenth of a share while starting | 60, 0.02 | 9,710 of 327,891 | 0 | 9 |
+| A fixed fifteenth of a share once open | 60, 0.02, short | 561 of 164,137 | 10 time-outs | 1 |
+| A share that follows the commands | 60, 0.02, short | 140 of 159,103 | 125 at closed ports: two starts never ended | 1 |
+| A long start asks for more, and lower compilers | 48, 0.015 | 3 of 311,073 | 0 | 1 |
+
+## Wrong guesses
+
+- We expected the work that grows with the square to be most of it. A server's profile is flat: code that is interpreted, being compiled, or cold in the cache. The witness kept its lead only once servers gave way to it.
+- One fixed low share starved the other regions' two servers, which have the same flags and a hundred times the load.
+- Starts that always come last never end on a full machine.
+
+## The cost
+
+- A server whose witness answers but gives no lease keeps its ports closed for 30 s, not 5.
+- A crowded server gives way to any other busy program on its machine, and starts more slowly there.
+- A new leader of a busy group may be found up to 300 ms later.
+- Behind a proxy that accepts connections in a cut and loses them, a server may take 8 s to reach another region after the heal.
+- `latchkey_cannot_revoke` is 1 for a minute in a cut, even if this server can reach the directory by itself.
+- `Compare` has one more component at level 4.
