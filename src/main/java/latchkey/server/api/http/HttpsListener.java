@@ -43,6 +43,7 @@ public final class HttpsListener implements AutoCloseable {
   private final SslContext tls;
   private final Router router;
   private final Limits limits;
+  private final BodyRoom room;
   private final EventLoopGroup threads;
 
   /** A busy thread accepts one connection a turn, and the kernel's queue knows no fairness. */
@@ -64,6 +65,7 @@ public final class HttpsListener implements AutoCloseable {
     this.tls = ServerTls.of(certificate);
     this.router = new Router(endpoints, metrics);
     this.limits = limits;
+    room = new BodyRoom(limits.bodiesBytes());
     connections = new Occupancy<>(limits.connections());
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     threads =
@@ -115,6 +117,7 @@ public final class HttpsListener implements AutoCloseable {
             channel,
             router,
             limits,
+            room,
             requireNonNull(stalls.get(channel.eventLoop())),
             () -> handshakes.noteUrgent(sender));
     ServerConnection surplus = connections.add(sender, connection);

@@ -5,8 +5,14 @@ package latchkey.server.api.http;
  *
  * @param requestMs to finish the TLS handshake, a request's headers, or each megabyte of its body
  * @param idleMs between a reply and the next request
+ * @param bodiesBytes for all the large bodies that one path holds at once
  */
-public record Limits(int connections, long requestMs, long idleMs) {
+public record Limits(int connections, long requestMs, long idleMs, long bodiesBytes) {
+  /** With an eighth of the heap for bodies. */
+  public Limits(int connections, long requestMs, long idleMs) {
+    this(connections, requestMs, idleMs, Runtime.getRuntime().maxMemory() / 8);
+  }
+
   /** The usual times. */
   public static Limits of(int connections) {
     return new Limits(connections, 10_000, 300_000);

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import latchkey.api.Urgency;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel channel;
   private final Router router;
   private final Limits limits;
+  private final BodyRoom room;
   private final Stalls stalls;
   private final Runnable onUrgentPath;
 
@@ -62,11 +64,17 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private volatile long deadlineNanos;
 
   ServerConnection(
-      Channel channel, Router router, Limits limits, Stalls stalls, Runnable onUrgentPath) {
+      Channel channel,
+      Router router,
+      Limits limits,
+      BodyRoom room,
+      Stalls stalls,
+      Runnable onUrgentPath) {
     this.onUrgentPath = onUrgentPath;
     this.channel = channel;
     this.router = router;
     this.limits = limits;
+    this.room = room;
     this.stalls = stalls;
     arrivedNanos = stalls.earliestArrivalNanos(this::quietMs);
     enter(Phase.HEADERS);
@@ -177,7 +185,10 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
       turnAway(call, tooLarge(request.bodyLimit()).reply());
     } else {
       call.append(content.content());
-      if (content instanceof LastHttpContent) {
+      if (!room.holds(call)) {
+        keepAlive = false;
+        turnAway(call, Router.replyTo(new Refused(Refusal.OVERLOADED)));
+      } else if (content instanceof LastHttpContent) {
         answer(request);
       } else if (call.bodyBytes() / STRIDE_BYTES > before / STRIDE_BYTES) {
         enter(Phase.BODY);
@@ -190,6 +201,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     enter(Phase.ANSWERING);
     request.call().complete();
     Router.answer(request.endpoint(), request.call())
+        .whenComplete((_, _) -> room.release(request.call()))
         .thenAcceptAsync(
             reply -> {
               send(request.call(), reply);
@@ -208,7 +220,16 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     finish();
   }
 
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (admitted != null) {
+      room.release(admitted.call());
+    }
+    context.fireChannelInactive();
+  }
+
   private void turnAway(Call call, Reply reply) {
+    room.release(call);
     admitted = null;
     enter(Phase.DROPPING_BODY);
     send(call, reply);

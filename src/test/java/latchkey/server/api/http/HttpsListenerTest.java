@@ -43,6 +43,8 @@ class HttpsListenerTest {
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final NettyLoop loop = new NettyLoop("throttles");
   private UnaryOperator<Throttle.Limits> handshakeLimits = UnaryOperator.identity();
+  private final CompletableFuture<Call> held = new CompletableFuture<>();
+  private final CompletableFuture<Reply> answer = new CompletableFuture<>();
   private HttpsListener listener;
 
   @AfterEach
@@ -68,6 +70,23 @@ class HttpsListenerTest {
     String head = ECHO + "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
 
     assertThat(converse(head + "1\r\na\r\n2\r\nbc\r\n1\r\nd\r\n0\r\n\r\n")).endsWith("\nabcd");
+  }
+
+  @Test
+  void largeBodiesShareTheirRoomThoughOneAloneMayExceedIt() throws Exception {
+    start(new Limits(100, 60_000, 60_000, 100_000));
+    String large =
+        "POST /large HTTP/1.1\r\nConnection: close\r\nContent-Length: 200000\r\n\r\n"
+            + "x".repeat(200_000);
+
+    try (Socket first = say(large)) {
+      held.join();
+      assertThat(converse(large)).startsWith("HTTP/1.1 503").contains("overloaded");
+
+      answer.complete(Reply.text("done"));
+      assertThat(heardOn(first)).startsWith("HTTP/1.1 200");
+    }
+    assertThat(converse(large)).startsWith("HTTP/1.1 200");
   }
 
   @Test
@@ -249,6 +268,7 @@ class HttpsListenerTest {
             Endpoint.get("/hello", _ -> completedFuture(Reply.text("hello"))),
             Endpoint.get("/readyz", _ -> completedFuture(Reply.text("ready"))),
             Endpoint.get("/busy", _ -> failedFuture(new Refused(Refusal.OVERLOADED))),
+            Endpoint.post("/large", _ -> 1 << 20, this::hold),
             Endpoint.get("/silence", _ -> new CompletableFuture<>()),
             Endpoint.post(
                 "/echo", call -> call.bearer().equals("good") ? 100 : 0, HttpsListenerTest::echo));
@@ -269,6 +289,11 @@ class HttpsListenerTest {
     } catch (IOException e) {
       return failedFuture(e);
     }
+  }
+
+  private CompletableFuture<Reply> hold(Call call) {
+    held.complete(call);
+    return answer;
   }
 
   private URI url() {
