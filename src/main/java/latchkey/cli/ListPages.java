@@ -29,8 +29,8 @@ final class ListPages {
   ListReply read(String list, Map<String, String> query, long limit, Predicate<ListReply> each) {
     long left = limit;
     ListReply page = Connection.await(ask(list, query, null, left));
-    warnIfBehind(page);
     while (true) {
+      warnIfBehind(page);
       left -= page.records().size();
       var next = page.next() == null || left == 0 ? null : ask(list, query, page.next(), left);
       if (!each.test(page) || next == null) {

@@ -42,6 +42,10 @@ public final class SignIns {
       "The user, password or code is wrong, the code was used already, or the user is locked."
           + " Check them, and try a new code. Several wrong codes lock a user: wait, or ask an admin.";
 
+  /** Only a right password gets as far as spending, so every such refusal says the same. */
+  private static final String MAY_BE_SPENT =
+      "This region cannot reach a directory majority. The code may be spent, so use the next one.";
+
   private static final String INSTEAD_OF_A_CODE =
       " No code signs in here meanwhile. Sign in at a server of another region, or use a sign-in or a job's key that you already have."
           + " With an admin's, latchkey lock --here shuts somebody out of this region.";
@@ -111,8 +115,8 @@ public final class SignIns {
     return switch (refused.refusal()) {
       case BAD_CREDENTIALS, CODE_LOCKED, LOCKED ->
           new Refused(Refusal.BAD_CREDENTIALS, WRONG_OR_LOCKED);
-      case NO_MAJORITY, STALE ->
-          new Refused(refused.refusal(), refused.getMessage() + INSTEAD_OF_A_CODE);
+      case NO_MAJORITY -> new Refused(Refusal.NO_MAJORITY, MAY_BE_SPENT + INSTEAD_OF_A_CODE);
+      case STALE -> new Refused(Refusal.STALE, refused.getMessage() + INSTEAD_OF_A_CODE);
       default -> refused;
     };
   }

@@ -53,7 +53,8 @@ class LocalLockIT {
 
       lab.cut("west");
       assertThat(inWest(3, "lock", "job-2")).contains("latchkey lock --here");
-      assertThat(inWest(1, "login", "engineer-0")).contains("No code signs in here", "lock --here");
+      assertThat(inWest(1, "login", "engineer-0"))
+          .contains("The code may be spent", "No code signs in here", "lock --here");
       assertThat(fleet.run("job-2", router, "tty1", SHOW)).isEqualTo("yes");
       assertThat(inWest(1, "lock", "--here", "ghost", "device:gone"))
           .contains("ghost, device:gone.");

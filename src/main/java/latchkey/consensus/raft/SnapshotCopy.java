@@ -41,7 +41,7 @@ final class SnapshotCopy extends SnapshotCopier {
   private final Snapshots snapshots;
   private final Path draft;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private volatile boolean cancelled;
+  private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
   private volatile boolean copied;
 
   SnapshotCopy(Link link, String leader, long offer, Storage storage, SnapshotStorage adapter) {
@@ -68,7 +68,7 @@ final class SnapshotCopy extends SnapshotCopier {
 
   @Override
   public void cancel() {
-    cancelled = true;
+    cancelled.complete(null);
   }
 
   @Override
@@ -79,7 +79,7 @@ final class SnapshotCopy extends SnapshotCopier {
   /** JRaft asks for this once, after the copy has ended, and then restores what it gets. */
   @Override
   public @Nullable SnapshotReader getReader() {
-    if (copied && !cancelled && storage.write(() -> snapshots.publish(draft))) {
+    if (copied && !cancelled.isDone() && storage.write(() -> snapshots.publish(draft))) {
       return adapter.open();
     }
     setError(RaftError.ECANCELED, "the snapshot was not copied");
@@ -102,10 +102,12 @@ final class SnapshotCopy extends SnapshotCopier {
           byte[] request = Rpc.CODEC.encode(new Rpc.SnapshotPiece(offer, offset), Level.FIRST);
           pieces.add(link.call(leader, Lane.CONSENSUS, request, PIECE_TIMEOUT_MS));
         }
-        piece = pieces.remove().join();
+        CompletableFuture<byte[]> next = pieces.remove();
+        CompletableFuture.anyOf(next, cancelled).join();
+        piece = next.getNow(new byte[0]);
         out.write(piece);
-      } while (piece.length == PIECE_BYTES && !cancelled);
-      if (!cancelled) {
+      } while (piece.length == PIECE_BYTES && !cancelled.isDone());
+      if (!cancelled.isDone()) {
         Syncs.force(file, false);
         snapshots.verify(draft);
         copied = true;
