@@ -3,6 +3,7 @@ package latchkey.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
@@ -106,6 +107,14 @@ public final class Keyring {
     return roots.stream()
         .map(root -> "v1:" + HexFormat.of().formatHex(root) + "\n")
         .collect(Collectors.joining());
+  }
+
+  /** A number for each key, which tells nothing of it. The first is of the one that seals. */
+  public long[] ids() {
+    return roots.stream()
+        .map(root -> mac(new SecretKeySpec(root, HMAC), "KEY_ID".getBytes(UTF_8)))
+        .mapToLong(hash -> ByteBuffer.wrap(hash).getLong())
+        .toArray();
   }
 
   public Bytes seal(Purpose purpose, byte[] plain) {

@@ -292,11 +292,13 @@ public final class Broker {
 
   /** From now on, keeps the witness told of this server. */
   public void report(Supplier<ServerNote> note) {
+    long[] keyIds = core.keyring.ids();
+    core.loop.execute(() -> new KeyPoll(core, keyFit).start());
     core.loop.every(
         NOTE_PERIOD_MS,
         () -> {
           if (Feature.SELF_REPORTS.isOnAt(core.mirror.level())) {
-            core.witness.tell(note.get());
+            core.witness.tell(note.get().withKeys(keyIds));
           }
         });
   }

@@ -2,6 +2,9 @@ package latchkey.server;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Keyring;
 import latchkey.model.Refusal;
@@ -9,13 +12,13 @@ import latchkey.model.Refused;
 import latchkey.wire.Bytes;
 
 /**
- * Tells whether a server has missed a rotation of the sealing key. It has if it opens none of a
- * sample of the devices' secrets: one spoilt secret must not take every server out of service. Any
- * thread may ask.
+ * Tells whether a server has missed a step of a sealing key's rotation. It has if it opens none of
+ * a sample of the devices' secrets, or if its keyring is at odds with most servers'. So neither one
+ * spoilt secret nor one wrong server takes the others out of service. Any thread may ask.
  */
 public final class KeyFit {
   static final String TROUBLE =
-      "keyring does not open the devices' secrets. Issue its folder again, and restart it";
+      "keyring does not open the devices' secrets, or is at odds with most servers'. Issue its folder again, and restart it";
 
   private static final int SAMPLE = 16;
 
@@ -24,6 +27,8 @@ public final class KeyFit {
   private final Keyring keyring;
   private final Supplier<Estate> estates;
   private volatile Finding last = new Finding(Estate.EMPTY, true);
+  private volatile boolean outvoted;
+  private Estate sampled = Estate.EMPTY;
 
   KeyFit(Keyring keyring, Supplier<Estate> estates) {
     this.keyring = keyring;
@@ -38,7 +43,25 @@ public final class KeyFit {
       found = new Finding(estate, opensAny(estate));
       last = found;
     }
-    return found.fits();
+    return found.fits() && !outvoted;
+  }
+
+  /** Whether a device that has changed since the last call is seen not to open. For one thread. */
+  boolean hasMetAForeignSecret() {
+    Estate before = sampled;
+    sampled = estates.get();
+    return !secretsOf(sampled.devices().notIn(before.devices())).stream().allMatch(this::opens);
+  }
+
+  /** Each has the {@link Keyring#ids} of another live server. Silence changes no verdict. */
+  void compareWith(List<long[]> others) {
+    long[] own = keyring.ids();
+    long atOdds = others.stream().filter(it -> !has(it, own[0]) || !has(own, it[0])).count();
+    outvoted = others.isEmpty() ? outvoted : 2 * atOdds > others.size() + 1;
+  }
+
+  private static boolean has(long[] ids, long id) {
+    return LongStream.of(ids).anyMatch(it -> it == id);
   }
 
   /** Comes before sealing a secret, which the other servers could not open. */
@@ -49,10 +72,15 @@ public final class KeyFit {
   }
 
   private boolean opensAny(Estate estate) {
-    List<Bytes> sample =
-        estate.devices().values().limit(SAMPLE).flatMap(it -> it.sealedSecrets().stream()).toList();
-    return sample.isEmpty()
-        || sample.stream()
-            .anyMatch(box -> keyring.open(Keyring.Purpose.DEVICE_SECRET, box).isPresent());
+    List<Bytes> sample = secretsOf(estate.devices().values());
+    return sample.isEmpty() || sample.stream().anyMatch(this::opens);
+  }
+
+  private static List<Bytes> secretsOf(Stream<Device> devices) {
+    return devices.limit(SAMPLE).flatMap(it -> it.sealedSecrets().stream()).toList();
+  }
+
+  private boolean opens(Bytes sealed) {
+    return keyring.open(Keyring.Purpose.DEVICE_SECRET, sealed).isPresent();
   }
 }

@@ -1,14 +1,25 @@
 package latchkey.store;
 
 import java.util.List;
+import latchkey.wire.Since;
 
 /**
  * What a server tells its witness of itself, for operators. Servers take no calls, so this is how
  * another one learns of it.
  *
  * @param auditDiskIsBad whether its own audit disk is full, failing or slow
+ * @param keyIds see {@link latchkey.model.Keyring#ids}
  */
-public record ServerNote(String release, boolean auditDiskIsBad, List<Export> exports) {
+public record ServerNote(
+    String release, boolean auditDiskIsBad, List<Export> exports, @Since(4) long[] keyIds) {
+  public ServerNote(String release, boolean auditDiskIsBad, List<Export> exports) {
+    this(release, auditDiskIsBad, exports, new long[0]);
+  }
+
+  public ServerNote withKeys(long[] ids) {
+    return new ServerNote(release, auditDiskIsBad, exports, ids);
+  }
+
   /** The age of the oldest record that a sink has not confirmed. */
   public record Export(String sink, long lagMs) {}
 }

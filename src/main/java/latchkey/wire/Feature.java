@@ -117,7 +117,9 @@ public enum Feature {
   DETOURS(4),
 
   /** A witness that has diverged from the directory commits that, and so refuses in a cut too. */
-  LASTING_DIVERGENCE(4);
+  LASTING_DIVERGENCE(4),
+  /** Servers compare their keyrings, and one that has missed a step of a rotation says so. */
+  COMPARED_KEYS(4);
 
   private final int level;
 

@@ -3,7 +3,9 @@ package latchkey.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import latchkey.feed.Sample;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
@@ -27,5 +29,25 @@ class KeyFitTest {
     assertThat(right.fits()).isTrue();
     assertThat(old.fits()).isFalse();
     assertThatThrownBy(old::require).hasMessageContaining("keyring does not open");
+  }
+
+  @Test
+  void onlyAServerThatIsTwoStepsOfARotationFromMostOthersDoesNotFit() {
+    String old = Keyring.generate(new Random(1)).format();
+    String fresh = Keyring.generate(new Random(2)).format();
+    List<Keyring> steps =
+        Stream.of(old, old + fresh, fresh + old, fresh).map(Keyring::parse).toList();
+    for (int own = 0; own < steps.size(); own++) {
+      for (int most = 0; most < steps.size(); most++) {
+        var fit = new KeyFit(steps.get(own), () -> estate);
+        long[] theirs = steps.get(most).ids();
+
+        fit.compareWith(List.of(theirs, theirs));
+        assertThat(fit.fits()).isEqualTo(Math.abs(own - most) <= 1);
+
+        fit.compareWith(List.of(theirs, steps.get(own).ids()));
+        assertThat(fit.fits()).isTrue();
+      }
+    }
   }
 }

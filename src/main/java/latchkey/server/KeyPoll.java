@@ -1,0 +1,68 @@
+package latchkey.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Layout;
+import latchkey.store.RegionReport;
+import latchkey.store.ServerNote;
+import latchkey.wire.Feature;
+
+/**
+ * Asks the witnesses which keys the live servers have, for {@link KeyFit}. The more servers there
+ * are, the less often each one asks. Everything here runs on the loop.
+ */
+final class KeyPoll {
+  private static final long TICK_MS = 250;
+  private static final long MS_PER_SERVER = 2000;
+  private static final long FIRST_WITHIN_MS = 30_000;
+
+  private final Core core;
+  private final KeyFit fit;
+  private long askedAtMs = Long.MIN_VALUE / 2;
+  private long dueAtMs;
+
+  KeyPoll(Core core, KeyFit fit) {
+    this.core = core;
+    this.fit = fit;
+    dueAtMs = core.loop.monotonicMs() + core.around.random().nextLong(FIRST_WITHIN_MS);
+  }
+
+  void start() {
+    core.loop.every(TICK_MS, this::tick);
+  }
+
+  private void tick() {
+    long nowMs = core.loop.monotonicMs();
+    if (Feature.COMPARED_KEYS.isOnAt(core.mirror.level())
+        && nowMs - askedAtMs >= MS_PER_SERVER
+        && (fit.hasMetAForeignSecret() || nowMs >= dueAtMs)) {
+      askedAtMs = nowMs;
+      ask();
+    }
+  }
+
+  private void ask() {
+    Layout layout = core.around.layout();
+    var keyrings = new ArrayList<long[]>();
+    CompletableFuture.allOf(
+            layout.regions().stream()
+                .map(region -> core.shard(layout.witnessOf(region.name())).report())
+                .map(report -> report.thenAccept(it -> keyrings.addAll(othersIn(it))))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete(
+            (_, _) -> {
+              fit.compareWith(keyrings);
+              dueAtMs = core.loop.monotonicMs() + MS_PER_SERVER * (keyrings.size() + 1);
+            });
+  }
+
+  private List<long[]> othersIn(RegionReport report) {
+    return report.servers().stream()
+        .filter(server -> !server.isSilent() && !server.id().equals(core.around.self().id()))
+        .flatMap(server -> server.note().stream())
+        .map(ServerNote::keyIds)
+        .filter(ids -> ids.length > 0)
+        .toList();
+  }
+}
