@@ -21,4 +21,12 @@ A fix needs a replicated list of servers, and a way to retire one. It could not 
 
 ## The tests
 
-`UpgradeCommandTest`. The script exits 0. `UpgradesTest.aLevelWaitsForAServerThatWasDownThroughAChangeOfLeader` shows the open half, and is marked as a known issue.
+`UpgradeCommandTest`. The script exits 0. `UpgradesTest.aLevelWaitsForAServerThatWasDownThroughAChangeOfLeader` showed the open half.
+
+## Second pass
+
+A witness's followers now fetch their leader's list of servers every 5 s, and a new leader starts from it. That needs no stored state, so it works before the commit
+(`UpgradesTest.aLevelWaitsForAServerThatWasDownThroughARestartOfEachMember`). It costs two entries in the witness's log every 5 s.
+
+A server is still unknown if no leader of this release ever saw it, or if all three members restart together (`andForOneThatWasDownWhileAllThreeRestartedTogether`, a known issue).
+Release 0.3.0 stores no list and gives its own only to servers. Its audit files name servers, but do not tell an idle one that died a minute ago from one that was retired last week.

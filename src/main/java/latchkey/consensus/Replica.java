@@ -173,7 +173,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   }
 
   /** The member that is believed to lead. */
-  @Nullable String leader() {
+  public @Nullable String leader() {
     return log.leader();
   }
 

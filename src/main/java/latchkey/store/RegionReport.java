@@ -37,7 +37,7 @@ public record RegionReport(
       @Since(2) int level,
       @Since(3) Optional<ServerNote> note) {
     /** Several times the longest that a live server goes without polling its witness. */
-    private static final long SILENT_MS = 3000;
+    static final long SILENT_MS = 3000;
 
     public boolean isSilent() {
       return silentForMs > SILENT_MS;

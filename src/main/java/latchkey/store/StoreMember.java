@@ -144,7 +144,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Fetch _ -> shard.isWitness() && caller.kind() != Identity.Kind.DIRECTORY;
-      case StoreRequest.Report _, StoreRequest.ListLocks _ -> shard.isWitness() && server;
+      case StoreRequest.ListLocks _ -> shard.isWitness() && server;
+      case StoreRequest.Report _ ->
+          shard.isWitness() && (server || around.layout().members(shard).contains(caller.id()));
       case StoreRequest.CountGuess _, StoreRequest.Tell _, StoreRequest.LockHere _ ->
           ownWitness && server;
       case StoreRequest.PassLocks _ ->

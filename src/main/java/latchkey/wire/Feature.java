@@ -119,7 +119,11 @@ public enum Feature {
   /** A witness that has diverged from the directory commits that, and so refuses in a cut too. */
   LASTING_DIVERGENCE(4),
   /** Servers compare their keyrings, and one that has missed a step of a rotation says so. */
-  COMPARED_KEYS(4);
+  COMPARED_KEYS(4),
+  /**
+   * A witness's leader that supports this level, committed or not, tells its peers of its servers.
+   */
+  INHERITED_SERVERS(4);
 
   private final int level;
 

@@ -57,12 +57,29 @@ class UpgradesTest {
     assertThat(shell.run("show version")).isEqualTo(PERMITTED);
   }
 
-  @Test
-  @KnownIssue
-  void aLevelWaitsForAServerThatWasDownThroughAChangeOfLeader() {
-    World world = atTheFirstLevel(1);
+  @InWorlds
+  void aLevelWaitsForAServerThatWasDownThroughARestartOfEachMember(long seed) {
+    World world = atTheFirstLevel(seed);
     world.servers(EAST).getLast().kill();
     world.leaderOf(world.witness(EAST)).restart();
+    world.runFor(ofSeconds(15));
+    assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
+
+    for (var member : world.witness(EAST)) {
+      member.restart();
+      world.runFor(ofSeconds(15));
+    }
+
+    assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
+  }
+
+  /** As when no member that it polled had this release. Such a server looks like a retired one. */
+  @Test
+  @KnownIssue
+  void andForOneThatWasDownWhileAllThreeRestartedTogether() {
+    World world = atTheFirstLevel(1);
+    world.servers(EAST).getLast().kill();
+    world.witness(EAST).forEach(member -> member.restart());
     world.runFor(ofSeconds(15));
 
     assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
