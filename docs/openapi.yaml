@@ -1056,7 +1056,7 @@ components:
         detail: {type: string}
         outcome: {type: string, enum: [refused, unknown]}
         errors: {type: array, items: {$ref: "#/components/schemas/Flaw"}}
-        cut: {type: boolean, description: "The server is cut off, and the key, device or grant that it lacks may be newer than the cut."}
+        cut: {type: boolean, description: "The server is cut off, and the key, device, grant or unlock that it lacks may be newer than the cut."}
     Flaw:
       type: object
       required: [pointer, detail]

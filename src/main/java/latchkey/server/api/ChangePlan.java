@@ -215,23 +215,28 @@ final class ChangePlan {
   /** A new name at the address of a device that the request no longer names is a rename. */
   private List<Bytes> storedSecrets(DeviceSpec spec, Set<String> given) {
     Device stored = before.devices().get(Names.fold(Specs.required(spec.name(), "name")));
-    if (stored != null) {
-      return stored.sealedSecrets();
-    }
+    List<Bytes> own = stored == null ? List.of() : stored.sealedSecrets();
     Prefix prefix = Specs.prefix(Specs.required(spec.address(), "address"));
+    if (stored != null && stored.addresses().contains(prefix)) {
+      return own;
+    }
     Device there = before.deviceAt(prefix);
     if (there == null || !there.addresses().contains(prefix)) {
-      return List.of();
+      return own;
     }
-    if (!given.contains(there.name())) {
+    boolean stays = given.contains(there.name());
+    if (stored == null && !stays) {
       return there.sealedSecrets();
+    }
+    if (stored != null && (stays || own.equals(there.sealedSecrets()))) {
+      return own;
     }
     if (spec.secret() == null) {
       throw Refused.invalid(
           "This is the address of %s, which may have been renamed or may have moved. Give this device its 'secret', or make the two changes one after the other."
               .formatted(there.name()));
     }
-    return List.of();
+    return own;
   }
 
   /** A stored role is taken as it is, though an earlier release may have had looser limits. */

@@ -72,18 +72,24 @@ record CredentialEndpoints(Broker broker) {
         Refusal.NO_ROLE);
   }
 
-  /** A key, a device or a grant may be newer than the cut. A lock is never put in doubt. */
+  /** A key, a device or a grant may be newer than the cut, and so may an unlock. */
   private <T> CompletableFuture<T> tellingOfACut(CompletableFuture<T> answer, Refusal ifUnknown) {
     return answer.exceptionallyCompose(
         failure -> {
           Refused refused = Refused.in(failure);
           return CompletableFuture.failedFuture(
               refused != null
-                      && refused.refusal() == ifUnknown
+                      && (refused.refusal() == ifUnknown || isASavedLock(refused.refusal()))
                       && broker.status().standing() == Standing.CUT
                   ? Rejection.inACut(refused)
                   : failure);
         });
+  }
+
+  /** No client is led around a local lock, which other regions know nothing of. */
+  private boolean isASavedLock(Refusal refusal) {
+    return (refusal == Refusal.LOCKED || refusal == Refusal.DEVICE_LOCKED)
+        && broker.localLocking().here().all().isEmpty();
   }
 
   private static Reply reply(SignedIn signedIn) {

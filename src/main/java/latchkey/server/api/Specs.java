@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 final class Specs {
   private static final Pattern CLASS_OR_ESCAPE =
       Pattern.compile("\\\\[^ \\p{Cntrl}]|\\[\\^?+]?+[^]]*+]");
+  private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}&&[^ ]]");
   private static final Pattern LOOSE_SPACE = Pattern.compile("(?:^| ) (?![*?{])| $");
 
   private static final int MAX_REQUEST_ID_LENGTH = 200;
@@ -269,6 +270,10 @@ final class Specs {
     if (outsideClasses.chars().anyMatch(Character::isISOControl)) {
       throw Refused.invalid(
           "A pattern holds a line break or another control character, which no command does. In YAML, write it on one line, and not as a block after > or |.");
+    }
+    if (UNSEEN.matcher(outsideClasses).find()) {
+      throw Refused.invalid(
+          "A pattern holds a no-break space or an invisible character, which no command does. Type it again, or write the character as \\x{A0} or the like if you mean it.");
     }
     if (LOOSE_SPACE.matcher(outsideClasses).find()) {
       throw Refused.invalid(

@@ -537,6 +537,17 @@ class ChangePlanTest {
   }
 
   @Test
+  void norIsOneThatTakesARetiredBoxsName() {
+    apply("'devices': [%s, %s]", R1, device("new", "192.0.2.9").replace("'s'", "'t'"));
+    String change = "'devices': [%s], 'remove': {'devices': ['new']}";
+    String renamed = device("r1", "192.0.2.9");
+
+    assertThatThrownBy(() -> apply(change, renamed.replace(", 'secret': 's'", "")))
+        .hasMessageContaining("may have been renamed");
+    assertThat(apply(change, renamed).removed()).isOne();
+  }
+
+  @Test
   void aCodeSecretWithAZeroByteMoreIsTheSameSecret() {
     String secret = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
 

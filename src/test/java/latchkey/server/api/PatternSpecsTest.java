@@ -13,6 +13,8 @@ class PatternSpecsTest {
         "reload\n",
         "reload|\nwrite erase",
         "write\terase",
+        "write\u00a0erase",
+        "re\u200bload",
         "reload ",
         " reload",
         "write  erase"
