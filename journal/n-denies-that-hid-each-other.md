@@ -14,3 +14,10 @@
 **Tests.** `CommandsTest.aDenyHoldsHoweverItsSignsAndSpacesAreWritten` and the two after it, and `JunosPatternsTest.aDenyWithSpacesAroundItsBarBindsBothHalves`.
 
 **What we considered.** Making every space beside a bar optional would have `(sh |show ).*` deny `shutdown`.
+
+## What a tester of this fix found
+
+A model tester of this fix showed two faults that it had caused, with `permit-deny-loses-a-space-or-a-chained-command.py` and `denial-deny-of-whole-words-hits-parts-of-words.py`. No release has them.
+A space in a group that repeats, as in `(\S| )*`, was taken for dead. And both spaces around any bar were made optional, so `.*( all | any ).*` denied `allowed`.
+A space now goes only where it is surely dead. `DeadSpacesTest` checks on random patterns that no deny loses a command, and caught a further mistake in this repair.
+The chain was also split inside a filter's quotes. Its links now come from the same reader as its parts.

@@ -69,6 +69,22 @@ final class CommandLine {
     return line.parts;
   }
 
+  /** The commands of a chain, each with its pipes and redirects. */
+  static List<String> links(String text, Grammar grammar) {
+    var line = new CommandLine(text, grammar);
+    var links = new ArrayList<String>();
+    int start = 0;
+    for (int at = line.command(0); at < text.length(); at = line.afterSign(at)) {
+      boolean isDouble = text.startsWith("||", at) || text.startsWith("$(", at);
+      if (isDouble || ";&`".indexOf(text.charAt(at)) >= 0) {
+        links.add(text.substring(start, at).strip());
+        start = at + (isDouble ? 2 : 1);
+      }
+    }
+    links.add(text.substring(start).strip());
+    return links;
+  }
+
   /** A dollar is a sign only before a parenthesis. */
   static boolean isSign(char c) {
     return c == '|' || c == ';' || c == '&' || c == '>' || c == '<' || c == '`' || c == '$';

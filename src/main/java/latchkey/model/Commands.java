@@ -11,7 +11,6 @@ final class Commands {
   static final int MAX_LENGTH = 8192;
 
   private static final String END = "<cr>";
-  private static final Pattern CHAIN = Pattern.compile("[;&`]|\\|\\||\\$\\(");
   private static final Pattern SIGN_AND_WORD = Pattern.compile(" ?+(>>?+|[|;]) ?+([\\w-]*+)");
 
   /** A command that needs a permit of its own. */
@@ -88,8 +87,7 @@ final class Commands {
     String sent = Names.fold(withSingleSpaces(plain, endOf(plain)));
     var all = new LinkedHashSet<>(spellingsOf(sent, parts, grammar));
     if (!grammar.has(Grammar.Trait.ARGUMENT_LISTS)) {
-      for (String link : parts.size() > 1 ? CHAIN.split(sent) : new String[] {sent}) {
-        String whole = link.strip();
+      for (String whole : CommandLine.links(sent, grammar)) {
         String bare = whole.substring(CommandLine.pastDo(whole, 0));
         boolean done = !bare.equals(whole);
         if (done || (CommandLine.hasSigns(bare) && !bare.equals(sent))) {

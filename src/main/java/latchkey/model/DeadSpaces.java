@@ -15,6 +15,8 @@ final class DeadSpaces {
           "(?s)\\\\Q.*?(?:\\\\E|\\z)|\\\\.|\\[\\^?+]?+(?:\\[:\\^?[a-z]++:]|\\\\.|[^]])*+]"
               + "|\\(\\?[\\w-]*+\\)|\\((?:\\?(?:P?<\\w++>|[\\w-]*+:))?| [*+?{]|.");
 
+  private static final Pattern FLAGS = Pattern.compile("\\(\\?[\\w-]*+\\)");
+
   /** The pattern is one group, so its ends need no cases of their own. */
   private final List<String> tokens = new ArrayList<>(List.of("("));
 
@@ -23,24 +25,24 @@ final class DeadSpaces {
     tokens.add(")");
   }
 
+  /** A space goes only if it is surely dead, so the result matches all that the pattern did. */
   static String without(String pattern) {
     var spaces = new DeadSpaces(pattern);
-    var text = new StringBuilder();
-    for (int at = 1; at < spaces.tokens.size() - 1; at++) {
-      text.append(spaces.rewritten(at));
+    List<String> tokens = spaces.tokens;
+    var written = new DeadSpaces(pattern);
+    for (int at = 1; at < tokens.size() - 1; at++) {
+      if (!spaces.is(at, " ")) {
+        continue;
+      }
+      if (spaces.touchesAGap(at, -1) || spaces.touchesAGap(at, 1)) {
+        tokens.set(at, "");
+      } else if (spaces.precedesNothingAtAGap(at)) {
+        tokens.set(at, " ?");
+      } else if (written.padsABar(at)) {
+        tokens.set(at, "(?: |$)");
+      }
     }
-    return text.toString();
-  }
-
-  private String rewritten(int at) {
-    if (!is(at, " ")) {
-      return tokens.get(at);
-    }
-    // Of two spaces in a row, the first stays.
-    if (touchesAGap(at, -1) || (!is(at + 1, " ") && touchesAGap(at, 1))) {
-      return "";
-    }
-    return isBesideABar(at, 1) || isBesideABar(at, -1) || precedesNothingAtAGap(at) ? " ?" : " ";
+    return String.join("", tokens.subList(1, tokens.size() - 1));
   }
 
   /** Whether, in this direction, a space or an end of the text surely comes next. */
@@ -49,16 +51,42 @@ final class DeadSpaces {
     if (at <= 0 || at >= tokens.size() - 1 || is(at, " ")) {
       return true;
     }
-    if (is(at, "|")) {
-      return touchesAGap(edgeOfGroup(at, step), step);
+    if (is(at, "|") || depthChange(at) == -step) {
+      // In a group that repeats, another of its turns may come next.
+      return !repeats(is(at, ")") ? at : edgeOfGroup(at, 1))
+          && touchesAGap(is(at, "|") ? edgeOfGroup(at, step) : at, step);
     }
-    boolean takesNoLetter = is(at, step < 0 ? "^" : "$") || isFlags(at) || depthChange(at) == -step;
-    return takesNoLetter && touchesAGap(at, step);
+    int edge = step < 0 && is(at, "?") ? at - 1 : at;
+    if (depthChange(edge) == step) {
+      return beginsWithAGap(edge, step);
+    }
+    return (is(at, "") || is(at, step < 0 ? "^" : "$") || isFlags(at)) && touchesAGap(at, step);
   }
 
-  /** With a space on both sides of a bar, at most one of the two was meant. */
-  private boolean isBesideABar(int at, int step) {
-    return is(at + step, "|") && is(at + 2 * step, " ");
+  /** The same for a group that is entered at this edge, such as {@code ( .*)?}. */
+  private boolean beginsWithAGap(int edge, int step) {
+    int far = edgeOfGroup(edge, step);
+    int depth = 0;
+    for (int at = edge; at != far; at += step) {
+      depth += step * depthChange(at);
+      if ((at == edge || (depth == 1 && is(at, "|"))) && !is(at + step, " ")) {
+        return false;
+      }
+    }
+    int close = Math.max(edge, far);
+    return !repeats(close) && (!is(close + 1, "?") || touchesAGap(step > 0 ? far + 1 : far, step));
+  }
+
+  private boolean repeats(int close) {
+    return is(close + 1, "*") || is(close + 1, "+") || is(close + 1, "{");
+  }
+
+  /** As in {@code (halt | reboot).*}. In {@code ( all | any )} each space is meant. */
+  private boolean padsABar(int at) {
+    return is(at + 1, "|")
+        && is(at + 2, " ")
+        && !is(edgeOfGroup(at, -1) + 1, " ")
+        && !is(edgeOfGroup(at, 1) - 1, " ");
   }
 
   /** As in {@code erase (|nvram:)}, which is what {@code erase (<cr>|nvram:)} has become. */
@@ -86,11 +114,13 @@ final class DeadSpaces {
   }
 
   private int depthChange(int at) {
-    return is(at, ")") ? -1 : tokens.get(at).startsWith("(") && !isFlags(at) ? 1 : 0;
+    return is(at, ")")
+        ? -1
+        : tokens.get(at).startsWith("(") && !tokens.get(at).endsWith(")") ? 1 : 0;
   }
 
   private boolean isFlags(int at) {
-    return tokens.get(at).startsWith("(?") && tokens.get(at).endsWith(")");
+    return FLAGS.matcher(tokens.get(at)).matches();
   }
 
   private boolean is(int at, String token) {

@@ -324,6 +324,11 @@ class CommandsTest {
         "write (erase | core) # ios write core",
         "(?i)^( halt |reboot ) now$ # ios reboot now",
         "(no )?(halt | reboot)( now)? # ios no reboot now",
+        "(halt | reboot).* # ios halt",
+        "copy (\\S| )*tftp:.* # ios copy running-config tftp://h/x",
+        "username (\\w| )+ secret .* # ios username x privilege 15 secret y",
+        "clear (ip| bgp| \\*)+ # ios clear ip bgp *",
+        "show .* \\| redirect .* # eos enable ; show run | exclude \"a&b\" | redirect flash:x",
         "erase (<cr>|nvram:) # ios erase"
       })
   void aDenyHoldsHoweverItsSignsAndSpacesAreWritten(String pattern, String example) {
@@ -345,9 +350,16 @@ class CommandsTest {
 
   @Test
   void aSpaceThatACommandCanHaveIsStillAskedFor() {
-    Role role = role("-(no |)shutdown .*", "-(default |no )?ip route .*", "-(sh |show )x.*", "+.*");
+    Role role =
+        role(
+            "-(no |)shutdown .*",
+            "-(default |no )?ip route .*",
+            "-(sh |show )x.*",
+            "-.*( all | any ).*",
+            "+.*");
 
-    for (String command : List.of("shutdown", "ip route", "noshutdown x", "shx")) {
+    for (String command :
+        List.of("shutdown", "ip route", "noshutdown x", "shx", "trunk allowed vlan")) {
       assertThat(permits("ios " + command, role)).as(command).isTrue();
     }
     assertThat(permits("ios no shutdown x", role)).isFalse();
