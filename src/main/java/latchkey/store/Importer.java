@@ -149,7 +149,9 @@ final class Importer {
     if (own == null || !replica.isLeader() || !Feature.CAUTIOUS_RESTORES.isOnAt(state.level())) {
       return;
     }
-    for (int sender = 0; sender < own.from(); sender++) {
+    // One that has yet to send anything will tell of its losses with its first step.
+    int heardFrom = Math.min(own.from(), transfers.next(own) - own.firstStepOf(number));
+    for (int sender = 0; sender < heardFrom; sender++) {
       shards
           .apply(sender)
           .loss()

@@ -231,6 +231,36 @@ class GrowthTest {
   }
 
   @InWorlds
+  void aLossFromBeforeTheGrowthCostsTheNewShardNoToken(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    var west = world.region(WEST);
+    int added = world.mostShardsIn(WEST) - 1;
+    Server grower = world.servers(EAST).getFirst();
+    grower.growTo(WEST, added).awaitYes();
+    awaitTheEnd(world);
+    List<Member> last = world.shard(WEST, added - 1);
+    last.forEach(Member::backUp);
+    world.runFor(ofSeconds(3));
+    restore(world, last);
+    last.forEach(Node::start);
+    world.runFor(ofSeconds(10));
+    var job = west.signIn(BACKUP);
+    List<Shell> unspent = addDevices(world).stream().map(it -> west.connect(job, it)).toList();
+
+    grower.grow(new Growth(0, added, added + 1, 1, 0, 0, List.of()));
+    world.runUntil(
+        () ->
+            world.servers(WEST).getFirst().view().growths().latestIn(0).begun() == 1
+                && latest(world).to() > added);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(3));
+    world.heal();
+    awaitTheEnd(world);
+
+    assertThat(unspent.stream().map(Shell::redeem)).containsOnly(ACCEPTED);
+  }
+
+  @InWorlds
   void aReceiverThatLosesWhatItWasSentRevivesNoShellAndNoToken(long seed) {
     var world = World.withSpareShards(seed, 1);
     var west = world.region(WEST);
