@@ -163,7 +163,10 @@ public record View(
   private Step edited(EstateEditor editor, Map<Long, List<List<Edit>>> stillStaged) {
     Estate next = editor.done();
     if (Feature.COUNTED_SHELLS.isOnAt(level)) {
-      next = next.with(Lineages.after(estate, next, editor.editedDevices(), index + 1, level));
+      next =
+          next.with(
+              Lineages.after(estate, next, editor.editedDevices(), index + 1, level)
+                  .resealed(editor.resealsOfRemoved()));
     }
     if (!Feature.FINAL_REMOVALS.isOnAt(level)) {
       return step(next, revocations(editor.ended().stream()), stillStaged);

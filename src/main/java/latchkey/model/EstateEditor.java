@@ -37,6 +37,7 @@ public final class EstateEditor {
 
   private final List<Subject> ended = new ArrayList<>();
   private final List<Subject> keysOfRemoved = new ArrayList<>();
+  private final List<Edit.ResealDevice> resealsOfRemoved = new ArrayList<>();
   private final List<String> demoted = new ArrayList<>();
   private final List<String> editedDevices = new ArrayList<>();
 
@@ -74,6 +75,11 @@ public final class EstateEditor {
   /** Subjects whose credentials must die with these edits, or undoing an edit would revive them. */
   public List<Subject> ended() {
     return ended;
+  }
+
+  /** Those of devices that the estate lacks, whose records its lineages may keep. */
+  public List<Edit.ResealDevice> resealsOfRemoved() {
+    return resealsOfRemoved;
   }
 
   /** The keys of the jobs that were removed. They end too, from level 2. */
@@ -208,6 +214,8 @@ public final class EstateEditor {
     Device old = devices.get(reseal.name());
     if (old != null && old.sealedSecrets().equals(reseal.from())) {
       put(old.withSecrets(reseal.to()));
+    } else if (old == null) {
+      resealsOfRemoved.add(reseal);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,21 @@ public record Lineages(
     return device != null
         ? device.takesDisconnects() ? device : null
         : lineage == null ? null : lineage.removed().orElse(null);
+  }
+
+  /** With the secrets of removed records sealed anew. */
+  public Lineages resealed(List<Edit.ResealDevice> reseals) {
+    var edited = byName.edit();
+    for (Edit.ResealDevice reseal : reseals) {
+      Lineage old = of(reseal.name());
+      if (old != null) {
+        old.removed()
+            .filter(it -> it.sealedSecrets().equals(reseal.from()))
+            .map(it -> old.keeping(Optional.of(it.withSecrets(reseal.to()))))
+            .ifPresent(it -> edited.put(reseal.name(), it));
+      }
+    }
+    return reseals.isEmpty() ? this : new Lineages(edited.done(), vacated, former);
   }
 
   /** Where the record was before it came to its address, or null if it has had no other. */

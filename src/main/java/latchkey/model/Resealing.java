@@ -3,6 +3,7 @@ package latchkey.model;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import latchkey.model.Keyring.Purpose;
 import latchkey.wire.Bytes;
 
@@ -28,7 +29,7 @@ public record Resealing(List<Edit> edits, int unchanged) {
           .ifPresent(all::add);
     }
     var shared = new HashMap<List<Bytes>, List<Bytes>>();
-    for (Device device : estate.devices().values().toList()) {
+    for (Device device : Stream.concat(estate.devices().values(), kept(estate, keyring)).toList()) {
       List<Bytes> resealed =
           shared.computeIfAbsent(
               device.sealedSecrets(),
@@ -40,6 +41,19 @@ public record Resealing(List<Edit> edits, int unchanged) {
     }
     List<Edit> needed = all.stream().filter(estate::differs).toList();
     return new Resealing(needed, all.size() - needed.size());
+  }
+
+  /** Removed ones that still get Disconnect-Requests. Nobody could mend one that does not open. */
+  private static Stream<Device> kept(Estate estate, Keyring keyring) {
+    return estate
+        .lineages()
+        .byName()
+        .values()
+        .flatMap(lineage -> lineage.removed().stream())
+        .filter(
+            device ->
+                device.sealedSecrets().stream()
+                    .allMatch(it -> keyring.open(Purpose.DEVICE_SECRET, it).isPresent()));
   }
 
   private static Bytes again(Keyring keyring, Purpose purpose, Bytes sealed, String owner) {
