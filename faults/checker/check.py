@@ -5,6 +5,7 @@ It knows only what clients sent and got, and when each fault was caused. Rules t
 import bisect
 import collections
 import json
+import re
 import sys
 from pathlib import Path
 from types import SimpleNamespace as Row
@@ -61,6 +62,7 @@ class Judge:
             j.searches,
             j.disconnects,
             j.trail,
+            j.claims,
         ):
             rule()
         for e in j.of["bug"]:
@@ -156,6 +158,14 @@ class Judge:
                     j.marks[m.subject].append(m)
                 if m.kind == "edit" and first < NEVER:
                     j.homes[m.box].append(m)
+        j.eras = []
+        for e in j.of["era"]:
+            due = {r: j.deadline(e.t1, r) for r in j.regions}
+            j.eras.append(
+                Row(
+                    kind="era", first=e.t0, saved=e.t1, due=due, reach=due, story="era", unlock=None
+                )
+            )
         for m in (m for marks in j.marks.values() for m in marks):
             m.unlock, m.reach = unlocks.get((m.rid, m.subject)), m.due
             if m.kind == "local":
@@ -239,7 +249,7 @@ class Judge:
         e = j.signed[sign_in]
         return [(m, True) for m in j.marks["sign_in", sign_in] if m.first < NEVER] + [
             (m, e.t1 < m.first)
-            for m in j.marks["principal", e.who]
+            for m in j.marks["principal", e.who] + j.eras
             if m.first < NEVER and e.t0 < m.reach[region(e.srv)]
         ]
 
@@ -310,6 +320,8 @@ class Judge:
         m = marks[0]
         if all(m.kind == "local" for m in marks):
             return "P15 local lock" if m.region == region(e.srv) else "P15 saved after the heal"
+        if all(m.kind == "era" for m in marks):
+            return "OPS-3 after a restore"
         if all(m.kind == "logout" for m in marks):
             return "SHELL-7 logout"
         if all(m.kind == "edit" for m in marks):
@@ -443,7 +455,8 @@ class Judge:
                         any(
                             o.rid != e.rid and o.t0 < e.t1 and o.step >= e.step
                             for o in by_person[e.who]
-                        ),
+                        )
+                        or any(m.first < e.t1 < m.saved + 90 for m in j.eras),
                         e,
                     )
                 if j.in_a_cut(e):
@@ -565,10 +578,20 @@ class Judge:
                 j.case("CORE-1 token expires", e.res == "FAIL", e)
             elif all(j.is_stale(c) for c in copies):
                 j.case("P7/B7 refuses past the ceiling", e.res == "FAIL", e)
+            elif e.res == "PASS" and token.who in j.policy_jobs and "priv-lvl" in e.attrs:
+                j.case(
+                    "POL-1 a RADIUS login gets the present role",
+                    int(re.search(r"priv-lvl=(\d+)", e.attrs)[1])
+                    in {1 + m.version % 15 for m in j.policies(token.who, span, homes)},
+                    e,
+                )
             elif e.res == "FAIL":
                 causes = {
                     "already_used": any(o.began < e.t1 for o in rivals),
                     "unknown_token": e.t1 > token.t0 + j.life.token - 1
+                    or any(
+                        f.do == "power" and token.t0 < f.well and f.sent < e.t1 for f in j.faults
+                    )
                     or any(
                         m.kind in ("edit", "readdress")
                         for m in j.marks["box", s.box]
@@ -1007,7 +1030,10 @@ class Judge:
                 x["index"] for x in savings[number] if "index" in x
             }
             saved = min((e.t1 for e in j.attempts[intent.rid] if e.st == 200), default=NEVER)
-            if not intent.effects[0]["held"] and j.settled(saved) < end:
+            restored = any(
+                intent.t0 < max(m.due.values()) and m.first < j.settled(saved) for m in j.eras
+            )
+            if not intent.effects[0]["held"] and j.settled(saved) < end and not restored:
                 j.case(
                     "P15 a local lock is saved exactly once",
                     len(indexes) == 1 or not indexes and savings[number],
@@ -1031,6 +1057,13 @@ class Judge:
                 None,
                 token,
             )
+
+    def claims(j):
+        for e in j.of["claim"]:
+            local, here = getattr(e, "local", None), region(e.srv)
+            due = j.deadline(e.saved, here) if not local else e.saved + (2 if here == local else 7)
+            if due < e.t0:
+                j.case(e.rule, e.holds, e, f"saved {e.saved - j.zero:.2f}")
 
     # ---- report
     def show(j, e, note):

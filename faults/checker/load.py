@@ -59,7 +59,7 @@ class World:
             [],
             [],
         )
-        w.stories, w.flooded = set(), []
+        w.stories, w.flooded, w.era, w.pace, w.hot = set(), [], 0, 1, None
 
     def log(w, k, t0, server=None, **fields):
         w.file.write(
@@ -159,9 +159,19 @@ class World:
                 w.secrets.append(reply["token"])
                 return {**reply, "who": who["who"]}
             if st in (401, 403):
+                w.forget(who["bearer"], st)
                 return None
 
+    def forget(w, bearer, st):
+        """A new era ends every sign-in."""
+        for slot, held in list(w.held.items()):
+            if st == 401 and held and held["bearer"] == bearer:
+                w.dead_sign_ins.append(w.held.pop(slot))
+                w.signing.pop(slot, None)
+
     async def attempt(w, write, server):
+        if write["era"] != w.era and "index" in write:
+            return None  # A restore forgets request ids.
         bearer = write.get("bearer") or await w.admin(server)
         t0 = now()
         st, reply = await server.http(write["path"], write["body"], bearer, 9)
@@ -178,6 +188,7 @@ class World:
             region=reply.get("region"),
             detail=None if st in (200, 503, 504) else reply.get("detail"),
         )
+        w.forget(bearer, st)
         if st == 200:
             write.setdefault("index", reply.get("index"))
         return st
@@ -192,6 +203,7 @@ class World:
             "bearer": bearer,
             "outcome": "unknown",
             "servers": servers,
+            "era": w.era,
         }
         w.log("intent", now(), rid=rid, path=path, effects=effects, **notes)
         for tries in itertools.count():
@@ -224,10 +236,10 @@ class World:
     async def pages(w, server, path, patience=20, **query):
         found = []
         while True:
-            st, page = await server.http(
-                path + "?" + urlencode(query), None, await w.admin(server), patience
-            )
+            bearer = await w.admin(server)
+            st, page = await server.http(path + "?" + urlencode(query), None, bearer, patience)
             if st != 200:
+                w.forget(bearer, st)
                 return st, page.get("code"), found
             found.append(page)
             if "next" not in page:
@@ -389,6 +401,9 @@ class World:
         box, at = R.choice(w.good_boxes[region]), region if R.random() < 0.75 else R.choice(
             w.regions
         )
+        if w.hot and R.random() < 0.7:
+            box = R.choice(w.hot)
+            region = at = box["region"]
         fresh = [
             e
             for e in w.engineers[-40:]
@@ -698,10 +713,17 @@ class World:
                 w.go(shell.ask(w.R.choice(w.by[region]), "show version"))
             await sleep(1)
 
+    async def tides(w):
+        """Lulls and bursts of sessions, often on a few boxes of one region."""
+        while True:
+            w.pace, boxes = w.R.choice((0.1, 0.3, 1, 1, 2, 4)), w.good_boxes[w.R.choice(w.regions)]
+            w.hot = w.R.choice((None, boxes, w.R.sample(boxes, 2)))
+            await sleep(w.R.uniform(1, 3) if w.pace > 2 else w.R.uniform(3, 10))
+
     async def every(w, rate, call, among=None):
         due = now()
         while not w.stop:
-            due = max(due + w.R.expovariate(rate), now() - 1)
+            due = max(due + w.R.expovariate(rate * (w.pace if call == w.session else 1)), now() - 1)
             await sleep(max(0, due - now()))
             if not w.stop:
                 w.go(call(), among)
@@ -715,6 +737,8 @@ class World:
 
     def begin(w, rate):
         w.go(w.lag())
+        w.go(w.tides())
+        quiet = "QUIET" in os.environ
         scale = float(os.environ.get("SCALE", 1))
         for each, call in (
             (rate, w.session),
@@ -723,12 +747,12 @@ class World:
             (0.3 * scale**2, w.search),
         ):
             w.go(w.every(each, call))
-        w.go(w.every(0.9 * scale, w.victim, w.stories))
+        w.go(w.every(0.05 if quiet else 0.9 * scale, w.victim, w.stories))
         for server in w.all:
             w.go(w.every(3, lambda server=server: w.status(server)))
         for region in w.regions * (2 if scale >= 1 else 1):
             w.go(w.canary(region))
-        for job in w.policy_jobs[: 3 if scale >= 1 else 1]:
+        for job in w.policy_jobs[: 0 if quiet else 3 if scale >= 1 else 1]:
             w.go(w.policy(job))
 
     async def end(w, out):

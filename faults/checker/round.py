@@ -13,6 +13,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from claims import Claims
 from load import World, now, sleep
 from stories import Stories
 
@@ -37,6 +38,20 @@ def write_tree(folder, files):
     for name, content in files.items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_bytes(content)
+
+
+def ballast(regions):
+    """Idle devices, which give a growth more steps."""
+    return [
+        {
+            "name": f"idle-{n}",
+            "address": f"127.82.{n >> 8}.{n & 255}",
+            "platform": "ios",
+            "region": regions[n % 3],
+            "secret": "a-secret-for-the-idle-boxes",
+        }
+        for n in range(18000)
+    ]
 
 
 class Nemesis:
@@ -75,6 +90,9 @@ class Nemesis:
         return {}
 
     async def until_well(n, names):
+        servers = [name for name in names if "-server-" in name]
+        if 0 < len(servers) < len(names):
+            return await n.until_well(servers) and await n.until_well(sorted({*names} - {*servers}))
         for _ in range(90):
             if all("-server-" in name for name in names):
                 good = all(
@@ -343,7 +361,7 @@ class Nemesis:
 
     async def grow_and_kill(n):
         """Kills or pauses the leaders of both ends of a move, and of the directory, while it is under way."""
-        for region, shards in zip(n.R.sample(n.w.regions, 2), (2, 2)):
+        for region, shards in zip([n.R.choice(n.w.regions)] * 2, (2, 3)):
             await sleep(n.R.uniform(5, 10))
             t0, growing = now(), asyncio.ensure_future(n.lab("grow", region, "--shards", shards))
             while not growing.done():
@@ -354,7 +372,7 @@ class Nemesis:
                     await sleep(0.2)
                     continue
                 group = n.R.choice(
-                    ("-store-0-", "-store-1-", "-store-0-", "-store-1-", "directory")
+                    ("-store-0-", "-store-1-", f"-store-{shards - 1}-", "-store-0-", "directory")
                 )
                 leaders = [
                     p["id"]
@@ -366,7 +384,7 @@ class Nemesis:
                 ]
                 print(mine["growth"], flush=True)
                 for name in leaders[:1]:
-                    do = n.R.choice(("kill", "pause", "pause", "isolate"))
+                    do = n.R.choice(("kill", "kill", "pause", "isolate"))
                     begin, undo = {
                         "kill": (("kill", name), ("start", name)),
                         "pause": (("pause", name), ("resume", name)),
@@ -383,6 +401,206 @@ class Nemesis:
                 await sleep(n.R.uniform(0, 1))
             n.w.log("grew", t0, region=region, shards=shards)
             print(f"{now() - n.start:6.1f} grown", flush=True)
+
+    async def grow_under_fire(n, region):
+        """While devices move, the leaders of both ends and of the directory are killed or paused, each again once it is back."""
+        growing = asyncio.ensure_future(n.grow_one(region))
+
+        async def harry(group):
+            while not growing.done():
+                server = n.R.choice(n.w.by[region])
+                _, reply = await server.http("/v1/cluster", None, await n.w.admin(server), 4)
+                mine = next((r for r in reply.get("regions", []) if r["name"] == region), {})
+                leaders = [
+                    p["id"]
+                    for r in reply.get("regions", [])
+                    for p in r["processes"]
+                    if p.get("state") == "leader" and group in p["id"]
+                ]
+                await sleep(n.R.uniform(0.3, 1.5))
+                if not leaders or not mine.get("growth", {}).get("steps_done"):
+                    continue
+                name, do = leaders[0], n.R.choice(("kill", "kill", "pause"))
+
+                async def signalled(number):
+                    n.signal(name, number)
+
+                await n.fault(
+                    do,
+                    [name],
+                    lambda: signalled(signal.SIGKILL if do == "kill" else signal.SIGSTOP),
+                    lambda: n.lab("start", name) if do == "kill" else signalled(signal.SIGCONT),
+                    n.R.uniform(1, 3),
+                    was="leader",
+                    step=mine["growth"]["steps_done"],
+                )
+
+        await asyncio.gather(*map(harry, (f"{region}-store-0-", f"{region}-store-1-", "directory")))
+
+    async def grow_in_cuts(n, region, until):
+        """The growing region is cut off in the middle of its move, and has faults inside each cut."""
+        growing = asyncio.ensure_future(n.grow_one(region))
+        while not growing.done():
+            server = n.R.choice(n.w.by[region])
+            _, reply = await server.http("/v1/cluster", None, await n.w.admin(server), 4)
+            if any(r.get("growth", {}).get("steps_done") for r in reply.get("regions", [])):
+                break
+            await sleep(0.3)
+
+        async def inside(_):
+            await sleep(4)
+            await n.storm(region)
+            await n.member(region, "store", ("kill", "pause", "wipe", "rollback", "reboot"))
+
+        await n.loop(until, lambda: n.cut(15, inside, region), (3, 5))
+        await growing
+
+    async def cli(n, *args):
+        child = await asyncio.create_subprocess_exec(
+            "./latchkey", *map(str, args), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        )
+        said = (await child.communicate())[0].decode()
+        n.w.log(
+            "cli", now(), args=[str(a) for a in args], status=child.returncode, said=said[-3000:]
+        )
+        print(f"{now() - n.start:6.1f} {args[0]}: {child.returncode} {said[-900:]}", flush=True)
+        return child.returncode
+
+    def processes(n, region):
+        facts = json.loads((n.w.lab / "lab.json").read_text())["regions"]
+        it = next(r for r in facts if r["name"] == region)
+        return [p["id"] for p in [it["directory"], *it["stores"], *it["servers"]]]
+
+    async def restore(n, blind=None, before=None):
+        """Loses all three directory disks, and follows the runbook. With `blind`, one region is cut off
+        first, and the restore runs `outside` it or `inside` it."""
+        w, region = n.w, n.R.choice(n.w.regions)
+        backup, out, members = (
+            w.lab / "backup",
+            w.lab / "restored",
+            [r + "-directory" for r in w.regions],
+        )
+        while n.busy & {"wan", "directory"}:
+            await sleep(0.1)
+        n.busy |= {"directory", "wan"}
+        await n.cli("backup", backup, "--lab", w.lab)
+
+        async def lose(_=None):
+            await sleep(n.R.uniform(4, 10))
+            others = [r for r in w.regions if r != region]
+            await (before(others[0]) if before else sleep(0))
+            hit = others if blind else w.regions
+            numbers, t0 = range(n.number + 1, n.number + 1 + len(hit)), now()
+            n.number += len(hit)
+            await n.lab("kill", *members, "--reboot")
+            for number, each in zip(numbers, hit):
+                w.log("fault", t0, n=number, do="cut", targets=[each], how="directory lost")
+            w.cut |= set(hit)
+            for each in members:
+                shutil.rmtree(w.lab / each / "data")
+            shutil.rmtree(out, ignore_errors=True)
+            at = others[0] if blind == "outside" else region
+            config = w.lab / f"{at}-server-0" / "config.yaml"
+            assert not await n.cli("restore", backup, "--config", config, "--out", out)
+            for each in members:
+                shutil.copytree(out / each / "data", w.lab / each / "data")
+            t0, old = now(), (await w.by[others[0]][0].http("/v1/status"))[1].get("mark_index", 0)
+            w.era += 1
+            await n.lab("start", *members)
+            began, waiting = None, set(hit)
+            while waiting and now() < t0 + 90:
+                for server in w.all:
+                    st, it = await server.http("/v1/status", limit=0.5)
+                    if it.get("state") == "current" and it["mark_index"] >> 30 > old >> 30:
+                        began = began or now()
+                        waiting.discard(server.region)
+                await sleep(0.1)
+            w.log("era", t0, began=began, cut=region if blind else None)
+            print(f"{now() - n.start:6.1f} new era after {now() - t0:.1f} s {waiting}", flush=True)
+            for number in numbers:
+                w.log("mended", t0, n=number)
+                w.log("well", now(), n=number, well=not waiting)
+            w.cut -= set(hit)
+            await sleep(n.R.uniform(3, 10))
+
+        if blind:
+            n.busy.discard("wan")
+            await n.cut(1, lose, region)
+        else:
+            await lose()
+        n.busy -= {"directory", "wan"}
+
+    async def rewind(n, cut=False):
+        """A whole region goes back to a copy of its disks (K4)."""
+        region = n.R.choice(n.w.regions)
+        names = n.processes(region)
+
+        async def signalled(number):
+            for name in names:
+                n.signal(name, number)
+
+        async def copy():
+            old.update({name: read_tree(n.w.lab / name / "data") for name in names})
+
+        old = {}
+        await n.fault(
+            "pause",
+            names[:-2],
+            lambda: signalled(signal.SIGSTOP),
+            lambda: signalled(signal.SIGCONT),
+            copy,
+        )
+        await sleep(n.R.uniform(5, 12))
+
+        async def down():
+            await n.lab("kill", *names, "--reboot")
+            for name in names[:-2]:
+                write_tree(n.w.lab / name / "data", old[name])
+
+        await n.fault("power", names, down, lambda: n.lab("start", *names), 0, how="rewind")
+
+    async def flap(n):
+        """Links of several pairs go down and up within seconds, one way or both. A region that has lost both counts as cut."""
+        region = n.R.choice(n.w.regions)
+        if "wan" in n.busy:
+            return await sleep(1)
+        n.busy.add("wan")
+        way = n.R.choice(("out", "in", "mixed", "both", "both"))
+        others = [r for r in n.w.regions if r != region]
+        pairs = {
+            "out": [(region, r) for r in others],
+            "in": [(r, region) for r in others],
+            "mixed": [(region, others[0]), (others[1], region)],
+        }.get(way)
+
+        async def begin():
+            if pairs:
+                for a, b in pairs:
+                    await n.lab("cut", a, "--peer", b, "--one-way")
+            else:
+                await n.lab("cut", region)
+            n.w.cut.add(region)
+
+        async def undo():
+            for a, b in pairs or ():
+                await n.lab("heal", a, "--peer", b)
+            await (sleep(0) if pairs else n.lab("heal", region))
+            n.w.cut.discard(region)
+
+        seconds = n.R.uniform(4, 12) if pairs else n.R.choice((0, 0.3, 1, 2, 4))
+        await n.fault("cut", [region], begin, undo, seconds, how=way)
+        n.busy.discard("wan")
+
+    async def in_turn(n, *steps):
+        for step in steps:
+            await step()
+            await sleep(n.R.uniform(8, 14))
+
+    async def grow_one(n, region, shards=2):
+        t0 = now()
+        await n.lab("grow", region, "--shards", shards)
+        n.w.log("grew", t0, region=region, shards=shards)
+        print(f"{now() - n.start:6.1f} grown {region}", flush=True)
 
     async def loop(n, until, step, rest):
         while now() < until:
@@ -426,6 +644,40 @@ class Nemesis:
                         (1, 4),
                     ),
                 ],
+                "flap": lambda: [n.loop(until, n.flap, (0, 6))],
+                "rewind": lambda: [n.loop(until, n.rewind, (10, 15))],
+                "restore": lambda: [
+                    n.in_turn(n.restore, lambda: n.restore("outside")),
+                    n.loop(
+                        until,
+                        lambda: n.member(
+                            role=R.choice(("store", "server")), kinds=("pause", "kill", "isolate")
+                        ),
+                        (8, 16),
+                    ),
+                ],
+                "blind": lambda: [n.in_turn(lambda: n.restore("inside"), lambda: sleep(20))],
+                "blindgrow": lambda: [
+                    n.in_turn(lambda: n.restore("inside", n.grow_one), lambda: sleep(30))
+                ],
+                "growfire": lambda: [n.grow_under_fire(R.choice(n.w.regions))],
+                "linkdir": lambda: [
+                    n.loop(until, n.link, (0, 2)),
+                    n.loop(
+                        until,
+                        lambda: n.member(role="directory", kinds=("pause", "kill", "hang", "wipe")),
+                        (3, 7),
+                    ),
+                ],
+                "restorestorm": lambda: [
+                    n.in_turn(
+                        n.restore,
+                        lambda: n.cut(12, n.storm),
+                        n.rewind,
+                        lambda: n.cut(12, n.storm),
+                    )
+                ],
+                "growcut": lambda: [n.grow_in_cuts(R.choice(n.w.regions), until)],
                 "growkill": lambda: [n.grow_and_kill()],
                 "pauses": lambda: [
                     n.loop(
@@ -466,19 +718,27 @@ async def play(lab, out, plan, seed, seconds, rate, settings):
     await w.set_up()
     stories = Stories(w, out)
     await stories.set_up(int(os.environ.get("BOXES", 1500)))
+    if plan.startswith(("growfire", "growcut")):
+        idle = ballast(w.regions)
+        for at in range(0, len(idle), 3000):
+            await w.write("/v1/changes", {"devices": idle[at : at + 3000]}, [], insist=True)
+    claims = Claims(w)
+    await claims.set_up()
+    await sleep(2)
     gc.collect(), gc.freeze(), gc.set_threshold(50000, 50, 1000)
     w.log("begin", now(), plan=plan, seed=seed)
     w.begin(rate)
     stories.begin(int(os.environ.get("STORIES", 40)))
+    claims.begin("QUIET" in os.environ)
     await Nemesis(w, seed).run(plan, seconds)
-    await stories.end()
+    await asyncio.gather(stories.end(), claims.end())
     await w.end(out)
 
 
 def main(out, plan, seed, seconds=180, rate=25):
     out, settings = Path(out).resolve(), SHORT if "short" in plan else LONG
     out.mkdir(parents=True, exist_ok=True)
-    lab = out / "lab"
+    lab = Path(os.environ.get("LABS", out)) / f"lab-{seed}"
     names = {
         "ceiling": "staleness_ceiling",
         "token": "token_lifetime",
@@ -506,7 +766,7 @@ def main(out, plan, seed, seconds=180, rate=25):
                 "--engineers",
                 "200",
                 "--jobs",
-                "245",
+                "505",
                 "--wan-rtt",
                 os.environ.get("RTT", "60ms"),
                 *options,
