@@ -13,3 +13,10 @@
 **What is left.** If the shell ends while its box is at the other address, the network's copy still comes back as revoked, and bars its line until a close. The same goes for logins that have lost their names.
 
 **Tests.** `OtherAddressesTest.anAddressThatComesBackBringsBackNoShellThatHasEnded`, and in `ShellsInDoubtTest`, `aBoxThatReturnsToItsAddressInANetworkKeepsItsGoodShells` and `theLateStopOfAClosedShellEndsNoOtherOnceTheBoxHasOwnPorts`.
+
+## What the simulation found later
+
+In seed 734200435 of `--moving`, a record was removed, added again and moved before it took its second address back, and an ended shell barred a good one.
+Only the first address need have been the same throughout, since each of those steps hands the lines on (`OtherAddressesTest.norIfItsRecordHasChangedItsRegionMeanwhile`).
+
+In seed 734200719 the first address had changed too. The old box may then have stayed behind with its shell open, and be the one that the record now names. So its copy still bars the line.

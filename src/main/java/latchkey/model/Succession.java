@@ -193,14 +193,14 @@ final class Succession {
       return false;
     }
     Lineage own = lineageBefore(now);
-    while (own.place().equals(now) && own.generation() > left.generation()) {
+    while (own.place().prefix().equals(now.prefix()) && own.generation() > left.generation()) {
       Origin earlier = own.originByName();
       if (earlier == null) {
         return false;
       }
       own = before.lineages().whole(earlier.from());
     }
-    return own.place().equals(now) && own.hasTheLinesOf(left);
+    return own.place().prefix().equals(now.prefix()) && own.hasTheLinesOf(left);
   }
 
   /** In a network each address is a box of its own, and only the first is inherited by name. */

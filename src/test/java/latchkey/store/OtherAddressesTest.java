@@ -66,6 +66,27 @@ class OtherAddressesTest {
   }
 
   @Test
+  void norIfItsRecordHasChangedItsRegionMeanwhile() {
+    var shard = new Shard(Level.NEWEST);
+    Device dual = device("a", "west", HOSTS.subList(0, 2));
+    Device single = device("a", "west", HOSTS.subList(0, 1));
+    shard.edit(new Edit.PutDevice(dual));
+    Shard.Session ended = shard.logIn("alice", dual).start();
+    shard.edit(new Edit.PutDevice(single));
+    Device moved = device("a", "east", HOSTS.subList(0, 1));
+    shard.edit(new Edit.PutDevice(moved));
+    shard.handOverTo(moved);
+    ended.stop();
+    Shard.Session good = shard.logIn("alice", moved);
+
+    Device both = device("a", "east", HOSTS.subList(0, 2));
+    shard.edit(new Edit.PutDevice(both));
+    shard.handOverTo(both);
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
   void noEditOfAddressesRevivesARevokedShell() {
     for (int seed = 0; seed < 1000; seed++) {
       var random = new Random(seed);
@@ -126,7 +147,7 @@ class OtherAddressesTest {
         : new Edit.PutDevice(device(name, region, addresses));
   }
 
-  private static Device device(String name, String region, List<Prefix> addresses) {
+  static Device device(String name, String region, List<Prefix> addresses) {
     return new Device(
         name,
         addresses.getFirst(),
