@@ -12,6 +12,7 @@ import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Growth;
 import latchkey.model.Growths;
+import latchkey.model.Line;
 import latchkey.model.Lineages;
 import latchkey.model.LostHistory;
 import latchkey.model.Mark;
@@ -65,6 +66,18 @@ public record View(
             && (marks.standings().get(Subject.principal(signIn.principal()).id()) != null
                 || hasAnotherPassword(signIn));
     return refusal == null && inDoubt ? Refusal.NO_LEASE : refusal;
+  }
+
+  /** Why a device may not look this line's user up, or null. */
+  public @Nullable Refusal againstALookUp(Line line) {
+    boolean hasARole = estate.rights(line.user(), line.device()) != null;
+    if (hasARole && marks.lockOn(Subject.principal(line.user())) != 0) {
+      return Refusal.LOCKED;
+    }
+    if (marks.lockOn(Subject.device(line.device())) != 0) {
+      return Refusal.DEVICE_LOCKED;
+    }
+    return hasARole ? null : Refusal.NO_ROLE;
   }
 
   private boolean hasAnotherPassword(SignIn signIn) {

@@ -17,7 +17,6 @@ import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
-import latchkey.model.Subject;
 import latchkey.runtime.Pauses;
 import latchkey.store.LineSummary;
 import latchkey.store.StoreClient;
@@ -244,13 +243,8 @@ public final class Authorizer {
     if (rights != null && lockedHere != null) {
       return new Authorization.Deny(lockedHere);
     }
-    if (rights != null && view.marks().lockOn(Subject.principal(line.user())) != 0) {
-      return new Authorization.Deny(Refusal.LOCKED);
-    }
-    if (view.marks().lockOn(Subject.device(line.device())) != 0) {
-      return new Authorization.Deny(Refusal.DEVICE_LOCKED);
-    }
-    return byRules(rights, null);
+    Refusal refusal = view.againstALookUp(line);
+    return refusal != null ? new Authorization.Deny(refusal) : byRules(rights, null);
   }
 
   private static Authorization byRules(@Nullable Rights rights, @Nullable String command) {

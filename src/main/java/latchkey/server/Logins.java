@@ -90,11 +90,9 @@ public final class Logins {
                             : completedFuture(NOT_A_TOKEN));
     return result
         .whenComplete(
-            (redemption, failure) -> {
+            (_, failure) -> {
               if (failure != null) {
                 core.audit.note("redeem", fields(asker, Refused.reasonOf(failure).code(), attempt));
-              } else if (redemption.refusal().isPresent()) {
-                explainItsLookUp(asker, protocolId, startMs);
               }
             })
         .thenCompose(redemption -> audited(asker, token, redemption, startMs));
@@ -132,34 +130,6 @@ public final class Logins {
                 depositor.failed(
                     StoreCommand.Redeem.depositId(hash), record, Refused.reasonOf(failure));
               }
-            });
-  }
-
-  /**
-   * The device's shard may have counted this connection's look-up as a shell, and hears only of its
-   * own live tokens. The refusal does not wait, since a loss here leaves the count merely too high.
-   */
-  private void explainItsLookUp(Asker asker, byte[] protocolId, long startMs) {
-    Line line = asker.line();
-    if (!asker.device().platform().looksUpBeforeLogin()
-        || line.kind() != LineKind.SHARED
-        || !Feature.SHELLS_IN_DOUBT.isOnAt(core.mirror.level())
-        || core.view().estate().rights(line.user(), line.device()) == null) {
-      return;
-    }
-    Digest request = sameness(textOf(asker.address()), asker, protocolId);
-    var _ =
-        core.turns.call(
-            Turns.Rank.EXEC,
-            () -> {
-              long leftMs = startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
-              if (leftMs <= 0 || !core.lease.standing().serves()) {
-                return completedFuture(Done.DONE);
-              }
-              long untilMs = core.lease.timeMs() + leftMs;
-              var mistype = new StoreCommand.Mistype(line, asker.address(), request, untilMs);
-              return core.homeOf(asker.device())
-                  .decide(core.mirror.index(), () -> mistype, Done.class, leftMs);
             });
   }
 

@@ -102,13 +102,11 @@ final class CountedLines implements Lines {
         }
         requireNumberRead(line, mirror.level());
         requireAt(line, address);
-        return summaryOf(unlessLocked(line, () -> shells.exec(line, permit, nowMs)), nowMs);
-      }
-      case StoreCommand.Mistype(Line line, Prefix address, Digest request, long untilMs) -> {
-        requireAt(line, address);
-        if (nowMs <= untilMs) {
-          shells.attempted(line, request.high(), nowMs);
+        Refusal locked = lockOn(line);
+        if (locked != null && shells.countsLookUps(line)) {
+          throw new Refused(locked); // Its server would permit it whatever the summary said.
         }
+        return summaryOf(unlessLocked(line, () -> shells.exec(line, permit, nowMs)), nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
         requireNumberRead(line, mirror.level());
@@ -145,6 +143,15 @@ final class CountedLines implements Lines {
           throw Refused.invalid("No server sends that.");
     }
     return Done.DONE;
+  }
+
+  /** A token is about to be spent. A host may take one from a user whose look-up was denied. */
+  void attempted(Line line, long nowMs) {
+    if (shells.countsLookUps(line)
+        && lockOn(line) == null
+        && mirror.view().againstALookUp(line) == null) {
+      shells.attempted(line, nowMs);
+    }
   }
 
   BusyLines busyBefore(long number, long nowMs) {

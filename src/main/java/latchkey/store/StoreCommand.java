@@ -39,7 +39,6 @@ public sealed interface StoreCommand {
         case Close close -> close.line().device();
         case End end -> end.stop().line().device();
         case Exec exec -> exec.line().device();
-        case Mistype mistype -> mistype.line().device();
       };
     }
   }
@@ -275,13 +274,4 @@ public sealed interface StoreCommand {
    */
   @Since(4)
   record Diverged() implements StoreCommand {}
-
-  /**
-   * A password was refused where a look-up comes before each login. Gives {@link Done}.
-   *
-   * @param request as a {@link Sender} has it
-   * @param untilMs a later one changes nothing, since it could be taken for a later connection's
-   */
-  @Since(4)
-  record Mistype(Line line, Prefix address, Digest request, long untilMs) implements FromServer {}
 }

@@ -253,8 +253,7 @@ final class Tokens {
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
     if (lines.get() instanceof CountedLines counted) {
-      Digest request = redeem.sender().map(Sender::request).orElse(redeem.request());
-      counted.shells.attempted(line, request.high(), nowMs);
+      counted.attempted(line, nowMs);
     }
     Refusal refusal = objection(token, redeem);
     if (refusal != null) {

@@ -187,6 +187,21 @@ class ClosesTest {
   }
 
   @Test
+  void aReopenedShellIsNotCoarsenedBeforeItsLoginExpires() {
+    shard.budget = 1;
+    Session first = shard.logIn("alice", leaf).start();
+    Session second = shard.mint("alice", leaf).start();
+    apply(closeAsListed());
+    shard.revoke(first.token());
+    shard.runFor(Shard.LIFETIME_MS / 2);
+
+    first.stop();
+    second.stop();
+
+    assertThat(shard.mint("alice", leaf).given).isZero();
+  }
+
+  @Test
   void theDevicesOwnWordSetsNothingAside() {
     Session ended = shard.logIn("alice", leaf).start();
     StoreCommand.Close close = closeAsListed();

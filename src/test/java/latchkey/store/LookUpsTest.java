@@ -1,24 +1,31 @@
 package latchkey.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
+import latchkey.feed.Delta;
 import latchkey.model.Device;
-import latchkey.model.Digest;
+import latchkey.model.Edit;
 import latchkey.model.Line;
+import latchkey.model.Mark;
 import latchkey.model.Platform;
+import latchkey.model.Refused;
+import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
-/** Each connection to a Linux host has one look-up, however many passwords it tries. */
+/** Each connection to a Linux host has one look-up, however many tokens it tries. */
 class LookUpsTest {
   private final Shard shard = new Shard(Level.NEWEST);
   private final Device host = shard.put("host", "192.0.2.1", Platform.LINUX);
   private final Line line = shard.mint("alice", host).line;
-  private long permits;
+
+  /** Like real ones, they are no token's serial. */
+  private long permits = 1_000_000;
 
   @Test
   void aLoginThatWasLookedUpBeforeItsNameHadAShellHidesNoSessionWhoseStartWasLost() {
@@ -33,28 +40,14 @@ class LookUpsTest {
   }
 
   @Test
-  void norDoPasswordsThatAreTypedAgain() {
+  void norDoesASecondTokenOnOneConnection() {
     Session stolen = connect().start();
+    Session refused = shard.mint("alice", host);
+    shard.revoke(refused.token());
     lookUp();
     lookUp();
-    mistype("first");
-    mistype("second");
+    assertThat(refused.redeem(0, Shard.JUMP_HOST).refusal()).isPresent();
     shard.logIn("alice", host).start().stop();
-    stolen.stop();
-
-    assertIsStillCounted(stolen);
-  }
-
-  @Test
-  void norDoesALateCopyOfOne() {
-    Session stolen = connect().start();
-    lookUp();
-    mistype("first");
-    shard.logIn("alice", host).start().stop();
-    lookUp();
-    mistype("first");
-    shard.state.apply(
-        new StoreCommand.Mistype(line, host.prefix(), Digest.of("late"), shard.nowMs - 1));
     stolen.stop();
 
     assertIsStillCounted(stolen);
@@ -63,9 +56,7 @@ class LookUpsTest {
   @Test
   void norDoesAClose() {
     Session stolen = connect().start();
-    shard.runFor(1);
-    LoginPage.Listed listed = shard.page(new LoginQuery("", "", false), 0, 1).logins().getFirst();
-    shard.state.apply(new StoreCommand.Close(line, Scope.LINE, listed.seen()));
+    close();
     lookUp();
     stolen.stop();
 
@@ -73,18 +64,69 @@ class LookUpsTest {
   }
 
   @Test
-  void aMistypedTokenLeavesNothingBehind() {
-    Session first = connect().start();
+  void norDoesATokenWhoseLookUpWasDenied() {
+    Session stolen = connect().start();
+    Session locked = shard.mint("alice", host);
     lookUp();
-    mistype("first");
+    stolen.stop();
+    shard.take(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.principal("alice"), 0))));
 
-    first.stop();
+    locked.redeem(0, Shard.JUMP_HOST);
+
+    assertThat(shard.page(new LoginQuery("", "", false), 0, 9).logins()).isNotEmpty();
+  }
+
+  @Test
+  void aLookUpThatCannotBeCountedBeforeAHandOverIsRefused() {
+    Session stolen = connect();
+    Device renamed = shard.put("other", "192.0.2.1", Platform.LINUX, new Edit.RemoveDevice("host"));
+    var lookUp = new StoreCommand.Exec(stolen.movedTo(renamed).line, renamed.prefix(), 7, 0);
+
+    assertThatThrownBy(() -> shard.state.apply(lookUp)).isInstanceOf(Refused.class);
+
+    shard.handOverTo(renamed);
+    shard.state.apply(lookUp);
+    stolen.start().stop();
+    assertThat(shard.mint("alice", renamed).given).isEqualTo(1);
+  }
+
+  @Test
+  void aForgottenConnectionsSessionIsBarredBesideAClosedLogin() {
+    connect().start();
+    close();
+    Session stolen = connect().start();
+    stolen.stop();
+    lookUp();
+    shard.mint("alice", host).start();
+
+    assertIsStillCounted(stolen);
+  }
+
+  @Test
+  void anAbandonedPromptBesideAClosedLoginKeepsNoLineFromEmptying() {
+    connect().start();
+    close();
+    lookUp();
+
+    connect().start().stop();
 
     assertNothingIsListed();
   }
 
   @Test
-  void norDoLoginsThatOverlap() {
+  void aClosedLoginIsForgottenAtItsStopThoughAnotherHasComeBetween() {
+    Session closed = connect().start();
+    close();
+    connect().start().stop();
+    closed.stop();
+
+    shard.revoke(closed.token());
+
+    assertThat(shard.mint("alice", host).given).isZero();
+  }
+
+  @Test
+  void loginsThatOverlapLeaveNothingBehind() {
     Session first = connect();
     Stream.generate(() -> 0).limit(40).forEach(_ -> lookUp());
     first.start();
@@ -98,9 +140,24 @@ class LookUpsTest {
   }
 
   @Test
+  void norDoTheyOnAShardThatIsShortOfMemory() {
+    shard.budget = 1;
+    Session first = connect().start();
+    lookUp();
+    shard.runFor(1000);
+
+    shard.logIn("alice", host).start().stop();
+    first.stop();
+
+    assertNothingIsListed();
+  }
+
+  @Test
   void norDoesAPromptThatHasTimedOut() {
     lookUp();
-    shard.runFor(121_000);
+    shard.runFor(100_000);
+    connect().start().stop();
+    shard.runFor(21_000);
     Session first = connect().start();
 
     connect().start().stop();
@@ -128,8 +185,9 @@ class LookUpsTest {
     shard.state.apply(new StoreCommand.Exec(line, host.prefix(), ++permits, 0));
   }
 
-  private void mistype(String request) {
-    shard.state.apply(
-        new StoreCommand.Mistype(line, host.prefix(), Digest.of(request), shard.nowMs));
+  private void close() {
+    shard.runFor(1);
+    LoginPage.Listed listed = shard.page(new LoginQuery("", "", false), 0, 1).logins().getFirst();
+    shard.state.apply(new StoreCommand.Close(line, Scope.LINE, listed.seen()));
   }
 }

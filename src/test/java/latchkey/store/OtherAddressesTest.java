@@ -147,7 +147,7 @@ class OtherAddressesTest {
         : new Edit.PutDevice(device(name, region, addresses));
   }
 
-  static Device device(String name, String region, List<Prefix> addresses) {
+  private static Device device(String name, String region, List<Prefix> addresses) {
     return new Device(
         name,
         addresses.getFirst(),

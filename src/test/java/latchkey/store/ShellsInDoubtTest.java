@@ -34,7 +34,9 @@ class ShellsInDoubtTest {
   private final Shard shard = new Shard(Level.NEWEST);
   private final Device host = shard.put("host", "192.0.2.1", Platform.LINUX);
   private final Device leaf = shard.put("leaf", "192.0.2.2", Platform.EOS);
-  private long permits;
+
+  /** Like real ones, they are no token's serial. */
+  private long permits = 1_000_000;
 
   @Test
   void aSecondSessionOnLinuxDoesNotStandInForOneWhoseStartWasLost() {

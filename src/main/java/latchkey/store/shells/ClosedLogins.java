@@ -41,6 +41,17 @@ public record ClosedLogins(LineLogins logins, List<Shell.Id> owed, long expiresA
         Math.max(expiresAtMs, other.expiresAtMs));
   }
 
+  /** With the session that may have followed this look-up. */
+  ClosedLogins owing(long permit) {
+    return joining(new ClosedLogins(LineLogins.NONE, List.of(new Shell.Id(permit)), 0));
+  }
+
+  ClosedLogins notOwing(long permit) {
+    return permit == UNTRACKED.id()
+        ? this
+        : new ClosedLogins(logins, Lists.keeping(owed, it -> it.id() != permit), expiresAtMs);
+  }
+
   ClosedLogins after(NewMarks marks) {
     return isEmpty() ? this : new ClosedLogins(logins.after(marks), owed, expiresAtMs);
   }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.RadiusSession;
@@ -152,7 +153,7 @@ public record LineState(
     return counted(count.lookedUp(permit, nowMs), nowMs);
   }
 
-  /** A password has come, so one look-up was not that of a session. */
+  /** A token has come, so one look-up was not that of a session. */
   LineState withoutALookUp(long nowMs) {
     return counted(count.withoutALookUp(nowMs), nowMs);
   }
@@ -252,13 +253,17 @@ public record LineState(
     return with(setAside.joining(ClosedLogins.of(this, spared)).tidied(nowMs)).closed(nowMs);
   }
 
+  LineState changingSetAside(UnaryOperator<ClosedLogins> change, long nowMs) {
+    return with(change.apply(setAside)).counted(count, nowMs);
+  }
+
   /** As if no admin had closed it, but that the shells get no rights back. */
   LineState reopened() {
     return setAside.isEmpty()
         ? this
         : new LineState(
             setAside.logins().joining(logins),
-            count.reopening(setAside.owed()),
+            count.reopening(setAside.owed(), setAside.expiresAtMs()),
             Math.max(expiresAtMs, setAside.expiresAtMs()),
             lastMint,
             grewAtMs);

@@ -1,21 +1,24 @@
 package latchkey.store.shells;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts shells on a platform whose exec request only looks the user up. That comes before a login,
  * and also before a further session of an earlier one, whose start record may be lost. So a look-up
- * beside an open shell counts as a shell, until a password shows that it was a {@link Prompt}'s.
+ * beside an open shell counts as a shell, until a token shows that it was a {@link Prompt}'s.
  */
-record LookUps(LineTable table, Numbering numbering, RecentRecords records) {
+record LookUps(LineTable table, Numbering numbering) {
   /**
-   * A connection that has been looked up, and has yet to log in. It is no shell. But its passwords
+   * A connection that has been looked up, and has yet to log in. It is no shell. But its tokens
    * have no look-up of their own, so they must not take off that of a further session.
    *
    * @param name its line, with no remote address
@@ -33,30 +36,29 @@ record LookUps(LineTable table, Numbering numbering, RecentRecords records) {
     return record != null && record.platform().looksUpBeforeLogin();
   }
 
+  /** Its server permits it unless this throws. */
   void count(Line asked, long permit, long nowMs) {
     DeviceLines device = keeperOf(asked, nowMs);
-    if (device == null || device.prompts.stream().anyMatch(it -> it.permit() == permit)) {
+    if (device == null) {
+      throw new Refused(Refusal.BARRED);
+    }
+    if (device.prompts.stream().anyMatch(it -> it.permit() == permit)) {
       return;
     }
     Line line = table.counting(device, table.namesakes.counting(device, asked, ""));
-    if (table.namesakes.mayHaveShells(device, line)) {
-      table.change(device, line, state -> state.lookedUp(permit, nowMs));
-      table.put(device, line, table.namesakes.forAFurtherShell(device, line));
+    LineState state = table.namesakes.forAFurtherShell(device, line);
+    if (state.hasLogins()) {
+      table.put(device, line, state.lookedUp(permit, nowMs));
     } else {
       add(device, new Prompt(nameOf(asked), permit, nowMs));
+      changeSetAside(device, asked, closed -> closed.owing(permit), nowMs);
     }
   }
 
-  /**
-   * A password was typed, so one look-up was a prompt's, under whichever address it was counted.
-   *
-   * @param request the same for each copy
-   */
-  void attempted(Line asked, long request, long nowMs) {
+  /** A token has come, so one look-up was a prompt's, under whichever address it was counted. */
+  void attempted(Line asked, long nowMs) {
     DeviceLines device = keeperOf(asked, nowMs);
-    if (device == null
-        || !records.add(asked.device(), request)
-        || findPrompt(device, asked) != Lists.NOWHERE) {
+    if (device == null || findPrompt(device, asked) != Lists.NOWHERE) {
       return;
     }
     Stream<Line> others = table.namesakes.of(device, asked).stream().map(TrackedLine::line);
@@ -75,7 +77,17 @@ record LookUps(LineTable table, Numbering numbering, RecentRecords records) {
     DeviceLines device = keeperOf(line, nowMs);
     int prompt = device == null ? Lists.NOWHERE : findPrompt(device, line);
     if (device != null && prompt != Lists.NOWHERE) {
+      long permit = device.prompts.get(prompt).permit();
       device.prompts = Lists.without(device.prompts, prompt);
+      changeSetAside(device, line, closed -> closed.notOwing(permit), nowMs);
+    }
+  }
+
+  /** A look-up may also be a further session's of a login that an admin has closed. */
+  private void changeSetAside(
+      DeviceLines device, Line asked, UnaryOperator<ClosedLogins> change, long nowMs) {
+    for (Line line : table.namesakes.withSetAsideLogins(device, asked)) {
+      table.put(device, line, table.stateOf(device, line).changingSetAside(change, nowMs));
     }
   }
 
@@ -96,9 +108,10 @@ record LookUps(LineTable table, Numbering numbering, RecentRecords records) {
     device.prompts = all.size() > MOST_PROMPTS ? Lists.without(all, 0) : all;
   }
 
+  /** The newest, or each login would leave its own in place of one that was abandoned. */
   private static int findPrompt(DeviceLines device, Line line) {
     Line name = nameOf(line);
-    return Lists.indexOf(device.prompts, it -> it.name().equals(name));
+    return Lists.lastIndexOf(device.prompts, it -> it.name().equals(name));
   }
 
   private static Line nameOf(Line line) {

@@ -2,6 +2,7 @@ package latchkey.store.shells;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -52,10 +53,13 @@ final class Namesakes {
         : asked;
   }
 
-  /** Under any address, and also if they are only those that an admin has closed. */
-  boolean mayHaveShells(DeviceLines device, Line line) {
-    return table.stateOf(device, line).mayHaveShells()
-        || withOrWithoutShells(device, line).stream().anyMatch(it -> it.state().mayHaveShells());
+  /** Of this line and its namesakes. */
+  List<Line> withSetAsideLogins(DeviceLines device, Line line) {
+    return Stream.concat(
+            Stream.of(line), withOrWithoutShells(device, line).stream().map(TrackedLine::line))
+        .distinct()
+        .filter(it -> !table.stateOf(device, it).setAside().isEmpty())
+        .toList();
   }
 
   /** The line's state for a further shell, which may be of a login from any address. */

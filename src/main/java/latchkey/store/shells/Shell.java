@@ -245,9 +245,9 @@ public record Shell(
   }
 
   /** For one that is gone only by an admin's word. It counts again, and has no rights. */
-  Shell reopened() {
+  Shell reopened(long expiresAtMs) {
     State next = hasAStop() ? State.PROBABLY_STOPPED : State.REOPENED;
-    return new Shell(id, next, openedAtMs, openedAtMs, exec, started, task, startedAtS);
+    return new Shell(id, next, openedAtMs, expiresAtMs, exec, started, task, startedAtS);
   }
 
   Shell gone(long nowMs) {

@@ -403,11 +403,12 @@ public record ShellCount(
   }
 
   /** Counts these closed shells again. One that is no longer kept can end only by another close. */
-  ShellCount reopening(List<Shell.Id> ids) {
+  ShellCount reopening(List<Shell.Id> ids, long expiresAtMs) {
     boolean allKept = ids.stream().allMatch(it -> keeps(it.id()));
     return new ShellCount(
         shells.stream()
-            .map(it -> !it.counts() && ids.contains(Shell.Id.of(it)) ? it.reopened() : it)
+            .map(
+                it -> !it.counts() && ids.contains(Shell.Id.of(it)) ? it.reopened(expiresAtMs) : it)
             .toList(),
         earlyStops,
         untracked + (allKept ? 0 : 1),
@@ -428,7 +429,7 @@ public record ShellCount(
    * Goes on counting the shells whose rights ended before this time, and forgets all else of them.
    */
   ShellCount untrackingExpired(long beforeMs) {
-    Predicate<Shell> expired = shell -> shell.counts() && shell.untilMs() < beforeMs;
+    Predicate<Shell> expired = shell -> shell.counts() && Math.max(0, shell.untilMs()) < beforeMs;
     List<Shell> kept = Lists.keeping(shells, expired.negate());
     return new ShellCount(
         kept,

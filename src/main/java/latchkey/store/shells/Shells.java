@@ -35,7 +35,7 @@ public final class Shells {
     numbering = new Numbering(table);
     former = new FormerShells(table, numbering, records);
     counter = new RecordCounter(table, numbering, records, former);
-    lookUps = new LookUps(table, numbering, records);
+    lookUps = new LookUps(table, numbering);
     sweep = new Sweep(table, former);
   }
 
@@ -127,10 +127,8 @@ public final class Shells {
     sweep.keepTo(budget, opening.lifetimeMs());
     DeviceLines device = table.own(line.device());
     LineState before = table.stateOf(device, line);
-    // A look-up may be counted on a line that has had no login.
-    boolean first = !before.hasShells() || (lookUps.comeFirstOn(line) && before.expiresAtMs() == 0);
     boolean besideUnknown =
-        line.kind() == LineKind.SHARED && first && mayHaveUnknownShells(device, line);
+        line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
     LineState after = before.logIn(line.kind(), opening, former.doubtsOn(device, line));
     table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
     lookUps.loggedIn(line, opening.nowMs());
@@ -152,9 +150,13 @@ public final class Shells {
     return verdict;
   }
 
-  /** A password was typed on this line, whether or not it logs in. Each copy has that id. */
-  public void attempted(Line line, long request, long nowMs) {
-    lookUps.attempted(line, request, nowMs);
+  public boolean countsLookUps(Line line) {
+    return lookUps.comeFirstOn(line);
+  }
+
+  /** A token is about to be spent on this line, whether or not it logs in. */
+  public void attempted(Line line, long nowMs) {
+    lookUps.attempted(line, nowMs);
   }
 
   public boolean hasShells(Line line) {

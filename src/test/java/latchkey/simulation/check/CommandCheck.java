@@ -89,9 +89,8 @@ record CommandCheck(Judge judge, Bars bars) {
         .anyMatch(move -> move.kind != Move.Kind.NEW_ADDRESS && move.boxes.contains(login.box()))) {
       return;
     }
-    boolean mayBeLost =
-        line.mayHaveLostItsRights(shell, byMs)
-            || new Evidence(judge.world().history()).mayBeCutOff(shell, byMs);
+    var evidence = new Evidence(judge.world().history());
+    boolean mayBeLost = line.mayHaveLostItsRights(shell, byMs) || evidence.mayBeCutOff(shell, byMs);
     if (!mayBeLost && line.hasAnothersStop(shell, byMs)) {
       judge
           .tally()
@@ -106,7 +105,10 @@ record CommandCheck(Judge judge, Bars bars) {
     boolean cause =
         switch (request.outcome()) {
           case STALE -> true;
-          case REVOKED, BARRED -> bars.mayDeny(login, byMs);
+          case REVOKED -> bars.mayDeny(login, byMs);
+          case BARRED ->
+              bars.mayDeny(login, byMs)
+                  || (login.box().isLinux() && evidence.mayBeClosedWhileOpen(login, byMs));
           case LOCKED, DEVICE_LOCKED ->
               judge.mayBeLocked(
                   request.outcome(),

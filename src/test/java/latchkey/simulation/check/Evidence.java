@@ -78,13 +78,18 @@ record Evidence(History history) {
     return closedMs(login, it -> it.revoked().contains(login.mint().attempt().value().id()));
   }
 
+  /** Whether an admin may have closed the line by then, though the login had a shell open. */
+  boolean mayBeClosedWhileOpen(Login login, long byMs) {
+    return closesOf(login)
+        .anyMatch(it -> it.spared().contains(login) && it.attempt().sentMs() <= byMs);
+  }
+
   /** Whether an admin may have closed the line by then, beside this shell. */
   boolean mayBeCutOff(Shell shell, long byMs) {
-    return closesOf(shell.login())
-        .anyMatch(
-            it ->
-                (it.spared().contains(shell.login()) || mayTakeAStopOf(it.spared(), shell, byMs))
-                    && it.attempt().sentMs() <= byMs);
+    return mayBeClosedWhileOpen(shell.login(), byMs)
+        || closesOf(shell.login())
+            .anyMatch(
+                it -> mayTakeAStopOf(it.spared(), shell, byMs) && it.attempt().sentMs() <= byMs);
   }
 
   /** A late stop of a shell that was closed while open may point to one that has no start. */
