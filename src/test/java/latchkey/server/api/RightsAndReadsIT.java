@@ -73,7 +73,7 @@ class RightsAndReadsIT {
       roles:
         - name: "1e3"
           privilege: 0
-          rules: [{deny: "show \\"a: b\\" #\\\\d'\\\\\\\\ \\u00e9\\u202e\\U0001F600\\u2028\\ufeff\\xa0"}, {permit: "~"}, {permit: "null"}]
+          rules: [{deny: "show \\"a: b\\" #\\\\d'\\\\\\\\ \\u00e9\\U0001F600[\\u202e\\u2028\\ufeff\\xa0\\x7f\\x85\\t]"}, {permit: "~"}, {permit: "null"}]
         - {name: empty, privilege: 1, rules: [], attributes: [{platform: own, tacacs: ["idletime=5"]}]}
       grants:
         - {name: few, principal_groups: [few], device_groups: [few], role: "1e3"}
