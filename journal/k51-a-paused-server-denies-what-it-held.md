@@ -9,8 +9,14 @@ An exec keeps its number, so its shell counts once. The loop and the port's thre
 
 Stopping the clocks during a pause would have been less code, but leases must count it.
 
+The script still denied one command in its first run with this fix, and we kept no detail. Reading found a pause that could fall between a deadline's clock and its count, and that order was changed.
+We cannot show that this was the cause. It also found that requests read just after a pause could be taken for fresh ones, and so be denied too late. Some 60 further pauses denied nothing.
+
 **A denial by 2.8 s is back.** Since 7b56746, a command that was read 1.8 to 3 s after it arrived got a further 1.8 s. So a server that could not decide was silent when the device gave up, and the device might run the command.
 `ConnectionTest` demands the denial again.
+
+A model tester of this fix then paused an isolated server for 4 s. Its second try ran across the manual's time-out of 5 s, so a revoked command met silence (`revocation-woken-server-is-silent-past-five-seconds.py`).
+That time-out now ends a try too. Ending one at every whole second would suit any device, but would deny far more good commands. The same tester found the checker's new excuse too wide, and it was narrowed.
 
 **What no fix can mend.** A server that wakes 2.79 s after a command arrived has no lease. The shell may have been revoked meanwhile or not, and the two look alike until the witness answers.
 Silence would run the revoked one at 3 s, so both are denied. The drill's checker now excuses only that, and a starved server's denial after a whole hold. It used to excuse any denial that was held through a pause or sent to a starved server.

@@ -12,12 +12,15 @@ import latchkey.runtime.Pauses;
  * Settles one thread's decisions that do not come in time, because silence would let a command run.
  * The thread looks here in each turn, so no other is woken to set or cancel a timer.
  *
- * <p>A decision whose time went by in a pause of the process gets one more try. No try outlasts the
- * least patience of a device, unless that is over already: a device that still waits then has more.
+ * <p>A decision whose time went by in a pause of the process gets one more try. No try runs across
+ * the least or the usual patience of a device.
  */
 public final class Deadlines {
   /** No device gives up sooner. */
   static final long LEAST_PATIENCE_MS = 3000;
+
+  /** The manual's time-out for every platform. */
+  private static final long USUAL_PATIENCE_MS = 5000;
 
   /** A decision comes sooner, unless the server is stalled. */
   private static final long TRY_MS = 1800;
@@ -78,7 +81,8 @@ public final class Deadlines {
   }
 
   private static long endOfTry(long arrivedMs, long nowMs) {
-    long leftMs = arrivedMs + LEAST_PATIENCE_MS - nowMs;
+    long waitedMs = nowMs - arrivedMs;
+    long leftMs = (waitedMs < LEAST_PATIENCE_MS ? LEAST_PATIENCE_MS : USUAL_PATIENCE_MS) - waitedMs;
     if (leftMs <= 0) {
       return nowMs + TRY_MS;
     }

@@ -72,7 +72,16 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1800", "1800, 2800", "1801, 2800", "2790, 2800", "2900, 2950", "3000, 4800"})
+  @CsvSource({
+    "0, 1800",
+    "1800, 2800",
+    "1801, 2800",
+    "2790, 2800",
+    "2900, 2950",
+    "3000, 4800",
+    "4000, 4800",
+    "5000, 6800"
+  })
   void aCommandThatWaitedInTheKernelIsDeniedBeforeItsDeviceWouldRunIt(long waitedMs, long dueMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
@@ -84,7 +93,7 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 2800", "2500, 2800", "2900, 2950", "4000, 5800"})
+  @CsvSource({"1800, 2800", "2500, 2800", "2900, 2950", "4000, 4800", "6000, 7800"})
   void oneThatWasHeldThroughAPauseGetsAnotherTryWithinTheSamePatience(long pauseMs, long dueMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
