@@ -24,15 +24,20 @@ final class Servers {
     }
 
     boolean leftNoTime(Span when) {
-      long tookUs = when.toUs() - when.fromUs();
       return excused().overlaps(when)
           && switch (fault.action()) {
-            case STARVE -> tookUs >= Times.SHORTEST_HOLD;
+            case STARVE -> when.toUs() - when.fromUs() >= Times.SHORTEST_HOLD;
             case PAUSE ->
-                when.fromUs() <= fault.undoneUs()
-                    && Math.abs(tookUs - Times.LEAST_PATIENCE) <= Times.LAST_MOMENT;
+                wokeJustBefore(Times.LEAST_PATIENCE, when)
+                    || wokeJustBefore(Times.USUAL_PATIENCE, when);
             default -> false;
           };
+    }
+
+    private boolean wokeJustBefore(long patienceUs, Span when) {
+      long givesUpUs = when.fromUs() + patienceUs;
+      return givesUpUs - Times.TO_WAKE <= fault.undoneUs()
+          && Math.abs(when.toUs() - givesUpUs) <= Times.LAST_MOMENT;
     }
 
     long backUs() {

@@ -26,8 +26,13 @@ final class Times {
   /** No device waits less for an answer. */
   static final long LEAST_PATIENCE = 3 * SECOND;
 
-  /** A server that has no decision denies this near to the end of that. */
+  static final long USUAL_PATIENCE = 5 * SECOND;
+
+  /** A server that has no decision denies this near to the end of either. */
   static final long LAST_MOMENT = SECOND / 4;
+
+  /** A server that wakes this long before such an end has time to judge. */
+  static final long TO_WAKE = 700_000;
 
   /** A server waits at least this long for a lease or a shard before it denies. */
   static final long SHORTEST_HOLD = 1_400_000;

@@ -90,7 +90,10 @@ class FaultsTest {
   @CsvSource({
     "PAUSE, 7.75, 2.8, true",
     "PAUSE, 7.5, 2.51, false",
+    "PAUSE, 7.2, 2.8, false",
     "PAUSE, 9, 4.01, false",
+    "PAUSE, 9, 4.8, false",
+    "PAUSE, 9.7, 4.8, true",
     "STARVE, 9, 1.5, true",
     "STARVE, 9, 0.2, false"
   })

@@ -33,6 +33,7 @@ class HangUpsTest {
   @Test
   void eachStartOfAServerExplainsOneForEachDevice() {
     drill.hit(KILL, "west-server-0", 20, 21);
+    beBusy(9, 29);
     shell.add(broken(COMMAND_RECORD, 10, "")).command(22, YES).add(broken(COMMAND_RECORD, 30, ""));
     assertThat(drill.violations()).isEmpty();
 
@@ -42,6 +43,7 @@ class HangUpsTest {
 
   @Test
   void nothingElseThatBreaksIsOne() {
+    beBusy(9);
     shell.add(broken(COMMAND, 10, "")).add(broken(COMMAND_RECORD, 11, KEPT_CONNECTION));
     shell.add(broken(STOP_RECORD, 12, ""));
     drill.logIn(IOS, 1).add(broken(COMMAND_RECORD, 10, ""));
@@ -51,9 +53,26 @@ class HangUpsTest {
 
   @Test
   void aServerThatHasRunForLongHangsUpOnNobody() {
+    beBusy(360);
     shell.add(broken(COMMAND_RECORD, 361, ""));
 
     assertThat(drill.violations()).containsExactly(P7);
+  }
+
+  @Test
+  void norDoesOneWithLittleToDo() {
+    beBusy(6);
+    shell.add(broken(COMMAND_RECORD, 10, ""));
+
+    assertThat(drill.violations()).containsExactly(P7);
+  }
+
+  private void beBusy(double... ats) {
+    for (double at : ats) {
+      for (int i = 0; i < HangUps.LEAST_PERMITS; i++) {
+        shell.command(at + i / 1000.0, YES);
+      }
+    }
   }
 
   private static Exchange broken(Exchange.Kind kind, double at, String reason) {
