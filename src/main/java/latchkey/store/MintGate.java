@@ -66,7 +66,7 @@ public final class MintGate {
     return caller.region().equals(region)
             || passes.take(regionBacklogMs.getAsLong(), loop.monotonicMs())
         ? completedFuture(true)
-        : fromOtherRegions.enter(principal).thenAccept(MintGate::requireAdmitted);
+        : fromOtherRegions.enter(principal).thenAccept(this::requireAdmitted);
   }
 
   /** Call it for each request. Now and then it times one round of the loop. */
@@ -103,8 +103,9 @@ public final class MintGate {
     return own * SHARE_OF_FREE_ONE_IN < free;
   }
 
-  private static void requireAdmitted(boolean admitted) {
+  private void requireAdmitted(boolean admitted) {
     if (!admitted) {
+      passes.noteRefusal(loop.monotonicMs());
       throw new Refused(Refusal.OVERLOADED);
     }
   }

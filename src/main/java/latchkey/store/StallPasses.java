@@ -10,21 +10,30 @@ final class StallPasses {
   /** Some seconds' worth at the peak, and a moment of a flood. */
   private static final int PASSES = 300;
 
+  /** A busy machine often has a shorter backlog, for which nothing is held back. */
+  private static final long LATE_MS = 250;
+
   private static final long RENEWED_AFTER_MS = 3000;
 
   private int left = PASSES;
-  private long lateAtMs = Long.MIN_VALUE / 2;
+  private long troubledAtMs = Long.MIN_VALUE / 2;
 
   /** Whether a mint that comes now, at this backlog, need not wait. */
   boolean take(long backlogMs, long nowMs) {
-    if (backlogMs > 0) {
-      left = nowMs - lateAtMs > RENEWED_AFTER_MS ? PASSES : left;
-      lateAtMs = nowMs;
+    if (backlogMs < LATE_MS) {
+      return false;
     }
-    if (backlogMs == 0 || left == 0) {
+    left = nowMs - troubledAtMs > RENEWED_AFTER_MS ? PASSES : left;
+    troubledAtMs = nowMs;
+    if (left == 0) {
       return false;
     }
     left--;
     return true;
+  }
+
+  /** While a flood is being refused, a rise in the backlog is no stall. */
+  void noteRefusal(long nowMs) {
+    troubledAtMs = nowMs;
   }
 }
