@@ -24,12 +24,23 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A region that is behind denies no good command (P10, P11). */
 class CatchUpTest {
   @Test
   void aLongCatchUpDeniesNoGoodCommand() {
+    assertCatchUpDeniesNothing(0);
+  }
+
+  @Test
+  @KnownIssue
+  void norDoesOneOnSlowDisks() {
+    assertCatchUpDeniesNothing(400);
+  }
+
+  private static void assertCatchUpDeniesNothing(long syncMs) {
     var world = World.threeRegions(1);
     Client west = world.region(WEST);
     Shell shell = west.logIn(MONITOR, ROUTER);
@@ -39,6 +50,7 @@ class CatchUpTest {
     }
     world.directory().get(WEST.number()).kill();
     world.runFor(ofSeconds(1));
+    world.witness(WEST).forEach(member -> member.machine().setSlowSyncs(syncMs));
     world.heal();
     WEST.others().forEach(far -> world.network().setExtraDelay(far.number(), WEST.number(), 300));
 
