@@ -4,7 +4,7 @@ None of these has been fixed, but for K71. The README's known issues name their 
 
 | Bug | What was done |
 |---|---|
-| K45, the storm of 300 servers | Not run again. Its wrong permits are K44, and its hung sources K49 |
+| K45, the storm of 300 servers | See `k45-three-hundred-servers.md`. Its wrong permits are K44, and its hung sources K49 |
 | K46, a cold or starved server | A simulated server that starts with 2% of a CPU denied nothing, since the simulation has no cost for cold code. So only the drill shows it |
 | K47, mints refused as overloaded | A simulated leader with syncs of 450 ms refused none of 1,400 mints from another region. So only the drill shows it |
 | K48, a long catch-up | `KnownDenialsTest` shows it with 8 MiB of deltas over a slow link. One cause of slow catch-ups is fixed: see `n-a-heal-with-many-small-edits.md` |

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import latchkey.link.Identity;
 import latchkey.link.Service;
 import org.jspecify.annotations.Nullable;
@@ -138,8 +137,7 @@ public final class HolderService implements Service {
       Stock stock, List<Tail> tails, long knownBaseId, List<String> writers) {
     Ranges held = stock.held().ofServers(writers);
     Ranges before = base.ofServers(writers);
-    List<String> prefixes =
-        Stream.concat(writers.stream().map(Piece::prefixOf), Stream.of(Piece.FILE_PREFIX)).toList();
+    List<String> prefixes = Piece.prefixesFor(writers);
     return new Report(
         stock.with(held.minus(before)),
         before.minus(held),

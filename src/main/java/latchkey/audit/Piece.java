@@ -3,6 +3,7 @@ package latchkey.audit;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Some bytes of a segment. A segment is a compressed file that only grows, and its name stands for
@@ -39,8 +40,12 @@ public record Piece(String segment, long offset, byte[] bytes, List<Page> pages,
         + String.format(Locale.ROOT, "%s-%012d.jsonl.zst", start.run(), start.first());
   }
 
-  /** How the name of each of this server's segments starts. */
-  static String prefixOf(String server) {
+  /** How the names start of all the segments that may hold these servers' records. */
+  public static List<String> prefixesFor(List<String> servers) {
+    return Stream.concat(servers.stream().map(Piece::prefixOf), Stream.of(FILE_PREFIX)).toList();
+  }
+
+  private static String prefixOf(String server) {
     String plain = NOT_IN_A_NAME.matcher(server).replaceAll("_");
     return "audit-" + plain.substring(0, Math.min(plain.length(), 100)) + '-';
   }

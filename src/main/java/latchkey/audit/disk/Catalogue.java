@@ -34,7 +34,7 @@ final class Catalogue {
   /** By file name, and so from the oldest. */
   private final TreeMap<String, Volume> closed = new TreeMap<>();
 
-  private final Map<String, Volume> growing = new TreeMap<>();
+  private final TreeMap<String, Volume> growing = new TreeMap<>();
 
   /** The files that could not be read, and when. They count as holding nothing. */
   private final Map<Path, Long> failedAtNs = new HashMap<>();
@@ -83,11 +83,14 @@ final class Catalogue {
         .plus(Ranges.union(open().stream().map(it -> it.extent().ranges()).toList()));
   }
 
-  /** It is asked for every batch, so it builds no set of all that the open files hold. */
+  /** It is asked for every batch, so it looks at no other server's growing segments. */
   synchronized boolean holds(Ranges records) {
-    Ranges lacking = records.minus(heldInClosed());
-    for (Volume volume : open()) {
-      lacking = lacking.minus(volume.extent().ranges());
+    Ranges lacking = records.minus(heldInClosed()).minus(live.extent().ranges());
+    var servers = lacking.list().stream().map(Ranges.Range::server).distinct().toList();
+    for (String prefix : Piece.prefixesFor(servers)) {
+      for (Volume volume : growing.subMap(prefix, prefix + Character.MAX_VALUE).values()) {
+        lacking = lacking.minus(volume.extent().ranges());
+      }
     }
     return lacking.isEmpty();
   }
