@@ -53,4 +53,4 @@ a stopped shell its rights after every honest close. `DeniedShellsTest.theStopOf
 ## The stop of a closed shell
 
 A shell that is set aside now takes a stop whose `elapsed_time` points to its own login (`ShellsInDoubtTest.theStopOfAClosedShellWithNoStartEndsNoNeighboursRights`). A newer shell that logged in within 3 s of it then keeps its rights after its own stop, as a tester showed (`revocation-closed-shell-takes-a-newer-shells-stop.py`). Denying it would be worse.
-Only a stop that is late by just the time between two logins is still taken for the newer one's. The checker's excuse is narrowed to late stops.
+It also takes one that a known clock shows to be late. With no such clock, a stop that is late by just the time between two logins is still taken for the newer one's. The checker's excuse is narrowed to late stops.

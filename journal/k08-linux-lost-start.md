@@ -34,3 +34,9 @@ A model tester of this fix found three things, and none is mended. Each has a te
 | `revocation-nxos-lost-start.py` | The first fault, on a box that sends nothing before a second session | The shard gets exactly the records of one plain session |
 
 The first is in `DeniedShellsTest`, and the others in `RevivedShellsTest`.
+
+## The lost start on NX-OS
+
+We had called that undecidable. A third tester pointed out that a second session's start says when it was made. From level 4, a start that a known clock puts over 30 s after every login that lacks one counts as another shell
+(`ShellsInDoubtTest.aSessionThatBeganLongAfterItsLoginDoesNotStandInForTheFirst`). The cost is that a connection which waits so long for its first session keeps its line from emptying. A sooner session still hides the first.
+[Another entry](n-look-ups-and-prompts.md) tells what became of the two faults on Linux.

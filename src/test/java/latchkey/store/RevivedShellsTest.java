@@ -81,6 +81,23 @@ class RevivedShellsTest {
 
   @Test
   @KnownIssue
+  void norByTakingTheLookUpOfASlowerLogin() {
+    leaf = shard.put("host", "192.0.2.3", Platform.LINUX);
+    Session slow = shard.mint("alice", leaf);
+    shard.state.apply(new StoreCommand.Exec(slow.line, leaf.prefix(), 6, 0));
+    Session stolen = shard.logIn("alice", leaf).start();
+    shard.state.apply(new StoreCommand.Exec(stolen.line, leaf.prefix(), 7, 0));
+    slow.redeem(slow.given, Shard.JUMP_HOST);
+    slow.start().stop();
+    stolen.stop();
+
+    shard.revoke(stolen.token());
+
+    assertOutlastsTheNextLogin(stolen);
+  }
+
+  @Test
+  @KnownIssue
   void aSessionWithNoExecDoesNotStandInForOneWhoseStartWasLost() {
     leaf = shard.put("nexus", "192.0.2.3", Platform.NXOS);
     Session stolen = shard.logIn("alice", leaf);

@@ -346,6 +346,36 @@ class ShellsInDoubtTest {
   }
 
   @Test
+  void norDoesALateOneOnceTheDevicesClockIsKnown() {
+    stopWithItsTimes(shard.logIn("alice", leaf), 0);
+    Session closed = shard.logIn("alice", leaf);
+    shard.runFor(1);
+    LoginPage.Listed listed = shard.page(new LoginQuery("", "", false), 0, 1).logins().getFirst();
+    shard.state.apply(new StoreCommand.Close(closed.line, Scope.LINE, listed.seen()));
+    shard.runFor(10_000);
+    Session good = shard.logIn("alice", leaf);
+    shard.runFor(30_000);
+
+    stopWithItsTimes(closed, 30);
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSessionThatBeganLongAfterItsLoginDoesNotStandInForTheFirst(boolean lost) {
+    Device nexus = shard.put("nexus", "192.0.2.3", Platform.NXOS);
+    shard.logIn("bob", nexus).start().stop();
+    Session stolen = shard.logIn("alice", nexus);
+    shard.runFor(40_000);
+
+    (lost ? shard.mint("alice", nexus) : stolen).start().stop();
+    shard.revoke(stolen.token());
+
+    assertThat(shard.mint("alice", nexus).given).isEqualTo(lost ? 1 : 0);
+  }
+
+  @Test
   void aShellKeepsItsOwnRightsThoughTheFirstLevelTiedItsStartToAnotherLogin() {
     var first = new Shard(Level.FIRST);
     Device box = first.put("leaf", "192.0.2.1", Platform.EOS);
@@ -435,6 +465,16 @@ class ShellsInDoubtTest {
     shard.state.apply(
         new StoreCommand.End(
             new StoreCommand.Stop(session.line, session.task, record, 0),
+            true,
+            new StoreCommand.Stamp(record.high(), times, session.device.prefix())));
+  }
+
+  private void stopWithItsTimes(Session session, long elapsedS) {
+    Digest record = Digest.of("stop " + session.serial);
+    var times = new DeviceTimes(session.openedAtS + elapsedS, session.openedAtS);
+    shard.state.apply(
+        new StoreCommand.End(
+            new StoreCommand.Stop(session.line, session.task, record, 1000 * elapsedS),
             true,
             new StoreCommand.Stamp(record.high(), times, session.device.prefix())));
   }

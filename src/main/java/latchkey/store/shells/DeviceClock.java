@@ -53,6 +53,11 @@ record DeviceClock(String box, long aheadMs, long startS) {
     return clock != null && Math.abs(clock.aheadMs - aheadMs) <= TOLERANCE_MS;
   }
 
+  boolean isBehind(List<DeviceClock> known) {
+    DeviceClock clock = of(box, known);
+    return clock != null && clock.aheadMs - aheadMs > TOLERANCE_MS;
+  }
+
   /**
    * Of the start that this was read from. It is 0 if the clock is unknown, or has been set ahead.
    */

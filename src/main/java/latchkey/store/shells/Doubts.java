@@ -11,6 +11,7 @@ import latchkey.wire.Feature;
  * @param besideUnknown a record may be that of a shell which the line does not count
  * @param onlyLongExpired no such shell has left this very line lately, or been lost with the state
  * @param madeAfterMs the device's clock shows that the record was made after this, or it is 0
+ * @param late the device's clock is known, and shows that the record did not come at once
  * @param setAside the shells that are gone only by an admin's close, and so may still be open
  */
 public record Doubts(
@@ -20,6 +21,7 @@ public record Doubts(
     boolean onlyLongExpired,
     Task task,
     long madeAfterMs,
+    boolean late,
     List<Shell.Id> setAside) {
 
   /** Whether a shell that has left this very line, and still owes a stop, had the record's task. */
@@ -33,29 +35,35 @@ public record Doubts(
 
   Doubts with(Task known) {
     return new Doubts(
-        cautious, exact, besideUnknown, onlyLongExpired, known, madeAfterMs, setAside);
+        cautious, exact, besideUnknown, onlyLongExpired, known, madeAfterMs, late, setAside);
   }
 
   Doubts ofARecordMadeAfter(long timeMs) {
-    return new Doubts(cautious, exact, besideUnknown, onlyLongExpired, task, timeMs, setAside);
+    return new Doubts(
+        cautious, exact, besideUnknown, onlyLongExpired, task, timeMs, late, setAside);
+  }
+
+  Doubts ofALateRecord() {
+    return new Doubts(
+        cautious, exact, besideUnknown, onlyLongExpired, task, madeAfterMs, true, setAside);
   }
 
   Doubts beside(ClosedLogins closed) {
     return new Doubts(
-        cautious, exact, besideUnknown, onlyLongExpired, task, madeAfterMs, closed.owed());
+        cautious, exact, besideUnknown, onlyLongExpired, task, madeAfterMs, late, closed.owed());
   }
 
   /** The shells that overflow a line leave no notes, and they blur its count. */
   Doubts besideUntrackedIn(ShellCount count) {
     Task known = count.blurred() && task == Task.NO_FORMER_SHELLS ? Task.UNKNOWN : task;
     return count.untracked() > 0
-        ? new Doubts(cautious, exact, true, false, known, madeAfterMs, setAside)
+        ? new Doubts(cautious, exact, true, false, known, madeAfterMs, late, setAside)
         : this;
   }
 
   Doubts orBesideUnknown(boolean unknown) {
     return unknown
-        ? new Doubts(cautious, exact, true, onlyLongExpired, task, madeAfterMs, setAside)
+        ? new Doubts(cautious, exact, true, onlyLongExpired, task, madeAfterMs, late, setAside)
         : this;
   }
 }

@@ -136,6 +136,7 @@ final class FormerShells {
         onlyLongExpired,
         Doubts.Task.UNKNOWN,
         0,
+        false,
         List.of());
   }
 

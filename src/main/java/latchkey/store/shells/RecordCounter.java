@@ -120,6 +120,8 @@ final class RecordCounter {
         doubts = doubts.ofARecordMadeAfter(stop.arrivedAtMs() - DeviceClock.TIMELY_MS);
       } else if (state.showsStopToBeTimely(line.kind(), stop, doubts)) {
         device.clocks = clock.replacingItsBoxIn(device.clocks);
+      } else if (clock.isBehind(device.clocks)) {
+        doubts = doubts.ofALateRecord();
       }
       if (doubts.task() == Doubts.Task.A_FORMER_SHELLS && !state.count().hasAShellFor(stop)) {
         former.addStop(line, stop.task());

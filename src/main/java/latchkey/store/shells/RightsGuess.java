@@ -108,7 +108,7 @@ record RightsGuess(List<Shell> shells) {
             it ->
                 it.state() == Shell.State.GONE
                     && doubts.setAside().contains(Shell.Id.of(it))
-                    && pointsTo(it, stop));
+                    && (doubts.late() || pointsTo(it, stop)));
     if (closed != NOWHERE) {
       return closed;
     }

@@ -54,6 +54,9 @@ public record ShellCount(
   /** Past this many that no login or start has followed, only a close empties the line. */
   private static final int MAX_LOOK_UPS = 128;
 
+  /** From a redemption to its shell, at a device that has had to ask each server again. */
+  private static final long SLOWEST_FIRST_SESSION_MS = 30_000;
+
   public int open() {
     int open = untracked;
     for (Shell shell : shells) {
@@ -158,7 +161,7 @@ public record ShellCount(
     Shell fresh =
         afterSpentStops(Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs));
     int early = Lists.indexOf(earlyStops, it -> !it.isSpent() && fresh.endsBy(it.stop(), doubts));
-    int oldest = findAwaitingStart(nowMs);
+    int oldest = isOfNoCountedShell(nowMs, doubts) ? NOWHERE : findAwaitingStart(nowMs);
     // A stop that is not surely this shell's may be that of the oldest.
     int waiting =
         early == NOWHERE || fresh.surelyEndedBy(earlyStops.get(early).stop())
@@ -509,6 +512,20 @@ public record ShellCount(
 
   private int findInDoubt() {
     return find(shell -> shell.state() == Shell.State.GONE_AND_STARTED);
+  }
+
+  /**
+   * Whether the device's clock shows that a start was made long after each shell that lacks one had
+   * opened. It is then that of a further session that did not ask, and theirs are lost or late.
+   */
+  private boolean isOfNoCountedShell(long nowMs, Doubts doubts) {
+    long loggedInAfterMs = doubts.madeAfterMs() - SLOWEST_FIRST_SESSION_MS;
+    return doubts.exact()
+        && find(
+                it ->
+                    it.awaitsStart(nowMs)
+                        && (!it.isOpenWithNoStart() || it.openedAtMs() >= loggedInAfterMs))
+            == NOWHERE;
   }
 
   /** A shell that is gone comes first, so that a doubt takes nothing off. */

@@ -124,8 +124,16 @@ final class LineHistory {
   private boolean mayLackItsOwnRights(Shell shell, long byMs) {
     return shell.login().box().isLinux()
         && logins.stream().anyMatch(login -> login.shells.size() > 1)
-        && (acknowledgedMs(shell.starts) >= byMs - 2 * SLACK_MS
-            || Evidence.hasATwin(shell, logins));
+        && (acknowledgedMs(shell.starts) >= byMs - 2 * SLACK_MS || hasAnothersStart(shell));
+  }
+
+  /** Whether its start record has the very bytes of an earlier shell's, and so seems a copy. */
+  private boolean hasAnothersStart(Shell shell) {
+    boolean timed = shell.login().box().habits().givesTimes();
+    return othersThan(shell)
+        .filter(other -> firstSentMs(other.starts) <= acknowledgedMs(shell.starts))
+        .filter(other -> other.task().equals(shell.task()))
+        .anyMatch(other -> !timed || other.openedSeconds() == shell.openedSeconds());
   }
 
   private boolean mayBeTakenForAnother(Shell shell, long byMs) {
