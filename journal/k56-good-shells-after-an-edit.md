@@ -16,7 +16,7 @@
 
 ## What the simulation found later
 
-In seed 734200435 of `--moving`, a record was removed, added again and moved before it took its second address back, and an ended shell barred a good one.
-Only the first address need have been the same throughout, since each of those steps hands the lines on (`OtherAddressesTest.norIfItsRecordHasChangedItsRegionMeanwhile`).
+In seed 734200435 of `--moving`, a record was removed, added again and moved before it took its second address back, and an ended shell barred a good one. Seed 160 did the same after a rename.
+Only the first address need have been the same throughout, since each of those steps hands the lines on (`OtherAddressesTest.norIfItsRecordHasChangedItsRegionOrNameMeanwhile`).
 
-In seed 734200719 the first address had changed too. The old box may then have stayed behind with its shell open, and be the one that the record now names. So its copy still bars the line.
+In seed 734200719 the first address had changed too. The old box may then have stayed behind with its shell open, and be the one that the record now names. So its copy still bars the line once a mark hits it (`DeniedShellsTest`).

@@ -174,33 +174,40 @@ final class Succession {
 
   private void take(@Nullable Device heir, Origin origin) {
     if (heir != null
-        && !hasKeptItsBox(heir, origin.from())
+        && !hasKeptItsBox(heir, origin)
         && (!isInheritedByName(heir.name(), origin.from()) || becomesABox(heir, origin))) {
       taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin);
     }
   }
 
   /**
-   * Whether the record has only dropped one of its other addresses, and takes it back. Its first
-   * address has been the same box's all along, so its own lines are newer than those that it left.
+   * Whether the box has only dropped one of its other addresses, and takes it back. Each record at
+   * its first address has handed its lines to the next, so they are newer than those that it left.
    */
-  private boolean hasKeptItsBox(Device heir, Lineage left) {
-    Place now = Place.of(heir);
-    if (!knowsItsBox
-        || !heir.name().equals(left.place().name())
-        || !now.prefix().isHost()
-        || now.prefix().equals(left.place().prefix())) {
+  private boolean hasKeptItsBox(Device heir, Origin dropped) {
+    Lineage left = dropped.from();
+    Prefix first = heir.prefix();
+    Prefix other = left.place().prefix();
+    if (!knowsItsBox || !first.isHost() || !other.isHost() || first.equals(other)) {
       return false;
     }
-    Lineage own = lineageBefore(now);
-    while (own.place().prefix().equals(now.prefix()) && own.generation() > left.generation()) {
-      Origin earlier = own.originByName();
-      if (earlier == null) {
+    Lineage own = lineageBefore(Place.of(heir));
+    while (own.place().prefix().equals(first)) {
+      if (own.place().name().equals(left.place().name()) && own.generation() <= left.generation()) {
+        return own.generation() == left.generation() && own.hasTheLinesOf(left);
+      }
+      // What was handed on before the address was dropped may lack shells that were left there.
+      Origin earlier =
+          own.origins().reversed().stream()
+              .filter(it -> it.from().place().prefix().equals(first))
+              .findFirst()
+              .orElse(null);
+      if (earlier == null || earlier.leftAt() < dropped.leftAt()) {
         return false;
       }
       own = before.lineages().whole(earlier.from());
     }
-    return own.place().prefix().equals(now.prefix()) && own.hasTheLinesOf(left);
+    return false;
   }
 
   /** In a network each address is a box of its own, and only the first is inherited by name. */

@@ -2,10 +2,14 @@ package latchkey.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
+import latchkey.model.Edit;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
 import latchkey.testing.KnownIssue;
@@ -31,6 +35,27 @@ class DeniedShellsTest {
     var stop = new StoreCommand.Stop(closed.line, closed.task, Digest.of("stop"), 30_000);
     var stamp = new StoreCommand.Stamp(1, DeviceTimes.NONE, leaf.prefix());
     shard.state.apply(new StoreCommand.End(stop, true, stamp));
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue
+  void anAddressThatComesBackAfterTheFirstHasChangedBringsBackNoShellThatHasEnded() {
+    List<Prefix> hosts =
+        Stream.of("192.0.2.7", "192.0.2.8", "192.0.2.9").map(Prefix::parse).toList();
+    Device dual = OtherAddressesTest.device("a", "west", hosts.subList(0, 2));
+    Device moved = OtherAddressesTest.device("a", "west", hosts.subList(2, 3));
+    Device both = OtherAddressesTest.device("a", "west", List.of(hosts.get(2), hosts.get(1)));
+    shard.edit(new Edit.PutDevice(dual));
+    Session ended = shard.logIn("alice", dual).start();
+    shard.edit(new Edit.PutDevice(moved));
+    ended.movedTo(moved).stop();
+    shard.revoke(ended.token());
+    Session good = shard.logIn("alice", moved);
+
+    shard.edit(new Edit.PutDevice(both));
+    shard.handOverTo(both);
 
     assertThat(good.command()).isEmpty();
   }

@@ -23,6 +23,8 @@ import latchkey.store.Traffic.Shell;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A box with several addresses has one set of lines, which follows each of them through edits. */
 class OtherAddressesTest {
@@ -65,21 +67,23 @@ class OtherAddressesTest {
     assertThat(good.command()).isEmpty();
   }
 
-  @Test
-  void norIfItsRecordHasChangedItsRegionMeanwhile() {
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void norIfItsRecordHasChangedItsRegionOrNameMeanwhile(String name) {
     var shard = new Shard(Level.NEWEST);
     Device dual = device("a", "west", HOSTS.subList(0, 2));
     Device single = device("a", "west", HOSTS.subList(0, 1));
     shard.edit(new Edit.PutDevice(dual));
     Shard.Session ended = shard.logIn("alice", dual).start();
     shard.edit(new Edit.PutDevice(single));
-    Device moved = device("a", "east", HOSTS.subList(0, 1));
+    Device moved = device(name, "east", HOSTS.subList(0, 1));
+    shard.edit(new Edit.RemoveDevice("a"));
     shard.edit(new Edit.PutDevice(moved));
     shard.handOverTo(moved);
-    ended.stop();
+    ended.movedTo(moved).stop();
     Shard.Session good = shard.logIn("alice", moved);
 
-    Device both = device("a", "east", HOSTS.subList(0, 2));
+    Device both = device(name, "east", HOSTS.subList(0, 2));
     shard.edit(new Edit.PutDevice(both));
     shard.handOverTo(both);
 
@@ -147,7 +151,7 @@ class OtherAddressesTest {
         : new Edit.PutDevice(device(name, region, addresses));
   }
 
-  private static Device device(String name, String region, List<Prefix> addresses) {
+  static Device device(String name, String region, List<Prefix> addresses) {
     return new Device(
         name,
         addresses.getFirst(),
