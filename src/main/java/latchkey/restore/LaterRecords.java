@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import latchkey.audit.Place;
 import latchkey.audit.Stored;
+import latchkey.server.audit.Redaction;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;
@@ -118,7 +119,10 @@ public final class LaterRecords {
     return byPart.values().stream().map(LaterRecords::joined).toList();
   }
 
-  /** A long value is cut into parts. With one missing, it is no valid JSON, and is refused. */
+  /**
+   * A long value is cut into parts. With one missing or masked, it is no valid JSON, and is
+   * refused.
+   */
   private static Map<String, String> joined(Map<Long, Map<String, String>> parts) {
     var whole = new HashMap<>(parts.values().iterator().next());
     var after = new StringBuilder();
@@ -126,7 +130,8 @@ public final class LaterRecords {
         .sorted(comparingLong(Map.Entry::getKey))
         .forEach(part -> after.append(field(part.getValue(), "after")));
     String count = field(whole, "part").replaceFirst(".*/", "");
-    whole.put("after", parts.size() < number(count) ? "{" : after.toString());
+    boolean spoilt = parts.size() < number(count) || Redaction.mayHaveMasked(after.toString());
+    whole.put("after", spoilt ? "{" : after.toString());
     return whole;
   }
 

@@ -186,7 +186,7 @@ class RestoresTest {
     assertThat(west.logIn(DEPLOY, ROUTER).run("show version")).isEqualTo(PERMITTED);
   }
 
-  /** To every process that stayed up, this is a loss of power just after the backup. */
+  /** To the directory and the shard, this is a loss of power just after the backup. */
   @InWorlds
   void norThoughEveryDirectoryMemberSawTheShardUpToItsBackup(long seed) {
     var world = World.threeRegions(seed);
@@ -291,7 +291,7 @@ class RestoresTest {
     assertShellFromACutStaysDead(world);
   }
 
-  /** To refuse here, a region would have to refuse after every loss of power in a cut. */
+  /** To refuse here, a region would have to refuse whenever a loss of power also began a cut. */
   @KnownIssue
   @InWorlds
   void aRegionThatIsRestoredInsideACutKeepsTheMarksSinceItsBackup(long seed) {

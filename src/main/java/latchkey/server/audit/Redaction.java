@@ -11,6 +11,7 @@ import latchkey.model.Token;
  */
 public final class Redaction {
   private static final String MASK = "[token]";
+  private static final String CREDENTIAL_MASK = "[credential]";
 
   private static final Pattern KEY_OR_SIGN_IN =
       Pattern.compile("lk_[0-9a-f]{16}_[0-9a-f]{40}|lk1\\.[\\w-]{16,}+\\.[\\w-]{43}");
@@ -30,7 +31,12 @@ public final class Redaction {
       return text;
     }
     return withoutTokens(
-        text.contains("lk") ? KEY_OR_SIGN_IN.matcher(text).replaceAll("[credential]") : text);
+        text.contains("lk") ? KEY_OR_SIGN_IN.matcher(text).replaceAll(CREDENTIAL_MASK) : text);
+  }
+
+  /** Whether {@link #apply} may have changed this text. */
+  public static boolean mayHaveMasked(String text) {
+    return text.contains(MASK) || text.contains(CREDENTIAL_MASK);
   }
 
   /** Finds a token by its checksum, even where other letters touch it. */

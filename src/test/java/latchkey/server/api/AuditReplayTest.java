@@ -31,6 +31,7 @@ import latchkey.model.Subject;
 import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
 import latchkey.restore.Replay;
+import latchkey.server.audit.Redaction;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,17 @@ class AuditReplayTest {
 
     assertThat(replay()).anyMatch(note -> note.startsWith("Grant noc-views is removed"));
     assertThat(restored.view().estate().rights("alice", "core-1")).isNull();
+  }
+
+  @Test
+  void norDoesOneWhoseDenyWasMasked() {
+    String role = lost.view().estate().policy().grants().get("noc-views").role();
+    apply(
+        "{'roles': [{'name': '%s', 'privilege': 1, 'rules': [{'deny': 'echo %s'}, {'permit': '.*'}]}]}"
+            .formatted(role, "lk1." + "a".repeat(40) + "." + "b".repeat(43)));
+    lines.replaceAll(Redaction::apply);
+
+    assertThat(replay()).anyMatch(note -> note.startsWith("Grant noc-views is removed"));
   }
 
   @Test
