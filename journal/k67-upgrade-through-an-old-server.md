@@ -25,8 +25,9 @@ A fix needs a replicated list of servers, and a way to retire one. It could not 
 
 ## Second pass
 
-A witness's followers now fetch their leader's list of servers every 5 s, and a new leader starts from it. That needs no stored state, so it works before the commit
-(`UpgradesTest.aLevelWaitsForAServerThatWasDownThroughARestartOfEachMember`). It costs two entries in the witness's log every 5 s.
+A witness's members now fetch each other's lists of servers, at their start and every 5 s. That needs no stored state, so it works before the commit
+(`UpgradesTest.aLevelWaitsForAServerThatWasDownThroughARestartOfEachMember`).
+At first only followers asked. A model tester of that fix showed a restarted member taking the lead with no list (`report-upgrade-forgets-a-down-server-after-restarts-in-turn.py`).
 
 A server is still unknown if no leader of this release ever saw it, or if all three members restart together (`andForOneThatWasDownWhileAllThreeRestartedTogether`, a known issue).
 Release 0.3.0 stores no list and gives its own only to servers. Its audit files name servers, but do not tell an idle one that died a minute ago from one that was retired last week.

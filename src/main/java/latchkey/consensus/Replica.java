@@ -173,7 +173,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   }
 
   /** The member that is believed to lead. */
-  public @Nullable String leader() {
+  @Nullable String leader() {
     return log.leader();
   }
 

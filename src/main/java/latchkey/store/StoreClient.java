@@ -100,6 +100,12 @@ public final class StoreClient {
     return group.call(new StoreRequest.Report(), RegionReport.class, READ_TIMEOUT_MS);
   }
 
+  /** What one member of a witness knows, for its peers. */
+  CompletableFuture<RegionReport> reportOf(String member) {
+    return group.ask(
+        member, new StoreRequest.Report(), RegionReport.class, Lane.LIVE, READ_TIMEOUT_MS);
+  }
+
   /** Of a witness. */
   public CompletableFuture<TakenLocks> lockHere(SignIn by, String requestId, List<Target> targets) {
     return group.call(

@@ -163,6 +163,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   @Override
   public CompletableFuture<?> handle(Identity caller, StoreRequest request) {
+    if (request instanceof StoreRequest.Report && caller.kind() == Identity.Kind.STORE) {
+      return completedFuture(witness().report(caller));
+    }
     if (!replica.isLeader() && !(request instanceof StoreRequest.Fetch)) {
       return failedFuture(new NotLeaderException());
     }
@@ -182,7 +185,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           replica.barrier().thenApply(_ -> state.deposits.decidedIn(fromMs, untilMs));
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
-      case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report());
+      case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report(caller));
       case StoreRequest.LockHere lock -> lockDesk().take(lock);
       case StoreRequest.PassLocks passed ->
           atIndex(passed.markIndex(), () -> lockDesk().take(passed));

@@ -22,7 +22,6 @@ import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
-import latchkey.wire.Feature;
 
 /** What the first shard of a region does besides: it follows the directory, and renews leases. */
 final class Witness {
@@ -30,7 +29,6 @@ final class Witness {
 
   private static final long MAX_HOLD_MS = 500;
   private static final long FORGET_SERVER_MS = 3_600_000;
-  private static final long LEARNING_PERIOD_MS = 5000;
 
   private final Loop loop;
   private final long ceilingMs;
@@ -44,7 +42,7 @@ final class Witness {
   private final Map<String, Polled> servers = new TreeMap<>();
   private final Map<String, ServerNote> notes = new TreeMap<>();
 
-  /** The servers that other leaders have known. */
+  /** The servers that its peers know of. */
   private final Map<String, Polled> inherited = new TreeMap<>();
 
   /** Polls that wait here are looked at only when there is news, not at each entry. */
@@ -78,8 +76,7 @@ final class Witness {
             () -> confirmationAgeMs() > ceilingMs / 2,
             this::progressed);
     rounds.start();
-    var own = new StoreClient(around, around.layout().witnessOf(around.self().region()));
-    loop.every(LEARNING_PERIOD_MS, () -> learnOfServers(own, around));
+    new PeersServers(around, this::inherit).start();
   }
 
   void progressed() {
@@ -185,47 +182,29 @@ final class Witness {
     return Done.DONE;
   }
 
-  /**
-   * So a change of leader forgets no server that is down. An upgrade needs that, so it depends on
-   * no committed level. But release 0.3.0 reports only to servers.
-   */
-  private void learnOfServers(StoreClient own, Surroundings around) {
-    String leader = replica.leader();
-    if (leader == null
-        || leader.equals(around.self().id())
-        || !Feature.INHERITED_SERVERS.isOnAt(around.link().levelOf(leader))) {
-      return;
+  private void inherit(RegionReport peers, long askedAtMs) {
+    for (RegionReport.Server it : peers.servers()) {
+      long atMs = askedAtMs - it.silentForMs();
+      keepNewer(inherited, it.id(), new Polled(it.standing(), it.markIndex(), atMs, it.level()));
     }
-    own.report()
-        .thenAccept(
-            report -> {
-              long now = loop.monotonicMs();
-              for (RegionReport.Server it : report.servers()) {
-                long atMs = now - it.silentForMs();
-                keepNewer(
-                    inherited,
-                    it.id(),
-                    new Polled(it.standing(), it.markIndex(), atMs, it.level()));
-              }
-              inherited.values().removeIf(polled -> now - polled.atMs() > FORGET_SERVER_MS);
-            });
   }
 
   private static void keepNewer(Map<String, Polled> known, String server, Polled polled) {
     known.merge(server, polled, (one, other) -> one.atMs() >= other.atMs() ? one : other);
   }
 
-  RegionReport report() {
+  RegionReport report(Identity caller) {
     long now = loop.monotonicMs();
-    // Until each live server has polled this leader, it would pass for a silent one.
-    if (now - ledSinceMs >= RegionReport.Server.SILENT_MS) {
-      inherited.forEach((server, polled) -> keepNewer(servers, server, polled));
-      inherited.clear();
-    }
     servers.values().removeIf(polled -> now - polled.atMs() > FORGET_SERVER_MS);
+    inherited.values().removeIf(polled -> now - polled.atMs() > FORGET_SERVER_MS);
+    var known = new TreeMap<>(servers);
+    // Until each live server has polled this leader, an operator would take it for a silent one.
+    if (now - ledSinceMs >= RegionReport.Server.SILENT_MS || caller.kind() == Identity.Kind.STORE) {
+      inherited.forEach((server, polled) -> keepNewer(known, server, polled));
+    }
     notes.keySet().retainAll(servers.keySet());
     var listed = new ArrayList<RegionReport.Server>();
-    servers.forEach(
+    known.forEach(
         (id, polled) ->
             listed.add(
                 new RegionReport.Server(

@@ -121,7 +121,7 @@ public enum Feature {
   /** Servers compare their keyrings, and one that has missed a step of a rotation says so. */
   COMPARED_KEYS(4),
   /**
-   * A witness's leader that supports this level, committed or not, tells its peers of its servers.
+   * A witness's member that supports this level, committed or not, tells its peers of its servers.
    */
   INHERITED_SERVERS(4);
 

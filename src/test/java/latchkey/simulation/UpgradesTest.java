@@ -67,8 +67,10 @@ class UpgradesTest {
 
     for (var member : world.witness(EAST)) {
       member.restart();
-      world.runFor(ofSeconds(15));
+      world.runUntil(member::isReady);
+      world.runFor(ofSeconds(1));
     }
+    world.runFor(ofSeconds(15));
 
     assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
   }
