@@ -106,6 +106,10 @@ final class ChangeEndpoints implements AutoCloseable {
 
   /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
   private int marksLimit(Call call) {
+    if (call.mayExceed(Bodies.SMALL_BYTES)) {
+      SignIn.verify(call.bearer(), broker.keyring())
+          .ifPresent(by -> call.giveRoomOf(by.principal()));
+    }
     if (call.exceeds(Bodies.SMALL_BYTES)) {
       return admit(call, Need.MARK, ADMINS_MARKS_BYTES);
     }

@@ -1,20 +1,19 @@
 package latchkey.server.api.http;
 
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Map;
 
 /**
- * Bounds the memory of the large bodies that are held at once. Each path has room of its own, so
- * that no inventory keeps out a revocation. Any thread may call it.
+ * Bounds the memory of the large bodies that are held at once. Each {@link Call#room} has its own,
+ * so that nobody keeps out another's revocation. Any thread may call it.
  */
 final class BodyRoom {
   /** A connection's own share of the heap covers this much. */
   private static final int FREE_BYTES = 64 << 10;
 
   private final long roomBytes;
-  private final Map<Call, Long> byCall = new IdentityHashMap<>();
-  private final Map<String, Long> byPath = new HashMap<>();
+  private final Map<Call, Long> byCall = new HashMap<>();
+  private final Map<String, Long> byRoom = new HashMap<>();
 
   BodyRoom(long roomBytes) {
     this.roomBytes = roomBytes;
@@ -29,12 +28,12 @@ final class BodyRoom {
     }
     synchronized (this) {
       release(call);
-      long others = byPath.getOrDefault(call.path(), 0L);
+      long others = byRoom.getOrDefault(call.room(), 0L);
       if (others > 0 && others + call.bodyBytes() > roomBytes) {
         return false;
       }
       byCall.put(call, call.bodyBytes());
-      byPath.put(call.path(), others + call.bodyBytes());
+      byRoom.put(call.room(), others + call.bodyBytes());
       return true;
     }
   }
@@ -44,7 +43,7 @@ final class BodyRoom {
       synchronized (this) {
         Long held = byCall.remove(call);
         if (held != null) {
-          byPath.merge(call.path(), -held, Long::sum);
+          byRoom.merge(call.room(), held, (all, own) -> all.equals(own) ? null : all - own);
         }
       }
     }

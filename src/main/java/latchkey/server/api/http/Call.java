@@ -39,6 +39,7 @@ public final class Call {
   private final long ageMs;
   private final Stalls stalls;
   private long bodyBytes;
+  private String sender = "";
   private volatile boolean cameSlowly;
 
   Call(HttpRequest head, InetSocketAddress peer, long arrivedNanos, Stalls stalls) {
@@ -63,6 +64,16 @@ public final class Call {
 
   public String path() {
     return target.rawPath();
+  }
+
+  /** Its body takes no room from other senders' bodies. Call it while the request is admitted. */
+  public void giveRoomOf(String sender) {
+    this.sender = sender;
+  }
+
+  /** Large bodies with the same one share their memory. */
+  String room() {
+    return path() + ' ' + sender;
   }
 
   /** The address that the request came from. */

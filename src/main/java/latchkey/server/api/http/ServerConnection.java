@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import latchkey.api.Outcome;
 import latchkey.api.Urgency;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -187,7 +188,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
       call.append(content.content());
       if (!room.holds(call)) {
         keepAlive = false;
-        turnAway(call, Router.replyTo(new Refused(Refusal.OVERLOADED)));
+        // Only a change has a large body, and this one was never read.
+        turnAway(call, Rejection.of(new Refused(Refusal.OVERLOADED), Outcome.REFUSED).reply());
       } else if (content instanceof LastHttpContent) {
         answer(request);
       } else if (call.bodyBytes() / STRIDE_BYTES > before / STRIDE_BYTES) {

@@ -81,7 +81,9 @@ class HttpsListenerTest {
 
     try (Socket first = say(large)) {
       held.join();
-      assertThat(converse(large)).startsWith("HTTP/1.1 503").contains("overloaded");
+      assertThat(converse(large))
+          .startsWith("HTTP/1.1 503")
+          .contains("overloaded", "\"outcome\":\"refused\"");
 
       answer.complete(Reply.text("done"));
       assertThat(heardOn(first)).startsWith("HTTP/1.1 200");
