@@ -16,12 +16,13 @@ def radius_box(lab, server, **options):
 
 def lost_name(lab, west, job):
     real, credential, shells = radius_box(lab, west), lab.sign_in(west, job["key"]), []
-    for _ in range(270):
+    for _ in range(400):
         minted = lab.post(west, "/v1/tokens", {"device": real.device["name"]}, credential)[1]
         shells.append((minted["id"], *real.log_in(minted)))
-    mark(lab, west, "revoke", 0, token=shells[0][0])
-    check("the oldest of 270 shells is ended", real.gone_within(shells[0][1], 10), True)
-    check("the others that are left", len(real.sessions), 269)
+    token, shell = shells[260]  # The oldest and the newest keep their names.
+    mark(lab, west, "revoke", 0, token=token)
+    check("one of 400 shells is ended", real.gone_within(shell, 10), True)
+    check("the others that are left", len(set(real.sessions) - {shell}), 399)
 
 
 def coarse(lab, west, job, real, shell):
