@@ -11,3 +11,8 @@
 | `ipmitool user set password 10 X`, `chpasswd <<<bob:X`, EEM's `cli command "..."` | Narrow rules | Each is wider |
 
 The cost is that a little more is hidden: the rest of an unknown remote command after the word `password`, and what follows `&` in `curl -d password=a&b=c`. The new examples in `CommandSecretsTest` show it.
+
+## What the fix broke
+
+A model tester of this fix found two faults, with `security-masking-hides-a-second-command-after-an-assignment.py`. `ssh h TOKEN=x&&reboot` lost its second command, so `&` ends a value again wherever signs are signs.
+And an argument such as `/bin/bash` switched a program's own rules off, so that `useradd -s /bin/bash -c description --password X` was in clear. Those rules now run to the end, but for a keyword whose secret a device's rules have found.

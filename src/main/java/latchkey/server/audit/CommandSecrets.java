@@ -54,19 +54,27 @@ final class CommandSecrets {
   private static final String ASSIGNING =
       "(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])";
 
-  /**
-   * A query's parameter, another assignment, or a crypt hash. The group that matched is the secret.
-   */
-  private static final Pattern INSIDE_A_WORD =
-      Pattern.compile(
-          ("[?&][\\w.-]{0,40}?" + ASSIGNING + "(?![\"'])((?:[^\\s\"&;]|;(?=\\S))++)|")
-              + (ASSIGNING + "(\"[^\"]*+\"|'[^']*+'|(?:[^\\s\"&;]|[\"&;](?=\\S))++)")
-              + "|(\\$(?:[0-9][a-z]?|y|sha1)\\$[^\\s\"']++)");
+  private static final Pattern INSIDE_A_WORD = insideAWord("\"&;");
+
+  /** The same where {@code &} starts another command. */
+  private static final Pattern INSIDE_A_SHELLS_WORD = insideAWord("\";");
 
   /** Details hold a device's {@code name=value} pairs, or else the server's own reason. */
   private static final Pattern SENTENCE = Pattern.compile("[A-Z][^=*]*+(?<=\\.)");
 
   private CommandSecrets() {}
+
+  /**
+   * A query's parameter, another assignment, or a crypt hash. The group that matched is the secret.
+   *
+   * @param signs those that an assigned value may hold
+   */
+  private static Pattern insideAWord(String signs) {
+    return Pattern.compile(
+        ("[?&][\\w.-]{0,40}?" + ASSIGNING + "(?![\"'])((?:[^\\s\"&;]|;(?=\\S))++)|")
+            + (ASSIGNING + "(\"[^\"]*+\"|'[^']*+'|(?:[^\\s\"&;]|[" + signs + "](?=\\S))++)")
+            + "|(\\$(?:[0-9][a-z]?|y|sha1)\\$[^\\s\"']++)");
+  }
 
   /** The value of this field of a record, masked if the field can hold a command. */
   static String mask(String field, String value, Supplier<Grammar> ofDevice) {
@@ -87,10 +95,13 @@ final class CommandSecrets {
     var wordEnds = new BitSet();
     hideIn(commands, ProgramSecrets.feedsPasswords(Names.fold(value)), hidden, wordEnds);
     IN_A_URL.matcher(value).results().forEach(url -> hidden.set(url.start(1), url.end(1)));
-    Matcher found = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
+    Matcher inText = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
+    Matcher amongSigns = INSIDE_A_SHELLS_WORD.matcher(value).useTransparentBounds(true);
     for (int from = 0, to; from < value.length(); from = to) {
       int wordEnd = wordEnds.nextSetBit(from + 1);
       to = wordEnd < 0 ? value.length() : wordEnd;
+      // Where signs are signs, each word is a stretch of its own.
+      Matcher found = wordEnd >= 0 && value.indexOf(' ', from + 1, to) < 0 ? amongSigns : inText;
       for (found.region(from, to); found.find(); ) {
         int group = found.start(1) >= 0 ? 1 : found.start(2) >= 0 ? 2 : 3;
         hidden.set(found.start(group), found.end(group));
@@ -115,7 +126,8 @@ final class CommandSecrets {
       boolean signsAreText = each.signsAreText && !filtered;
       var command = new MaskedCommand(each.words, signsAreText, hidden);
       if (!signsAreText) {
-        each.words.forEach(word -> wordEnds.set(word.end()));
+        int textEnd = filtered ? 0 : each.textEnd;
+        each.words.stream().filter(it -> it.end() > textEnd).forEach(it -> wordEnds.set(it.end()));
       }
       each.scripts.forEach(script -> hideIn(script, feedsPasswords, hidden, wordEnds));
       boolean program = ProgramSecrets.hideIn(command, feedsPasswords);

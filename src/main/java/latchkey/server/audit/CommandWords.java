@@ -20,6 +20,9 @@ final class CommandWords {
     /** Whether the device takes a sign here for text, so that a secret may go on past it. */
     boolean signsAreText;
 
+    /** Up to here they are text in any case, as in the arguments before the name of a shell. */
+    int textEnd;
+
     /** The sign that ends it. It is empty at the end of a line or a pair. */
     String sign = "";
 
@@ -193,6 +196,7 @@ final class CommandWords {
       inScript = true;
     }
     command.signsAreText = !shellWords && (inProgram || !grammar.chainsCommands());
+    command.textEnd = command.signsAreText ? end : command.textEnd;
     if ((command.endsInAScriptOption || command.runsALine) && nesting < MAX_NESTING) {
       addScript(command, start, end);
     }

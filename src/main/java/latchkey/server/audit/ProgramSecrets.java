@@ -40,6 +40,8 @@ final class ProgramSecrets {
   private static final Pattern SSH_OPTION_WITH_A_VALUE =
       Pattern.compile("-[46AaCfGgKkMNnqsTtVvXxYy]*+[BbcDEeFIiJLlmOoPpQRSWw]");
 
+  private static final int MOST_QUALIFIERS = 3;
+
   /** These go on with another program's name. */
   private static final Set<String> WRAPPERS = setOf("sudo env nohup timeout nice time");
 
@@ -83,12 +85,11 @@ final class ProgramSecrets {
     }
     int inner = NO_KEYWORDS.contains(program) ? command.size() : deviceCommandIn(command, start);
     ConfigurationSecrets.hideIn(command.from(inner), false);
-    for (int at = start + 1;
-        at < inner && at + 1 < command.size() && !NO_KEYWORDS.contains(program);
-        at++) {
+    for (int at = start + 1; at + 1 < command.size() && !NO_KEYWORDS.contains(program); at++) {
       boolean option = command.word(at).startsWith("-");
       String next = command.word(at + 1);
       if ((command.isKeyword(at) || command.word(at).equals("community"))
+          && (at < inner || option || !isSoonFollowedByASecret(command, at))
           && !command.word(at).contains("/")
           && !command.isRedirect(at + 1)
           && !(program.equals("show") && !command.word(at - 1).equals("snmp"))
@@ -124,6 +125,13 @@ final class ProgramSecrets {
       }
     }
     return command.size();
+  }
+
+  /** A device's rules have then found this keyword's secret, past its qualifiers. */
+  private static boolean isSoonFollowedByASecret(MaskedCommand command, int keyword) {
+    return command.from(keyword + 1).words().stream()
+        .limit(MOST_QUALIFIERS + 1)
+        .anyMatch(word -> command.hidden().get(word.start()));
   }
 
   private static int pastSshOptions(MaskedCommand command, int from) {

@@ -103,6 +103,8 @@ class CommandSecretsTest {
         /usr/bin/docker exec bgp vtysh -c ip ospf message-digest-key 1 md5 {Canary}
         /usr/bin/python3 /usr/local/bin/config snmp community add {Canary} RO
         /usr/sbin/useradd -G ssh -p {Canary} bob
+        /usr/sbin/useradd -s /bin/bash -c description --password {Canary} bob
+        /usr/bin/tool /bin/bash description password {Canary} next
         /usr/bin/curl -T /var/log/ssh -u {bob:Canary} ftp://h
         /usr/bin/wget --password={a&Can"ary} ftp://h
         /usr/bin/curl https://h/?a=b&api_key={Canary}&token={Canary}&c=d
@@ -217,6 +219,8 @@ class CommandSecretsTest {
           linux           # /bin/sh -c export token={abc}>/etc/Canary
           linux           # /bin/sh -c sshpass -p {abc}&&Canary
           linux           # /bin/sh -c TOKEN={abc}&&Canary
+          linux           # /usr/bin/ssh h TOKEN={abc}&&Canary
+          linux           # /usr/bin/env TOKEN={abc&&def} ssh h true
           nxos            # configure terminal ; interface Vlan1 ; hsrp 1 ; authentication {abc} (SUCCESS)
           linux           # true; /usr/local/bin/config tacacs passkey {abc}; reboot
           """)
