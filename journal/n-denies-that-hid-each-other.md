@@ -21,3 +21,6 @@ A model tester of this fix showed two faults that it had caused, with `permit-de
 A space in a group that repeats, as in `(\S| )*`, was taken for dead. And both spaces around any bar were made optional, so `.*( all | any ).*` denied `allowed`.
 A space now goes only where it is surely dead. `DeadSpacesTest` checks on random patterns that no deny loses a command, and caught a further mistake in this repair.
 The chain was also split inside a filter's quotes. Its links now come from the same reader as its parts.
+
+A third model tester found that `(no | default)? shutdown` no longer denied `shutdown` (`permit-deny-with-an-optional-spaced-group.py`), and that `| include *>` was spelt as a redirect. Both are fixed, with cases in `CommandsTest`.
+Two over-denials are left. A bar inside a filter's pattern is still spelt as a pipe. And on Junos a deny of `(halt | reboot).*` stops every command that starts with those letters.

@@ -107,12 +107,16 @@ final class Commands {
   }
 
   private static List<String> spellingsOf(String sent, List<Part> parts, Grammar grammar) {
+    boolean redirects = parts.stream().anyMatch(part -> part.text().contains(">"));
     String inFull =
         SIGN_AND_WORD
             .matcher(sent)
             .replaceAll(
                 it -> {
                   Filter filter = it.group(1).equals("|") ? grammar.filter(it.group(2)) : null;
+                  if (it.group(1).startsWith(">") && !redirects) {
+                    return "$0";
+                  }
                   return " $1 " + (filter == null ? "$2" : filter.name());
                 });
     return parts.size() > 1 && sent.contains("|")

@@ -36,7 +36,7 @@ final class DeadSpaces {
       }
       if (spaces.touchesAGap(at, -1) || spaces.touchesAGap(at, 1)) {
         tokens.set(at, "");
-      } else if (spaces.precedesNothingAtAGap(at)) {
+      } else if (spaces.precedesNothingAtAGap(at) || spaces.followsAnOptionAtAGap(at)) {
         tokens.set(at, " ?");
       } else if (written.padsABar(at)) {
         tokens.set(at, "(?: |$)");
@@ -48,7 +48,7 @@ final class DeadSpaces {
   /** Whether, in this direction, a space or an end of the text surely comes next. */
   private boolean touchesAGap(int from, int step) {
     int at = from + step;
-    if (at <= 0 || at >= tokens.size() - 1 || is(at, " ")) {
+    if (at <= 0 || at >= tokens.size() - 1 || needsASpace(at)) {
       return true;
     }
     if (is(at, "|") || depthChange(at) == -step) {
@@ -60,7 +60,9 @@ final class DeadSpaces {
     if (depthChange(edge) == step) {
       return beginsWithAGap(edge, step);
     }
-    return (is(at, "") || is(at, step < 0 ? "^" : "$") || isFlags(at)) && touchesAGap(at, step);
+    boolean endsAnOption = step > 0 && is(at, "?") && is(from, ")");
+    return (endsAnOption || is(at, "") || is(at, step < 0 ? "^" : "$") || isFlags(at))
+        && touchesAGap(at, step);
   }
 
   /** The same for a group that is entered at this edge, such as {@code ( .*)?}. */
@@ -75,6 +77,16 @@ final class DeadSpaces {
     }
     int close = Math.max(edge, far);
     return !repeats(close) && (!is(close + 1, "?") || touchesAGap(step > 0 ? far + 1 : far, step));
+  }
+
+  /** As in {@code (no)? shutdown}, where the space is dead if the option is left out. */
+  private boolean followsAnOptionAtAGap(int at) {
+    return is(at - 1, "?") && is(at - 2, ")") && touchesAGap(edgeOfGroup(at - 2, -1), -1);
+  }
+
+  private boolean needsASpace(int at) {
+    boolean optional = is(at + 1, "?") || is(at + 1, "*") || is(at + 1, "{");
+    return is(at, " ") || is(at, " +") || (is(at, "\\s") && !optional);
   }
 
   private boolean repeats(int close) {

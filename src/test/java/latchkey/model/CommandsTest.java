@@ -325,6 +325,10 @@ class CommandsTest {
         "(?i)^( halt |reboot ) now$ # ios reboot now",
         "(no )?(halt | reboot)( now)? # ios no reboot now",
         "(halt | reboot).* # ios halt",
+        "(reload | halt) +in .* # ios reload in 5",
+        "(reload | halt)\\s.* # ios reload in 5",
+        "(no | default)? shutdown # ios shutdown",
+        "(no | default)? shutdown # ios no shutdown",
         "copy (\\S| )*tftp:.* # ios copy running-config tftp://h/x",
         "username (\\w| )+ secret .* # ios username x privilege 15 secret y",
         "clear (ip| bgp| \\*)+ # ios clear ip bgp *",
@@ -336,6 +340,14 @@ class CommandsTest {
 
     assertThat(permits(example, role)).isFalse();
     assertThat(permits(example.split(" ", 2)[0] + " show version", role)).isTrue();
+  }
+
+  @Test
+  void aSignInAFiltersPatternIsNotSpeltAsARedirect() {
+    Role role = role("-show .* > .*", "+.*");
+
+    assertThat(permits("ios show ip bgp | include *>", role)).isTrue();
+    assertThat(permits("nxos show run>bootflash:x", role)).isFalse();
   }
 
   @Test

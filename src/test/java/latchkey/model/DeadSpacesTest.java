@@ -31,7 +31,9 @@ class DeadSpacesTest {
       text.append(
           depth > 0 && random.nextInt(3) == 0
               ? "(" + choice(random, depth - 1) + pick(random, ")", ")", ")?", ")*", ")+", "){2}")
-              : pick(random, "a", "b", " ", " ", " ", "|", "|", ".*", " ?", "[ a]", "^", "$"));
+              : pick(
+                  random, "a", "b", " ", " ", " ", "|", "|", ".*", " ?", " +", "\\s", "\\s*",
+                  "[ a]", "^", "$"));
     }
     return text.toString();
   }

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Specs {
   private static final Pattern CLASS_OR_ESCAPE =
-      Pattern.compile("\\\\[^ \\p{Cntrl}]|\\[\\^?+]?+[^]]*+]");
+      Pattern.compile("\\\\[^ \\p{Cntrl}]|\\[\\^?+]?+(?:\\[:\\^?[a-z]++:]|\\\\.|[^]])*+]");
   private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}&&[^ ]]");
   private static final Pattern LOOSE_SPACE = Pattern.compile("(?:^| ) (?![*?{])| $");
 

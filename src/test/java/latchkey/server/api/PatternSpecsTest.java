@@ -26,7 +26,14 @@ class PatternSpecsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {" *reload", "write  *erase", "reload( .*)?", "reload[^\r\n]*", "reload[ \t].*"})
+      strings = {
+        " *reload",
+        "write  *erase",
+        "reload( .*)?",
+        "reload[^\r\n]*",
+        "reload[ \t].*",
+        "a[[:alpha:]\\]\t]"
+      })
   void whatIsOptionalOrInAClassIsTaken(String pattern) {
     assertThatCode(() -> Specs.checkCanMatch(pattern)).doesNotThrowAnyException();
   }
