@@ -40,6 +40,7 @@ These had 8 CPUs, of which members and the load took three, and unless a row say
 | A late server asks for more (345f5d3), on the disk | 48, 0.015, short | 3 of 150,277 | 0 | 1 |
 | The same. The CPUs did about half as much, we think because the host was busy | 45, 0.01 | 1,590 | 3,014 at closed ports: starts outlasted the drill's patience | 4 |
 | dc90bd2, on the disk. So few servers get the default flags, and equal shares | 25, 0.025 | 104 of 383,128, just after the storms | 0 | 1 |
+| dc90bd2, on the disk | 45, 0.01 | 0 of 272,731, but one case of P12 | 0 | 1 |
 
 Every one of those failed. Two runs had all 32 CPUs and the disk, at a scale of 0.1.
 
