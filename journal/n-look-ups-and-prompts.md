@@ -21,6 +21,7 @@ A look-up that cannot be counted is denied.
 | A server told the shard of each wrong password, which took off a look-up. That cured `denial-stray-look-up-never-ends.py` | A password at `sudo` has no look-up, so it hid a session (`revocation-wrong-sudo-password-takes-a-sessions-look-up.py`, and seed 734200717 of `--moving`). That is worse |
 | A look-up beside closed logins counted as a shell | Its line had no logins for a mark to hit (`revocation-look-up-after-a-close-hides-a-revoked-session.py`), and an abandoned prompt stayed for good (`denial-abandoned-prompt-after-a-close-never-ends.py`). It is now only owed by those logins |
 | A login took the oldest prompt | Each left its own, so an abandoned one never timed out (`denial-stray-prompt-on-an-empty-name-never-times-out.py`) |
+| Only a login took a prompt | A further session on an empty name left its own (`denial-further-session-leaves-a-prompt-behind.py`, from a third tester). Its start now takes it |
 
 **Considered and dropped.** A mint could pass over a name that counts only look-ups, which would spare the good shell. But anybody could then use up a user's names with no password, and a host that looks up twice
 would make a new account at each login.

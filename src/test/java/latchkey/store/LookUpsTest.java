@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
+import latchkey.model.DeviceTimes;
+import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Line;
 import latchkey.model.Mark;
@@ -153,6 +155,20 @@ class LookUpsTest {
   }
 
   @Test
+  void norDoesASessionOfAConnectionThatHadNone() {
+    connect().start().stop();
+    lookUp();
+    Session further = shard.mint("alice", host).start();
+    shard.runFor(1000);
+
+    Session next = connect().start();
+    shard.runFor(1000);
+    List.of(further, next).forEach(this::stopNow);
+
+    assertNothingIsListed();
+  }
+
+  @Test
   void norDoesAPromptThatHasTimedOut() {
     lookUp();
     shard.runFor(100_000);
@@ -183,6 +199,15 @@ class LookUpsTest {
 
   private void lookUp() {
     shard.state.apply(new StoreCommand.Exec(line, host.prefix(), ++permits, 0));
+  }
+
+  private void stopNow(Session session) {
+    Digest record = Digest.of("stop " + session.serial);
+    var times = new DeviceTimes(shard.nowMs / 1000, session.openedAtS);
+    var stop = new StoreCommand.Stop(line, session.task, record, 0);
+    shard.state.apply(
+        new StoreCommand.End(
+            stop, false, new StoreCommand.Stamp(record.high(), times, host.prefix())));
   }
 
   private void close() {

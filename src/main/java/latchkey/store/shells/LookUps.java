@@ -73,7 +73,8 @@ record LookUps(LineTable table, Numbering numbering) {
     }
   }
 
-  void loggedIn(Line line, long nowMs) {
+  /** A login has come, or a start where no login is known, so one prompt has ended. */
+  void endPrompt(Line line, long nowMs) {
     DeviceLines device = keeperOf(line, nowMs);
     int prompt = device == null ? Lists.NOWHERE : findPrompt(device, line);
     if (device != null && prompt != Lists.NOWHERE) {

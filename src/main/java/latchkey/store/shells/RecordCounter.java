@@ -96,6 +96,9 @@ final class RecordCounter {
       long horizon = table.mirror.view().marks().horizon();
       NewMarks all = table.marksSince(horizon, line.user(), line.device());
       table.put(device, counting, state.hasLogins() ? after : after.after(all));
+      if (!state.hasLogins() && after.hasShells()) {
+        new LookUps(table, numbering).endPrompt(line, start.arrivedAtMs());
+      }
     } else if (start.times().madeS() == 0
         && line.kind() != LineKind.UNASKED
         && table.has(Feature.CAUTIOUS_GUESSES)

@@ -131,7 +131,7 @@ public final class Shells {
         line.kind() == LineKind.SHARED && !before.hasShells() && mayHaveUnknownShells(device, line);
     LineState after = before.logIn(line.kind(), opening, former.doubtsOn(device, line));
     table.put(device, line, besideUnknown ? after.besideUnknownShells() : after);
-    lookUps.loggedIn(line, opening.nowMs());
+    lookUps.endPrompt(line, opening.nowMs());
   }
 
   /** Counts a shell if the line permits one, or a look-up where those take the place of execs. */
