@@ -39,4 +39,5 @@ The first is in `DeniedShellsTest`, and the others in `RevivedShellsTest`.
 
 We had called that undecidable. A third tester pointed out that a second session's start says when it was made. From level 4, a start that a known clock puts over 30 s after every login that lacks one counts as another shell
 (`ShellsInDoubtTest.aSessionThatBeganLongAfterItsLoginDoesNotStandInForTheFirst`). The cost is that a connection which waits so long for its first session keeps its line from emptying. A sooner session still hides the first.
+So does any after a login that had an exec: a shell does not keep the time of its exec, and a fourth tester showed that a late first exec then left a shell counted (`denial-first-exec-after-a-wait-leaves-a-shell.py`).
 [Another entry](n-look-ups-and-prompts.md) tells what became of the two faults on Linux.

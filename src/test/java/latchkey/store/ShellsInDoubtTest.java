@@ -376,6 +376,18 @@ class ShellsInDoubtTest {
   }
 
   @Test
+  void butOneThatHasJustHadItsLoginsFirstExecIsThatLoginsOwn() {
+    shard.logIn("bob", leaf).start().stop();
+    Session login = shard.logIn("alice", leaf);
+    shard.runFor(40_000);
+    shard.state.apply(new StoreCommand.Exec(login.line, leaf.prefix(), ++permits, 0));
+
+    shard.mint("alice", leaf).start().stop();
+
+    assertThat(login.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
   void aShellKeepsItsOwnRightsThoughTheFirstLevelTiedItsStartToAnotherLogin() {
     var first = new Shard(Level.FIRST);
     Device box = first.put("leaf", "192.0.2.1", Platform.EOS);

@@ -516,7 +516,8 @@ public record ShellCount(
 
   /**
    * Whether the device's clock shows that a start was made long after each shell that lacks one had
-   * opened. It is then that of a further session that did not ask, and theirs are lost or late.
+   * opened. It is then that of a further session that did not ask, and theirs are lost or late. A
+   * shell that has had an exec may have had it only just now.
    */
   private boolean isOfNoCountedShell(long nowMs, Doubts doubts) {
     long loggedInAfterMs = doubts.madeAfterMs() - SLOWEST_FIRST_SESSION_MS;
@@ -524,7 +525,9 @@ public record ShellCount(
         && find(
                 it ->
                     it.awaitsStart(nowMs)
-                        && (!it.isOpenWithNoStart() || it.openedAtMs() >= loggedInAfterMs))
+                        && (!it.isOpenWithNoStart()
+                            || it.exec() != 0
+                            || it.openedAtMs() >= loggedInAfterMs))
             == NOWHERE;
   }
 

@@ -127,11 +127,11 @@ final class LineHistory {
         && (acknowledgedMs(shell.starts) >= byMs - 2 * SLACK_MS || hasAnothersStart(shell));
   }
 
-  /** Whether its start record has the very bytes of an earlier shell's, and so seems a copy. */
+  /** Whether its start record has the very bytes of an earlier shell's, sent or lost. */
   private boolean hasAnothersStart(Shell shell) {
     boolean timed = shell.login().box().habits().givesTimes();
     return othersThan(shell)
-        .filter(other -> firstSentMs(other.starts) <= acknowledgedMs(shell.starts))
+        .filter(other -> other.openedMs() <= acknowledgedMs(shell.starts))
         .filter(other -> other.task().equals(shell.task()))
         .anyMatch(other -> !timed || other.openedSeconds() == shell.openedSeconds());
   }
