@@ -220,6 +220,29 @@ final class SimulatedRegion {
       wipe();
     }
 
+    /**
+     * Saves its notes, as a member does twice a second, and is killed before it does so again. It
+     * comes back with its files cut to the lengths that they had then.
+     */
+    void restartWithoutWhatItTakesDuring(Runnable moment) {
+      var saved = new Writers();
+      saved.recall(written.newest(), held);
+      Ranges heldThen = held;
+      Map<String, String> filesThen = Map.copyOf(segments.files());
+      moment.run();
+      machine.process().kill();
+      if (!segments.files().keySet().equals(filesThen.keySet())) {
+        throw new IllegalStateException("a new segment would have left a sign of its own");
+      }
+      saved.heard().addAll(written.heard());
+      saved.unfinished().addAll(written.unfinished());
+      written = saved;
+      held = heldThen;
+      disk.values().removeIf(record -> !held.contains(record));
+      segments.files().putAll(filesThen);
+      start();
+    }
+
     void wipe() {
       disk.clear();
       segments.files().clear();

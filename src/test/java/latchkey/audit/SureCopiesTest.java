@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -217,6 +218,27 @@ class SureCopiesTest {
     region.refusesAtOnce = true;
 
     assertThat(unanswered(searcher).contains("west") || isAllOnMembers()).isTrue();
+  }
+
+  @Test
+  @KnownIssue
+  void andIfItIsKilledAtOnceAndLosesJustTheEndOfAFile() {
+    Host searcher = region.addServer();
+    region.load(6200);
+    Host member = region.members.getFirst();
+    member.restartWithoutWhatItTakesDuring(
+        () -> {
+          region.load(40);
+          region.server.machine.process().kill();
+        });
+    region.scheduler.runFor(30_000);
+    region.refusesAtOnce = true;
+
+    ClusterSearch.Answer answer = region.searchAll(searcher);
+
+    if (!answer.unanswered().contains("west")) {
+      assertThat(region.acknowledged).isSubsetOf(Stored.parseAll(answer.found().lines()));
+    }
   }
 
   @ParameterizedTest

@@ -16,8 +16,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
 import latchkey.model.Target;
@@ -28,6 +30,7 @@ import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Requests for marks that name groups or keys, and their retries. */
@@ -141,6 +144,28 @@ class MarkingTest {
 
     assertThat(log.unrationed).isEmpty();
     assertThat(log.rationed).contains("first", "second").doesNotContain("a reason");
+  }
+
+  @Test
+  @KnownIssue
+  void aJobCannotGoOnMarkingTokensThatNeverExisted() {
+    var own = new Desk(west.server(), west.signIn(BACKUP).credential(), new Log());
+    List<Subject> madeUp =
+        LongStream.rangeClosed(1, 10_000)
+            .mapToObj(it -> new Subject(Subject.Kind.TOKEN, BACKUP, Population.ROUTER.name(), it))
+            .toList();
+
+    for (int at = 0; at < madeUp.size(); at += 500) {
+      Target[] some =
+          madeUp.subList(at, at + 500).stream().map(Target.One::new).toArray(Target[]::new);
+      own.mark("from " + at, Mark.Kind.REVOKE, some).await();
+    }
+    world.runFor(ofSeconds(1));
+
+    Marks marks = west.server().view().marks();
+    assertThat(madeUp.stream().filter(it -> marks.namesToken(it.id())).count())
+        .as("marks in force")
+        .isLessThan(madeUp.size());
   }
 
   private static World atTheFirstLevel() {

@@ -88,4 +88,42 @@ class DeniedShellsTest {
 
     assertThat(good.command()).isEmpty();
   }
+
+  @Test
+  @KnownIssue
+  void aConnectionThatWaitsLongForItsOnlySessionLetsItsLineEmpty() {
+    leaf = shard.put("nexus", "192.0.2.2", Platform.NXOS);
+    shard.logIn("bob", leaf).start().stop(); // shows how the box's clock stands
+    Session ended = shard.logIn("alice", leaf);
+    shard.runFor(40_000);
+    shard.mint("alice", leaf).start().stop();
+    Session good = shard.logIn("alice", leaf).start();
+
+    shard.revoke(ended.token());
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue
+  void theStopOfASessionWhoseStartWasLostEndsNoNewerShellWithItsTaskId() {
+    leaf = shard.put("host", "192.0.2.2", Platform.LINUX);
+    Session first = shard.logIn("alice", leaf);
+    shard.state.apply(new StoreCommand.Start(first.line, "pts-1", withNoTimes(1)));
+    shard.state.apply(new StoreCommand.Exec(first.line, leaf.prefix(), 7, 0));
+    var stop = new StoreCommand.Stop(first.line, "pts-2", Digest.of("stop"), 0);
+    shard.state.apply(new StoreCommand.End(stop, false, withNoTimes(2)));
+    shard.runFor(Shard.LIFETIME_MS / 2);
+
+    shard.state.apply(new StoreCommand.Exec(first.line, leaf.prefix(), 8, 0));
+    Session good = shard.logIn("alice", leaf);
+    shard.state.apply(new StoreCommand.Start(good.line, "pts-2", withNoTimes(3)));
+    shard.runFor(Shard.LIFETIME_MS * 3 / 4);
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  private StoreCommand.Stamp withNoTimes(long record) {
+    return new StoreCommand.Stamp(record, DeviceTimes.NONE, leaf.prefix());
+  }
 }

@@ -36,6 +36,7 @@ import latchkey.audit.Records;
 import latchkey.audit.Search;
 import latchkey.audit.Stored;
 import latchkey.lab.Patience;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -118,6 +119,21 @@ class ShelfTest {
       await(() -> shelf.stock().join().held().isEmpty());
       shelf.keep(batch(3), false).join();
       assertThat(shelf.read(batch(3).ranges()).join()).isEqualTo(batch(3));
+    }
+  }
+
+  @Test
+  @KnownIssue
+  void norIsOneThatWasWrittenBeforeARestart() throws IOException {
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      shelf.keep(batch(1), false).join();
+    }
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      try (var file = FileChannel.open(dir.resolve(Shelf.LIVE_FILE), WRITE)) {
+        file.write(ByteBuffer.wrap(new byte[] {'A'}), batch(1).lines().indexOf("alice"));
+      }
+
+      assertThat(shelf.read(batch(1).ranges()).handle((batch, _) -> batch).join()).isNull();
     }
   }
 

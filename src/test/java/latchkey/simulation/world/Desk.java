@@ -2,6 +2,7 @@ package latchkey.simulation.world;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import latchkey.directory.Locks;
 import latchkey.directory.Saved;
 import latchkey.model.Digest;
@@ -18,8 +19,8 @@ public record Desk(Server server, String credential, Audit audit) {
     this(server, Population.ADMIN_CREDENTIAL, server.audit());
   }
 
-  public Attempt<Marking.Marked> mark(String requestId, Mark.Kind kind, Target target) {
-    var asked = List.of(new Marking.Asked(kind, target, 0, "a reason"));
+  public Attempt<Marking.Marked> mark(String requestId, Mark.Kind kind, Target... targets) {
+    var asked = Stream.of(targets).map(it -> new Marking.Asked(kind, it, 0, "a reason")).toList();
     return server.askDated(
         (broker, arrival) ->
             broker
