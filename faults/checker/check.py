@@ -590,7 +590,11 @@ class Judge:
                     "already_used": any(o.began < e.t1 for o in rivals),
                     "unknown_token": e.t1 > token.t0 + j.life.token - 1
                     or any(
-                        f.do == "power" and token.t0 < f.well and f.sent < e.t1 for f in j.faults
+                        f.do == "power"
+                        and region(f.targets[0]) in homes
+                        and token.t0 < f.well
+                        and f.sent < e.t1
+                        for f in j.faults
                     )
                     or any(
                         m.kind in ("edit", "readdress")

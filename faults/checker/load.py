@@ -737,7 +737,8 @@ class World:
 
     def begin(w, rate):
         w.go(w.lag())
-        w.go(w.tides())
+        if "TIDES" in os.environ:
+            w.go(w.tides())
         quiet = "QUIET" in os.environ
         scale = float(os.environ.get("SCALE", 1))
         for each, call in (

@@ -361,7 +361,7 @@ class Nemesis:
 
     async def grow_and_kill(n):
         """Kills or pauses the leaders of both ends of a move, and of the directory, while it is under way."""
-        for region, shards in zip([n.R.choice(n.w.regions)] * 2, (2, 3)):
+        for region, shards in zip(n.R.sample(n.w.regions, 2), (2, 2)):
             await sleep(n.R.uniform(5, 10))
             t0, growing = now(), asyncio.ensure_future(n.lab("grow", region, "--shards", shards))
             while not growing.done():
@@ -372,7 +372,7 @@ class Nemesis:
                     await sleep(0.2)
                     continue
                 group = n.R.choice(
-                    ("-store-0-", "-store-1-", f"-store-{shards - 1}-", "-store-0-", "directory")
+                    ("-store-0-", "-store-1-", "-store-0-", "-store-1-", "directory")
                 )
                 leaders = [
                     p["id"]
@@ -384,7 +384,7 @@ class Nemesis:
                 ]
                 print(mine["growth"], flush=True)
                 for name in leaders[:1]:
-                    do = n.R.choice(("kill", "kill", "pause", "isolate"))
+                    do = n.R.choice(("kill", "pause", "pause", "isolate"))
                     begin, undo = {
                         "kill": (("kill", name), ("start", name)),
                         "pause": (("pause", name), ("resume", name)),

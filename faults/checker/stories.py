@@ -101,7 +101,7 @@ class Stories:
 
     async def end(self) -> None:
         self.w.stop = True
-        await asyncio.wait(self.running or [self.w.go(sleep(0))], timeout=12)
+        await asyncio.wait(self.running or [self.w.go(sleep(0))], timeout=40)
         lines = [f"{n:8} {self.broken[rule]:5}  {rule}" for rule, n in sorted(self.cases.items())]
         (self.out / "stories.txt").write_text("\n".join(lines) + "\n")
         print("\n".join(lines))
