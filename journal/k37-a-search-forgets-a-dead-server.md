@@ -66,6 +66,6 @@ The tests are `soItIsIfTheMemberLostOnlyFilesAndTheOthersRestart`, `andIfItRunsO
 
 ## What is left
 
-- By reasoning only: a member is killed within half a second of taking records, and then loses just those, from the end of a file that stays.
+- Shown by `SureCopiesTest`, as a known issue: a member is killed within half a second of taking records, and then loses just those, from the end of a file that stays.
 - A server's last word is kept in memory. If the other members restart before the lost one is replaced, the doubt is raised though nothing may be missing.
 - By reasoning only: a member that has answered nobody's poll for 5 s can still take a batch when the others fail. If it does so in a server's last half second and then loses its disk, no doubt is raised.
