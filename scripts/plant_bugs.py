@@ -30,7 +30,11 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("store/Tokens", "lastNumber = Math.max(lastNumber, theirNewestMint);", "")
     ],
     "a-deposit-is-dropped": [
-        ("store/Deposits", "held.putLast(id, new Deposit(id, record, tokenId, nowMs, nowMs));", "")
+        (
+            "store/Deposits",
+            'held.putLast(id, new Deposit(id, record, tokenId, nowMs, nowMs, ""));',
+            "",
+        )
     ],
     "snapshot-drops-deposits": [
         ("store/Deposits", "FrozenPart.of(CODEC, held.values())", "FrozenPart.of(CODEC, List.of())")
@@ -150,7 +154,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-late-stop-closes-the-ports-next-shell": [
         (
             "store/shells/LineState",
-            "return mayEmpty && !reopened && after.count.isAllProbablyStopped()",
+            "return mayEmpty && after.count.isAllProbablyStopped()",
             "return kind == LineKind.OWN_PORT || mayEmpty && after.count.isAllProbablyStopped()",
         )
     ],
@@ -172,7 +176,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-stop-ends-a-shared-line": [
         (
             "store/shells/LineState",
-            "return mayEmpty && !reopened && after.count.isAllProbablyStopped()",
+            "return mayEmpty && after.count.isAllProbablyStopped()",
             "return kind == LineKind.SHARED || mayEmpty && after.count.isAllProbablyStopped()",
         )
     ],

@@ -1,7 +1,6 @@
 package latchkey.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +38,7 @@ class MaintenanceIT {
         boolean allUnderLoad = load.isRunning();
 
         load.check(operator, "P1", "P2", "P3", "P6", "P11");
-        assumeTrue(allUnderLoad, "this machine is so slow that the load ended before the work did");
+        assertThat(allUnderLoad).as("the load lasted as long as the work").isTrue();
       }
     }
   }
