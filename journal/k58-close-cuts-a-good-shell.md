@@ -11,4 +11,7 @@ A close [no longer gives up a hand-over](k06-close-cancels-a-hand-over.md).
 
 **What is left.** If that login logs out, and the shell's rights then come from an earlier one with no name, the line may have no `live` row.
 
+The second script still exits 1, at 4c7ee04 and later, though we had counted it as fixed. The close spares the good shell, but the listing does not name its login: `ShellListing.isCurrent` skips the lines of the
+record's earlier incarnation, which the new one inherits only once the hand-over has come. No fix has been tried. `report-renumbered-devices-login-is-not-listed.py` shows it as a known issue.
+
 **Tests.** `ShellsInDoubtTest.aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt` checks the row, and `ClosesTest.aCloseCancelsNoHandOver` the refusal.
