@@ -52,6 +52,40 @@ class BadMemberTest {
     assertReplacedInTime(seed, machine -> machine.setCpuShare(0.05));
   }
 
+  /**
+   * A busy process overruns its quota, and then stands still for several periods. Whenever it wakes
+   * it answers the newest question promptly, and each step of its own hand-over takes a period.
+   */
+  @InWorlds
+  void aLeaderThatRunsOnlyInRareBurstsIsReplacedWithinASecond(long seed) {
+    for (long periodMs = 200; periodMs <= 600; periodMs += 40) {
+      var world = World.threeRegions(seed);
+      List<Member> group = world.witness(WEST);
+      world.runFor(ofSeconds(6));
+      Member leader = world.leaderOf(group);
+
+      leader.machine().runOnlyEvery(periodMs);
+      world.scheduler().runFor(1000);
+
+      assertThat(group).as("every %d ms", periodMs).anyMatch(it -> it != leader && it.leads());
+    }
+  }
+
+  @InWorlds
+  void onePauseOfALeaderThatIsShorterThanATimeOutUnseatsNobody(long seed) {
+    var world = World.threeRegions(seed);
+    world.runFor(ofSeconds(6));
+    Member leader = world.leaderOf(world.witness(WEST));
+
+    for (long pauseMs = 100; pauseMs <= 300; pauseMs += 20) {
+      leader.process().pause();
+      world.scheduler().runFor(pauseMs);
+      leader.process().resume();
+      world.runFor(ofSeconds(1));
+      assertThat(leader.leads()).as("after %d ms", pauseMs).isTrue();
+    }
+  }
+
   @InWorlds
   void aLeaderWhoseLinksAreSlowHandsOver(long seed) {
     assertReplacedInTime(seed, machine -> machine.setLinkDelay(100));

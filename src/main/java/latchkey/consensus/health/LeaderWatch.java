@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * trouble from that of its own link, so this is only a doubt until the other shares it.
  *
  * <p>A command may need several round trips to the leader, so answers that all come, but slowly,
- * are as bad as none. One pause of the leader's counts for no more than its length either way.
+ * are as bad as none. So is a leader that stands still most of the time, however promptly it
+ * answers in between. One pause of the leader's counts for no more than its length either way.
  *
  * <p>{@link #look} runs on the loop. Any thread may call the rest.
  */
@@ -27,6 +28,7 @@ final class LeaderWatch {
   private final long gapMs;
   private final long promptMs;
   private final Function<String, CompletableFuture<?>> ask;
+  private final Waits waits;
 
   private volatile Followed followed = new Followed("", 0, NEVER);
   private volatile long heardAtMs = NEVER;
@@ -37,15 +39,13 @@ final class LeaderWatch {
   /** When the newest question was asked that has had its answer. */
   private long answeredUpToMs = NEVER;
 
-  /** The same for a prompt answer. */
-  private long promptUpToMs = NEVER;
-
   LeaderWatch(Loop loop, long electionMs, Function<String, CompletableFuture<?>> ask) {
     this.loop = loop;
     this.electionMs = electionMs;
     this.ask = ask;
     gapMs = electionMs / 4;
     promptMs = electionMs * 3 / 10;
+    waits = new Waits(promptMs, electionMs * 7 / 4);
   }
 
   void heard(String leader, long term) {
@@ -82,11 +82,12 @@ final class LeaderWatch {
     boolean follows = nowMs - heardAtMs < 5 * electionMs;
     if (follows && nowMs - askedAtMs >= gapMs) {
       askedAtMs = nowMs;
+      waits.asked(nowMs);
       ask.apply(now.leader())
           .whenCompleteAsync((_, failure) -> answered(now, nowMs, failure), loop);
     }
-    long upToMs = comparisonMs < promptMs / 3 ? promptUpToMs : answeredUpToMs;
-    if (nowMs - Math.max(upToMs, now.sinceMs()) > gapMs + electionMs) {
+    boolean isSlow = waits.ms(now.sinceMs(), nowMs) > electionMs && comparisonMs < promptMs / 3;
+    if (isSlow || nowMs - Math.max(answeredUpToMs, now.sinceMs()) > gapMs + electionMs) {
       lateAtMs = nowMs;
     }
     // Over a link that lags at random, one quick answer says little.
@@ -102,8 +103,6 @@ final class LeaderWatch {
       lateAtMs = loop.monotonicMs();
     }
     answeredUpToMs = Math.max(answeredUpToMs, questionAtMs);
-    if (loop.monotonicMs() - questionAtMs <= promptMs) {
-      promptUpToMs = Math.max(promptUpToMs, questionAtMs);
-    }
+    waits.answered(questionAtMs, loop.monotonicMs());
   }
 }

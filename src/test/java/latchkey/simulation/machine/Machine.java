@@ -31,6 +31,7 @@ public final class Machine {
   private boolean isolated;
   private Predicate<Machine> losesBulkTo = _ -> false;
   private double cpuShare = 1;
+  private long sliceMs = SLICE_MS;
 
   Machine(Network network, Identity identity, int number, int region) {
     this.network = network;
@@ -132,6 +133,16 @@ public final class Machine {
 
   /** Its process runs in short slices that add up to this share of the time. */
   public void setCpuShare(double share) {
+    setCpuShare(share, SLICE_MS);
+  }
+
+  /** As a busy process under a quota does: its many threads use up several periods' in a moment. */
+  public void runOnlyEvery(long periodMs) {
+    setCpuShare(1.0 / periodMs, 1);
+  }
+
+  private void setCpuShare(double share, long sliceMs) {
+    this.sliceMs = sliceMs;
     cpuShare = share;
     if (!isStarved()) {
       scheduler.after(0, process::runStarved);
@@ -147,9 +158,9 @@ public final class Machine {
     if (cpuShare == 1) {
       return 0;
     }
-    long periodMs = (long) (SLICE_MS / cpuShare);
+    long periodMs = (long) (sliceMs / cpuShare);
     long intoMs = scheduler.nowMs() % periodMs;
-    return intoMs < SLICE_MS ? 0 : periodMs - intoMs;
+    return intoMs < sliceMs ? 0 : periodMs - intoMs;
   }
 
   boolean isIsolatedFrom(Machine receiver) {
