@@ -19,9 +19,11 @@ TACACS+ was allowed nine tenths of the limit and HTTPS a fixed 10,000, each as i
 Under a limit of about 80,000, TACACS+ holds fewer connections than before: half of the limit at worst. A connection is counted just after it is accepted, so a burst can
 reach into the reserve for a moment.
 
-One address gets a quarter of what TACACS+ may hold, so its share fell too: from 4,500 to 2,726 under a limit of 20,000. The older `overload-many-rules.py` sends 4,000 commands from one address, and now fails.
-That is a known issue, as `denial-one-address-gets-fewer-connections.py`. The next thing to try is a share that is worked out from the open-file limit, as it was.
+## What the fix broke
+
+One address got a quarter of what TACACS+ may hold, so its share fell too: from 4,500 to 2,726 under a limit of 20,000. The older `overload-many-rules.py` sends 4,000 commands from one address, and showed it.
+The share is again worked out from the open-file limit, as in 0.3.0. It stays under half of all, so it now takes three addresses to fill a server with a low limit, where it took four.
 
 ## The tests
 
-`CapacityTest`. The script exits 0.
+`CapacityTest`, the script, and `denial-one-address-gets-fewer-connections.py`.

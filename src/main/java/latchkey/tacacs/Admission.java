@@ -7,17 +7,19 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides which connections to keep. Only known senders get one (RFC 8907 §10.5.2), and no device
- * can take more than a quarter of them. Safe for any thread.
+ * can take more than its share of them. Safe for any thread.
  */
 final class Admission {
   private final Clients clients;
   private final int maxConnections;
+  private final int maxOfOne;
   private final Map<InetAddress, Integer> bySender = new ConcurrentHashMap<>(4096);
   private final AtomicInteger total = new AtomicInteger();
 
-  Admission(Clients clients, int maxConnections) {
+  Admission(Clients clients, int maxConnections, int maxOfOne) {
     this.clients = clients;
     this.maxConnections = maxConnections;
+    this.maxOfOne = maxOfOne;
   }
 
   /** Counts a new connection, unless it must be closed. {@link #release} follows a true. */
@@ -28,8 +30,7 @@ final class Admission {
     }
     int all = total.incrementAndGet();
     int ofSender = bySender.merge(sender, 1, Integer::sum);
-    if (all > maxConnections
-        || (ofSender > Math.ceilDiv(maxConnections, 4) && !clients.isBalancer(sender))) {
+    if (all > maxConnections || (ofSender > maxOfOne && !clients.isBalancer(sender))) {
       release(sender);
       clients.complain(sender, "too many connections");
       return false;

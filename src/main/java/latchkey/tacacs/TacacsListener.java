@@ -31,11 +31,16 @@ public final class TacacsListener implements AutoCloseable {
     this.port = port;
   }
 
-  /** Starts to listen. Either wildcard address takes both IPv4 and IPv6. */
+  /**
+   * Starts to listen. Either wildcard address takes both IPv4 and IPv6.
+   *
+   * @param maxOfOne the connections that one sender may hold, unless it is a balancer
+   */
   public static TacacsListener open(
-      InetSocketAddress address, Clients clients, int maxConnections, int threads)
+      InetSocketAddress address, Clients clients, int maxConnections, int maxOfOne, int threads)
       throws IOException {
-    return open(address, clients, maxConnections, threads, Runtime.getRuntime().maxMemory() / 8);
+    return open(
+        address, clients, maxConnections, maxOfOne, threads, Runtime.getRuntime().maxMemory() / 8);
   }
 
   /**
@@ -45,10 +50,11 @@ public final class TacacsListener implements AutoCloseable {
       InetSocketAddress address,
       Clients clients,
       int maxConnections,
+      int maxOfOne,
       int threads,
       long maxHeldBytes)
       throws IOException {
-    var admission = new Admission(clients, maxConnections);
+    var admission = new Admission(clients, maxConnections, maxOfOne);
     var sockets = new Sockets();
     var opened = new ArrayList<Integer>();
     var workers = new ArrayList<Worker>();

@@ -34,10 +34,15 @@ public final class DevicePorts implements AutoCloseable {
 
   private DevicePorts(Options options, Broker broker, RequestMetrics metrics) throws IOException {
     var clients = new Inventory.OverTacacs(broker, metrics, options.balancers());
+    Capacity capacity = Capacity.ofThisProcess();
     try {
       tacacs =
           TacacsListener.open(
-              options.tacacs(), clients, Capacity.ofThisProcess().tacacs(), options.threads());
+              options.tacacs(),
+              clients,
+              capacity.tacacs(),
+              capacity.tacacsOfOne(),
+              options.threads());
     } catch (IOException e) {
       throw cannotListen("TACACS+", options.tacacs(), e);
     }

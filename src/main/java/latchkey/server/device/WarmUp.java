@@ -109,7 +109,8 @@ public final class WarmUp implements Clients {
   public static void run(Broker broker, String region, boolean brief) throws IOException {
     var warmUp = new WarmUp(broker, region, brief ? BRIEF_ROUNDS : ROUNDS);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (TacacsListener listener = TacacsListener.open(anyPort, warmUp, Integer.MAX_VALUE, 1)) {
+    try (TacacsListener listener =
+        TacacsListener.open(anyPort, warmUp, Integer.MAX_VALUE, Integer.MAX_VALUE, 1)) {
       var port = new InetSocketAddress(anyPort.getAddress(), listener.port());
       broker.whenOpenOrStalledFor(STALL_MS).join();
       int alone = warmUp.playAlone(port);
