@@ -10,10 +10,17 @@ from shells import Shell, check, run
 
 def scenario(lab):
     server, device = lab.server(0), lab.device(0, "ios")
-    for judge, denies in (control, []), (check, [{"deny": "show .* > .*"}]):
+    for judge, denies in (control, []), (
+        check,
+        [{"deny": r"show .* > .*"}, {"deny": r"show .* \| redirect.*"}],
+    ):
         job = job_with(lab, server, *denies, {"permit": "show .*"})
         shell = Shell(lab, server, job, device, task=1)
-        for line in "show ip bgp | include *>", "show ip bgp | include ^r>i":
+        for line in (
+            "show ip bgp | include *>",
+            "show ip bgp | include ^r>i",
+            "show log | include icmp|redirect",
+        ):
             judge(
                 f"{denies}: {line}",
                 authorize(server, device, shell.user, line, port=shell.port),

@@ -23,4 +23,7 @@ A space now goes only where it is surely dead. `DeadSpacesTest` checks on random
 The chain was also split inside a filter's quotes. Its links now come from the same reader as its parts.
 
 A third model tester found that `(no | default)? shutdown` no longer denied `shutdown` (`permit-deny-with-an-optional-spaced-group.py`), and that `| include *>` was spelt as a redirect. Both are fixed, with cases in `CommandsTest`.
-Two over-denials are left. A bar inside a filter's pattern is still spelt as a pipe. And on Junos a deny of `(halt | reboot).*` stops every command that starts with those letters.
+A bar inside a filter's pattern was also spelt as a pipe, so a deny of `show .* \| redirect.*` stopped `show log | include icmp|redirect`. Only a bar that ends a part is spelt now.
+
+On Junos a deny of `show (ospf | bgp).*` also stopped `show ospf3` (`denial-junos-takes-a-padded-word-for-a-prefix.py`). The padded word becomes "a space or the end", and the translation wrote any `$` inside a pattern as a wildcard.
+In a deny it is now the end of the command, with or without filters. In a permit it stays unknown, since it would let `save` follow. `JunosPatternsTest.aWordThatASpaceEndsIsNoPrefix` shows it.

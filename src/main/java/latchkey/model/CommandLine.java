@@ -6,6 +6,7 @@ import static latchkey.model.Grammar.Trait.REDIRECTS;
 import static latchkey.model.Grammar.Trait.UNIX_PIPES;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -83,6 +84,16 @@ final class CommandLine {
     }
     links.add(text.substring(start).strip());
     return links;
+  }
+
+  /** The places of the signs that end a part, and so are not text. */
+  static BitSet ends(String text, Grammar grammar) {
+    var line = new CommandLine(text, grammar);
+    var ends = new BitSet();
+    for (int at = line.command(0); at < text.length(); at = line.afterSign(at)) {
+      ends.set(at, at + (text.startsWith("||", at) ? 2 : 1));
+    }
+    return ends;
   }
 
   /** A dollar is a sign only before a parenthesis. */

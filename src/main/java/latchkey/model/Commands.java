@@ -2,6 +2,7 @@ package latchkey.model;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -108,13 +109,16 @@ final class Commands {
 
   private static List<String> spellingsOf(String sent, List<Part> parts, Grammar grammar) {
     boolean redirects = parts.stream().anyMatch(part -> part.text().contains(">"));
+    BitSet ends = CommandLine.ends(sent, grammar);
     String inFull =
         SIGN_AND_WORD
             .matcher(sent)
             .replaceAll(
                 it -> {
-                  Filter filter = it.group(1).equals("|") ? grammar.filter(it.group(2)) : null;
-                  if (it.group(1).startsWith(">") && !redirects) {
+                  boolean bar = it.group(1).equals("|");
+                  Filter filter = bar ? grammar.filter(it.group(2)) : null;
+                  if ((it.group(1).startsWith(">") && !redirects)
+                      || (bar && !grammar.sendsArgumentLists() && !ends.get(it.start(1)))) {
                     return "$0";
                   }
                   return " $1 " + (filter == null ? "$2" : filter.name());

@@ -351,6 +351,16 @@ class CommandsTest {
   }
 
   @Test
+  void norIsABarThereSpeltAsAPipe() {
+    Role role = role("-show .* \\| (redirect|section).*", "+.*");
+
+    assertThat(permits("ios show log | include icmp|redirect", role)).isTrue();
+    assertThat(permits("ios show log | include up|s", role)).isTrue();
+    assertThat(permits("ios show log | include up|redirect flash:x", role)).isFalse();
+    assertThat(permits("ios show run|sec bgp", role)).isFalse();
+  }
+
+  @Test
   void noDenyHidesALaterOne() {
     assertThat(
             permits(

@@ -32,7 +32,9 @@ class PatternSpecsTest {
         "reload( .*)?",
         "reload[^\r\n]*",
         "reload[ \t].*",
-        "a[[:alpha:]\\]\t]"
+        "a[[:alpha:]\\]\t]",
+        "a[[:alpha:]\u00a0]",
+        "a[\\]\u00a0]"
       })
   void whatIsOptionalOrInAClassIsTaken(String pattern) {
     assertThatCode(() -> Specs.checkCanMatch(pattern)).doesNotThrowAnyException();

@@ -64,6 +64,8 @@ record Branch(String start, List<Term> rest) {
   private List<Branch> step() {
     return switch (rest.isEmpty() ? new Term.Unknown() : rest.getFirst()) {
       case Term.Letter letter when !textOf(letter).isEmpty() -> List.of(pastPlainText());
+      case Term.End _ when rest.stream().skip(1).allMatch(Branch::isOptional) ->
+          List.of(new Branch(start, List.of()));
       case Term.Sequence(List<Term> terms) -> List.of(with(terms));
       case Term.Choice(List<Term> terms) -> terms.stream().map(it -> with(List.of(it))).toList();
       case Term.Repeat(Term term, String count) when count.equals("+") && term.equals(SPACE) ->
@@ -73,6 +75,10 @@ record Branch(String start, List<Term> rest) {
           List.of(with(List.of(NOTHING)), with(List.of(term)));
       default -> List.of();
     };
+  }
+
+  private static boolean isOptional(Term term) {
+    return term instanceof Term.Repeat(Term _, String count) && count.matches("[*?]");
   }
 
   private Branch pastPlainText() {

@@ -22,12 +22,15 @@ sealed interface Term {
 
   record Repeat(Term term, String count) implements Term {}
 
+  /** The end of a command, which filters may follow. Only a deny may hold one. */
+  record End() implements Term {}
+
   /** What POSIX has no way to say. It is written as a wildcard, so only a deny may hold one. */
   record Unknown() implements Term {}
 
   default boolean isExact() {
     return switch (this) {
-      case Letter _ -> true;
+      case Letter _, End _ -> true;
       case Sequence(List<Term> terms) -> terms.stream().allMatch(Term::isExact);
       case Choice(List<Term> terms) -> terms.stream().allMatch(Term::isExact);
       case Repeat(Term term, String _) -> term.isExact();
@@ -46,6 +49,7 @@ sealed interface Term {
         String inner = term.posix(except);
         yield inner.isEmpty() ? "" : (term instanceof Letter ? inner : "(" + inner + ")") + count;
       }
+      case End() -> " *(\\|.*)?$";
       case Unknown() -> ".*";
     };
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.model.Names;
+import latchkey.model.Role;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a pattern that is known to be valid RE2. */
@@ -24,15 +25,17 @@ final class TermReader {
   private static final Term NOTHING = new Term.Sequence(List.of());
 
   private final String text;
+  private final boolean denies;
   private int at;
   private boolean lost;
 
-  private TermReader(String text) {
+  private TermReader(String text, boolean denies) {
     this.text = text;
+    this.denies = denies;
   }
 
-  static Term read(String pattern) {
-    var reader = new TermReader(pattern);
+  static Term read(Role.Rule rule) {
+    var reader = new TermReader(rule.patternToMatch(), !rule.permit());
     Term term = reader.choice(true);
     return reader.lost ? UNKNOWN : term;
   }
@@ -64,6 +67,9 @@ final class TermReader {
       Term inner = choice(false);
       take(')');
       return inner;
+    }
+    if (denies && take('$')) {
+      return new Term.End();
     }
     Matcher letter = take(LETTER);
     if (letter.hasMatch()) {

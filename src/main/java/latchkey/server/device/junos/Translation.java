@@ -115,8 +115,7 @@ final class Translation {
     if (!affords(WORK_PER_STEP * Rights.steps(alone) + WORK_PER_CLASS * classes)) {
       return false;
     }
-    Term term =
-        Rights.flaws(alone).isEmpty() ? TermReader.read(rule.patternToMatch()) : new Term.Unknown();
+    Term term = Rights.flaws(alone).isEmpty() ? TermReader.read(rule) : new Term.Unknown();
     List<Numbered> branches =
         Branch.allOf(term).stream().map(it -> new Numbered(number, term, it)).toList();
     // A deny that starts with a wildcard forks again when its paths are worked out.

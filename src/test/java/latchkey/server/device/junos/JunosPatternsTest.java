@@ -34,6 +34,22 @@ class JunosPatternsTest {
   }
 
   @Test
+  void aWordThatASpaceEndsIsNoPrefix() {
+    for (String deny : List.of("show (ospf | bgp).*", ".*(ospf | bgp).*", "show ospf( |$).*")) {
+      JunosPatterns junos = patterns("-" + deny, "+.*");
+
+      assertThat(List.of("show ospf", "show ospf neighbor", "show ospf|count", "show ospf | count"))
+          .as(deny)
+          .noneMatch(junos::lets);
+      assertThat(List.of("show ospf3", "show ospf3 neighbor")).as(deny).allMatch(junos::lets);
+    }
+    JunosPatterns narrow = patterns("-show (ospf | bgp).*", "+show ospf3 [a-z]+");
+    assertThat(narrow.lets("show ospf3 neighbor")).isTrue();
+    assertThat(narrow.unsentRules()).isEmpty();
+    assertThat(patterns("+(show log$)").lets("show log | save x")).isFalse();
+  }
+
+  @Test
   void aPermitAfterADenyIsSentLessThatDeny() {
     JunosPatterns junos = patterns("-show configuration( .*)?", "+(show|ping)( .*)?");
 
@@ -154,6 +170,10 @@ class JunosPatternsTest {
             "[^s].*",
             "\\Qping\\E",
             "(^re)?start",
+            "show log( |$).*",
+            ".*(log|a)( |$).*",
+            "set a($| b)",
+            "(ping$|show) ?a?",
             "(show|ping)( [^ ]{1,3})?",
             "configure",
             "(set|delete) .*",
