@@ -31,6 +31,11 @@ The records of such a repeat are not waited for.
 
 Hashing the reason into the request's content makes a changed reason a conflict, but unchanged repeats would still flood. And a retry that spans an upgrade would get a false conflict.
 
-## What remains
+## Marks on tokens that never existed
 
-A live principal can still write records without bound, by marking tokens of its own that never existed. A lock ends that.
+The tester of the API also saw a live job add 80,520 marks in 15 s, on made-up tokens of its own (`security-job-marks-made-up-tokens.py`). Anyone may end their own credentials, and nobody has a list of them all.
+
+`OwnMarks` gives each principal that may not revoke 5,000 such marks at each server, and then one a second. The refusal comes before any `mark` record, and is itself rationed. A sign-in that ends itself is not counted.
+The cost is that whoever holds one of a principal's sign-ins can use up its ration, and an admin must then revoke that sign-in. `MarkingTest.aJobCannotGoOnMarkingTokensThatNeverExisted` shows the limit.
+
+We weighed signing each token's serial, so that only made-up ones would count. It would not stop the same marks on real ones, and the manual offers only the revocation of one's own sign-in.

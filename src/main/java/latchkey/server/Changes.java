@@ -64,6 +64,7 @@ public final class Changes {
   private final Core core;
   private final LocalLocking localLocking;
   private final LastAdmin lastAdmin;
+  private final OwnMarks ownMarks = new OwnMarks();
 
   /** Requests that may have been saved. A retry that cannot get through leaves them unknown. */
   private final Set<Digest> inDoubt = new LinkedHashSet<>();
@@ -113,7 +114,7 @@ public final class Changes {
             content,
             origin -> {
               checkMarks(origin.by(), marks, retry.asSent().isPresent() ? 0 : 1);
-              return checkAuthor(origin.by(), marks)
+              return checkAuthor(origin.by(), marks, isDead)
                   .thenCompose(_ -> arrival.waitFor(core.directory.checkReach()))
                   .thenCompose(
                       majority -> {
@@ -431,19 +432,24 @@ public final class Changes {
   }
 
   /** The directory judges the author, but knows no local lock. */
-  private CompletableFuture<?> checkAuthor(SignIn by, List<Mark> marks) {
+  private CompletableFuture<?> checkAuthor(SignIn by, List<Mark> marks, boolean isDead) {
     Estate estate = core.view().estate();
     if (estate.accounts().get(by.principal()) == null || endOnly(by, marks)) {
       return completedFuture(Done.DONE);
     }
+    Authority authority = Authority.of(estate, by.principal());
     if (!Mark.allOwnedBy(marks, by.principal())) {
-      Authority.of(estate, by.principal()).require(Need.MARK);
+      authority.require(Need.MARK);
     }
     Subject self = Subject.principal(by.principal());
     if (marks.stream().allMatch(it -> it.kind() == Mark.Kind.UNLOCK && it.subject().equals(self))) {
       return lastAdmin.checkClear(by.principal());
     }
     core.localLocks().checkClear(by.principal(), "");
+    if (!isDead && !authority.meets(Need.REVOKE)) {
+      long own = marks.stream().filter(it -> it.subject().kind().isCredential()).count();
+      ownMarks.take(by.principal(), (int) own, core.loop.monotonicMs());
+    }
     return completedFuture(Done.DONE);
   }
 
