@@ -35,6 +35,9 @@ TRIGGERS = [
     ("linux", "/bin/bash -c 'chpasswd <<<bob:Xyzzy'"),
     ("nxos", "configure terminal ; interface Vlan1 ; hsrp 1 ; authentication Xyzzy (SUCCESS)"),
     ("ios", 'action 1.0 cli command "username bob secret Xyzzy"'),
+    ("linux", "/bin/bash -c 'chpasswd<<<bob:Xyzzy'"),
+    ("linux", "/bin/bash -c 'chpasswd <<EOF\nbob:Xyzzy\nEOF'"),
+    ("ios", 'action 1.0 cli com "user bob sec Xyzzy"'),
 ]
 
 

@@ -16,3 +16,8 @@ The cost is that a little more is hidden: the rest of an unknown remote command 
 
 A model tester of this fix found two faults, with `security-masking-hides-a-second-command-after-an-assignment.py`. `ssh h TOKEN=x&&reboot` lost its second command, so `&` ends a value again wherever signs are signs.
 And an argument such as `/bin/bash` switched a program's own rules off, so that `useradd -s /bin/bash -c description --password X` was in clear. Those rules now run to the end, but for a keyword whose secret a device's rules have found.
+
+## Here-strings and abbreviations
+
+The same tester found `chpasswd<<<bob:X` and `cli com "..."` in clear. The sign had to start a word, and EEM's keyword had to be whole. Both now count anywhere, as do here-documents and `passwd`.
+A line that is run later is not expanded by the device, so the usual short forms of `secret`, `password`, `key-string` and `community` are known too. `sec` and `pas` count only after `username`, `enable` or `neighbor`, since `| sec bgp` is a filter.

@@ -19,8 +19,9 @@ final class CommandSecrets {
   /** Every rule needs one of these, and few commands have any. */
   private static final List<String> CLUES =
       List.of(
-          "pass",
+          "pas",
           "secr",
+          "sec ",
           "key",
           "snmp",
           "auth",

@@ -46,11 +46,11 @@ final class CommandWords {
 
   /** A quoted string is one word, and one whose quote is never closed runs to the end. */
   private static final Pattern WORD =
-      Pattern.compile("(?:[^\\s\"']++|\"[^\"]*+\"?|(?<=[\\s=])'[^']*+'?|')++");
+      Pattern.compile("(?:[^\\s\"']++|\"[^\"]*+\"?|(?<=[\\s=]|<<<)'[^']*+'?|')++");
 
   /** The same where a semicolon needs no space beside it. */
   private static final Pattern UNIX_WORD =
-      Pattern.compile(";|(?:[^\\s\"';]++|\"[^\"]*+\"?|(?<=[\\s=])'[^']*+'?|')++");
+      Pattern.compile(";|(?:[^\\s\"';]++|\"[^\"]*+\"?|(?<=[\\s=]|<<<)'[^']*+'?|')++");
 
   /** Where no word is a password as it stands, a sign ends a word as it does in a shell. */
   private static final Pattern SHELL_WORD =
@@ -203,7 +203,7 @@ final class CommandWords {
     String name = text.substring(text.lastIndexOf('/') + 1);
     command.endsInAScriptOption =
         (BEFORE_A_SCRIPT.matcher(text).matches() && !command.lastOperand.endsWith("grep"))
-            || (text.equals("command") && command.lastOperand.equals("cli"));
+            || ("command".startsWith(text) && command.lastOperand.matches("cli?"));
     command.runsALine |= RUNNING_A_LINE.contains(name);
     command.lastOperand = text.startsWith("-") ? command.lastOperand : name;
     inShell |=

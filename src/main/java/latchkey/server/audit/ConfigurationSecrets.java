@@ -64,6 +64,8 @@ final class ConfigurationSecrets {
       Pattern.compile(
           "\\(.*|[0-9]++(?::[0-9]++)*+|none|internet|local-as|gshut|no-(?:export|advertise)");
 
+  private static final Pattern SHORT_BEFORE_A_SECRET = Pattern.compile("(?:us|ena|nei)[a-z]*+|en");
+
   private static final Set<String> FIRST_HOP = setOf("standby vrrp hsrp glbp nhrp");
 
   private final MaskedCommand command;
@@ -125,11 +127,13 @@ final class ConfigurationSecrets {
       return command.hide(at + 2);
     } else if (at == 1 && isOfEditedSnmp()) {
       return command.hide(2);
-    } else if (command.isKeyword(at) && !NO_SECRET.contains(next) && !isName(at)) {
+    } else if ((command.isKeyword(at) || isShortKeyword(at))
+        && !NO_SECRET.contains(next)
+        && !isName(at)) {
       return hideAfterKeyword(at);
     } else if (snmp && word.equals("host") && command.word(at - 1).startsWith("snmp")) {
       return command.hide(pastSnmpHostOptions(at + 2));
-    } else if (snmp && BEFORE_COMMUNITY.contains(word)) {
+    } else if (snmp && (BEFORE_COMMUNITY.contains(word) || isShortCommunity(at))) {
       return hideCommunities(at + 1);
     } else if (snmpUser && (word.equals("auth") || word.equals("priv"))) {
       return next.matches("r[ow]") ? at + 1 : command.hide(pastQualifiers(at + 1));
@@ -149,6 +153,19 @@ final class ConfigurationSecrets {
       return command.hide(pastQualifiers(at + 1));
     }
     return at + 1;
+  }
+
+  /** A line that a device is to run later is logged as it was typed. */
+  private boolean isShortKeyword(int at) {
+    return (command.word(at).equals("sec") || command.word(at).equals("pas"))
+        && !namesSomebody(at)
+        && SHORT_BEFORE_A_SECRET.matcher(command.word(0)).matches();
+  }
+
+  private boolean isShortCommunity(int at) {
+    return command.word(at - 1).startsWith("snmp")
+        && command.word(at).startsWith("com")
+        && "community".startsWith(command.word(at));
   }
 
   /** After {@code edit snmp} on Junos, no word of a statement says that it is about SNMP. */

@@ -18,8 +18,8 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
   private static final Pattern KEYWORD =
       Pattern.compile(
           "(?!.*(?:public|host|trusted|ssh)-key$)(?:.*[-_])?"
-              + "(?:passw|passwd|password|passphrase|secret|key|passkey|apikey|psk|psksecret|cak|pmk|token|idtoken)"
-              + "|(?:-.*|auth-?|priv-?)?pass|key-(?:octet-)?string|key-hex|plain-text-password-value"
+              + "(?:passw|passwd|passwo|passwor|password|passphrase|secr|secre|secret|key|passkey|apikey|psk|psksecret|cak|pmk|token|idtoken)"
+              + "|(?:-.*|auth-?|priv-?)?pass|key-(?:octet-)?str(?:in?|ing)?|key-hex|plain-text-password-value"
               + "|text-authentication|authpwd|privpwd|authorization:");
 
   private static final Pattern REDIRECT = Pattern.compile("[0-9]?>|\\$\\(|`");

@@ -65,17 +65,22 @@ final class ProgramSecrets {
 
   /** Whether the line, in lower case, pipes a password into a program. */
   static boolean feedsPasswords(String line) {
-    return FEEDS_PASSWORDS.matcher(line).find();
+    return FEEDS_PASSWORDS.matcher(line).find() || (line.contains("passwd") && line.contains("<<"));
   }
 
   /** False if the command is a network device's, or holds one. */
   static boolean hideIn(MaskedCommand command, boolean feedsPasswords) {
     hideOptions(command);
     for (int at = 0; feedsPasswords && at < command.size(); at++) {
-      if (nameAt(command, at).matches("echo|printf|<<<")) {
+      // What is in quotes is no sign here. A script there is read by itself.
+      String word = command.asTyped(at).split("[\"']", 2)[0];
+      if (nameAt(command, at).matches("echo|printf")
+          || (word.endsWith("<<<") && word.equals(command.asTyped(at)))) {
         at = command.hidePhrase(at + 1, Set.of()) - 1;
-      } else if (command.word(at).startsWith("<<<")) {
-        command.hideFrom(at, "<<<".length());
+      } else if (word.contains("<<<")) {
+        command.hideFrom(at, word.indexOf("<<<") + "<<<".length());
+      } else if (word.contains("<<")) {
+        at = pastHereDocument(command, at);
       }
     }
     int start = programAt(command);
@@ -125,6 +130,18 @@ final class ProgramSecrets {
       }
     }
     return command.size();
+  }
+
+  /** Hides each {@code USER:PASSWORD} up to the word that ends it, and gives that word's place. */
+  private static int pastHereDocument(MaskedCommand command, int sign) {
+    int at = command.word(sign).matches(".*<<-?") ? sign + 1 : sign;
+    String end = command.word(at).replaceAll("^.*<<-?|[\"'\\\\]", "");
+    for (at++; at < command.size() && !command.word(at).equals(end); at++) {
+      if (command.word(at).contains(":")) {
+        command.hide(at);
+      }
+    }
+    return at;
   }
 
   /** A device's rules have then found this keyword's secret, past its qualifiers. */

@@ -110,7 +110,25 @@ class CommandSecretsTest {
         /usr/bin/curl https://h/?a=b&api_key={Canary}&token={Canary}&c=d
         /usr/bin/ipmitool user set password 10 {Canary}
         /bin/bash -c chpasswd <<<{bob:Canary}
+        /bin/bash -c chpasswd<<<{bob:Canary}
+        /bin/bash -c sudo /usr/sbin/chpasswd<<< {bob:Can/ary}
+        /bin/bash -c chpasswd -e<<<{'bob:Can ary'}
+        bash sudo chpasswd 0<<<{"bob:Can ary"}
+        bash sh -c 'chpasswd<<<{bob:Canary}; reboot'
+        sudo passwd --stdin bob <<< {Canary}
+        /bin/sh -c chpasswd <<EOF {bob:Canary} {eve:Canary} EOF scp x h:y
+        /bin/sh -c chpasswd<< 'END' {bob:Canary} END scp x h:y
+        /bin/sh -c echo x > /etc/motd
         action 1.0 cli command "username bob secret {Canary}"
+        action 1.0 cli com "username bob secret {Canary}"
+        act 1.0 cl c "user bob priv 15 sec {Canary}"
+        action 1.0 cli command "ena secr 5 {Canary}"
+        action 1.0 cli command "snmp-s comm {Canary} RO"
+        /usr/bin/vtysh -c "nei 192.0.2.1 pas {Canary}"
+        /usr/bin/ssh r1 username bob passwo {Canary}
+        key-str {Canary}
+        username sec privilege 1
+        show run | sec bgp
         /usr/bin/sudo -u root /usr/sbin/useradd -p{Canary} bob
         /usr/bin/ipmitool -U bob -P {Canary} -p 623 power status
         /usr/bin/openssl passwd -6 {Canary}
