@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """As report-search-forgets-a-dead-servers-last-records.py, but the other two members restart too, so that only their disks can remember the dead server (AUD-3, OPS-12)."""
 
+import os
 import random
 import shutil
 import time
@@ -38,6 +39,9 @@ def trial(L, tag, wipe):
     elif wipe == "files":
         for each in segments(L, member):
             each.unlink()
+    elif wipe == "end":
+        last = max(segments(L, member), key=os.path.getmtime)
+        os.truncate(last, last.stat().st_size - 400)
     L.do("start", *stores())
     time.sleep(12)
     waited = settled(L, 10)
@@ -59,7 +63,7 @@ def scenario(L):
         f"control: with every disk kept, the search lacks {lacking} records and exits {status}",
         (lacking, status) == (0, 0),
     )
-    for lost in ("disk", "files"):
+    for lost in ("disk", "files", "end"):
         lacking, status, waited = trial(L, lost, lost)
         check(
             f"lost {lost}: the search lacks {lacking} records and exits {status}; status --wait succeeded: {waited}",

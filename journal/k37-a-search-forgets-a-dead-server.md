@@ -64,8 +64,16 @@ To the others that is the loss of a disk, which they already remember. A segment
 We weighed syncing the note before a segment's first answer. That puts two more syncs inside the 200 ms after which a server turns to another member, just when hundreds of servers start. The cost now is two syncs every half second on a member that is taking records.
 The tests are `soItIsIfTheMemberLostOnlyFilesAndTheOthersRestart`, `andIfItRunsOnAndTheOthersNeverSawThoseFiles` and `WritersFilesTest`, and `report-search-forgets-a-dead-server-after-a-power-failure.py` has the case.
 
+## The end of a file
+
+A member that was killed within half a second of taking records, and then lost just those from the end of a file, had no note of them. From level 4 it now appends each server's last record to a file of notes before it answers.
+That is not synced, since a kill keeps it, and a loss of power takes no synced record. Each save starts a new file. The cost is one small write for each batch.
+`SureCopiesTest.andIfItIsKilledAtOnceAndLosesJustTheEndOfAFile`, `WritersFilesTest` and the same script show it.
+
+We weighed doubting every member that stops together with a server. Each power failure would then spoil all searches until the last server was back, which `noRegionIsNamedForADeadServerIfTheMemberKeptItsDisk` forbids.
+
 ## What is left
 
-- Shown by `SureCopiesTest`, as a known issue: a member is killed within half a second of taking records, and then loses just those, from the end of a file that stays.
+- A disk that goes back by under a second, notes and all, looks like a server that stopped sooner. The manual has the argument.
 - A server's last word is kept in memory. If the other members restart before the lost one is replaced, the doubt is raised though nothing may be missing.
 - By reasoning only: a member that has answered nobody's poll for 5 s can still take a batch when the others fail. If it does so in a server's last half second and then loses its disk, no doubt is raised.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * What a store member remembers of its region's servers for as long as it has its disk. For any
@@ -18,6 +19,7 @@ public final class Writers {
   private Ranges checkedNext = Ranges.NONE;
 
   private long losses;
+  private volatile Consumer<Ranges> listener = _ -> {};
 
   /** All that it has heard from. A member that lacks one has lost what that one sent it. */
   public Set<String> heard() {
@@ -34,9 +36,14 @@ public final class Writers {
     return new Ranges(List.copyOf(newest.values()));
   }
 
+  /** The listener gets each new one of the {@link #newest} before its sender is answered. */
+  public void tell(Consumer<Ranges> listener) {
+    this.listener = listener;
+  }
+
   /** Takes the {@link #newest} of an earlier run, once those that were heard have been read. */
   public synchronized void recall(Ranges noted, Ranges held) {
-    noted.list().forEach(record -> newest.putIfAbsent(record.server(), record));
+    noted.within(held).list().reversed().forEach(it -> newest.putIfAbsent(it.server(), lastOf(it)));
     forgetSendersOf(noted.minus(held));
   }
 
@@ -44,9 +51,14 @@ public final class Writers {
   void took(String sender, Ranges records) {
     List<Ranges.Range> own = records.ofServer(sender).list();
     if (!own.isEmpty()) {
-      Ranges.Range last = own.getLast();
-      newest.put(sender, new Ranges.Range(sender, last.run(), last.end() - 1, last.end()));
+      Ranges.Range last = lastOf(own.getLast());
+      newest.put(sender, last);
+      listener.accept(new Ranges(List.of(last)));
     }
+  }
+
+  private static Ranges.Range lastOf(Ranges.Range range) {
+    return new Ranges.Range(range.server(), range.run(), range.end() - 1, range.end());
   }
 
   /** Call it with each stock, before the next is asked for. */

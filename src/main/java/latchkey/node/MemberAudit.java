@@ -87,6 +87,14 @@ final class MemberAudit {
     Copies copies = AuditLane.copies(node, () -> timeMs, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
     var writers = new WritersFiles(dir, copies.writers());
+    copies
+        .writers()
+        .tell(
+            record -> {
+              if (lane.has(Feature.SURE_COPIES)) {
+                writers.note(record);
+              }
+            });
     released = file -> copies.isExpired(file) && holds.releases(file.ranges());
     shelf.start(
         new Keeping(lane) {

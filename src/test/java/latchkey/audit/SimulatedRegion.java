@@ -222,11 +222,11 @@ final class SimulatedRegion {
 
     /**
      * Saves its notes, as a member does twice a second, and is killed before it does so again. It
-     * comes back with its files cut to the lengths that they had then.
+     * comes back with its files of records cut to the lengths that they had then.
      */
     void restartWithoutWhatItTakesDuring(Runnable moment) {
-      var saved = new Writers();
-      saved.recall(written.newest(), held);
+      var noted = new ArrayList<>(List.of(written.newest()));
+      written.tell(noted::add);
       Ranges heldThen = held;
       Map<String, String> filesThen = Map.copyOf(segments.files());
       moment.run();
@@ -234,6 +234,8 @@ final class SimulatedRegion {
       if (!segments.files().keySet().equals(filesThen.keySet())) {
         throw new IllegalStateException("a new segment would have left a sign of its own");
       }
+      var saved = new Writers();
+      saved.recall(Ranges.union(noted), held);
       saved.heard().addAll(written.heard());
       saved.unfinished().addAll(written.unfinished());
       written = saved;

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -221,7 +220,6 @@ class SureCopiesTest {
   }
 
   @Test
-  @KnownIssue
   void andIfItIsKilledAtOnceAndLosesJustTheEndOfAFile() {
     Host searcher = region.addServer();
     region.load(6200);

@@ -170,6 +170,7 @@ final class Catalogue {
       putAside(source, "only its start could be read, which is now in " + nameOf(archive));
     } else {
       Files.delete(source);
+      Files.deleteIfExists(Sums.beside(source));
     }
   }
 
@@ -177,6 +178,7 @@ final class Catalogue {
     if (volume.isCompressed() || volume.isAtRest()) {
       forget(volume);
       Files.deleteIfExists(volume.path());
+      Files.deleteIfExists(Sums.beside(volume.path()));
     }
   }
 

@@ -2,6 +2,7 @@ package latchkey.audit.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import latchkey.audit.Ranges;
 
@@ -28,6 +29,13 @@ public final class Checksummed {
       throw new IllegalArgumentException("its checksum is wrong");
     }
     return Ranges.parse(text);
+  }
+
+  /** Empty unless the text has a checksum, and that is right. */
+  static Optional<Ranges> parseIfWhole(String text) {
+    return text.equals(checked(text.substring(text.indexOf('\n') + 1)))
+        ? Optional.of(Ranges.parse(text))
+        : Optional.empty();
   }
 
   private static String checked(String text) {

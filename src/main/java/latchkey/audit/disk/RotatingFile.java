@@ -40,6 +40,7 @@ final class RotatingFile implements Closeable {
   private final Catalogue catalogue;
   private final long maxFileBytes;
   private final Scratch scratch = new Scratch();
+  private final Sums sums = new Sums();
   private @Nullable OpenFile current;
   private @Nullable Inherited inherited;
 
@@ -90,6 +91,7 @@ final class RotatingFile implements Closeable {
       for (Batch batch : batches) {
         var lines = scratch.bytesOf(batch.lines());
         var page = new Page(end, lines.remaining(), batch.extent());
+        sums.add(lines.duplicate());
         catalogue.live().appended(page, lines);
         end = page.end();
       }
@@ -120,6 +122,7 @@ final class RotatingFile implements Closeable {
 
   @Override
   public void close() throws IOException {
+    sums.close();
     try (OpenFile _ = current) {
       current = null;
     }
@@ -143,6 +146,7 @@ final class RotatingFile implements Closeable {
             file.channel(), false); // a process that was killed may have left lines unsynced
       }
       DurableFile.syncName(path);
+      sums.open(path, reading, end);
     } catch (IOException e) {
       file.close();
       throw e;

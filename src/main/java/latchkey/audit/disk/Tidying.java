@@ -115,7 +115,12 @@ final class Tidying implements Runnable {
     if (!liveIsLoaded) {
       onWriter(file::check);
       RotatingFile.Inherited found = writer.submit(file::inherited).get();
-      found.volume().loadStart(found.length());
+      try {
+        found.volume().loadStart(found.length());
+      } catch (Archive.DamagedException e) {
+        catalogue.unreadable(found.volume(), e);
+        onWriter(file::check);
+      }
       catalogue.recount();
       liveIsLoaded = true;
     }

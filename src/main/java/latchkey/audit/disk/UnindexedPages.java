@@ -38,6 +38,10 @@ record UnindexedPages(
     }
   }
 
+  static Archive.DamagedException changedFrom(long offset) {
+    return new Archive.DamagedException("the lines from byte " + offset + " have changed");
+  }
+
   @Override
   public List<Page> all() {
     return pages;
@@ -57,7 +61,7 @@ record UnindexedPages(
     var sum = new CRC32C();
     sum.update(lines);
     if (checksums.getOrDefault(page.offset(), sum.getValue()) != sum.getValue()) {
-      throw new Archive.DamagedException("the lines from byte " + page.offset() + " have changed");
+      throw changedFrom(page.offset());
     }
     return lines;
   }

@@ -43,7 +43,7 @@ final class Volume {
   private boolean endsMidPage;
   private final List<Page> pages = new ArrayList<>();
 
-  /** By offset, of the plain pages that this process has written. The file has no room for them. */
+  /** By offset, of the plain pages that nobody else may write. {@link Sums} outlast a restart. */
   private final Map<Long, CRC32C> checksums = new HashMap<>();
 
   /** Its extent is empty until it is {@linkplain #load loaded}. */
@@ -115,6 +115,7 @@ final class Volume {
   /** Reads the lines that the file had before any was {@linkplain #appended appended}. */
   void loadStart(long end) throws IOException {
     var found = new ArrayList<Page>();
+    var sums = new HashMap<Long, CRC32C>();
     try (FileChannel file = openFile()) {
       UnindexedPages.cut(
           file,
@@ -125,11 +126,16 @@ final class Volume {
               hasUnnumbered = hasUnnumbered || lines.lines().anyMatch(Stored::lacksNumber);
             }
             found.add(new Page(offset, lines.length(), Extent.of(records)));
+            sums.computeIfAbsent(offset, _ -> new CRC32C()).update(lines.getBytes(ISO_8859_1));
           });
+      if (!Sums.check(path, file, end) && !path.endsWith(Shelf.LIVE_FILE)) {
+        sums.clear(); // It may be in the middle of being moved in.
+      }
     }
     Extent all = found.stream().map(Page::extent).reduce(Extent.EMPTY, Extent::plus);
     synchronized (this) {
       pages.addAll(0, found);
+      checksums.putAll(sums);
       extent = extent.plus(all);
     }
   }
@@ -229,7 +235,9 @@ final class Volume {
   synchronized void rename(Path to) throws IOException {
     closedBytes = Files.size(path);
     closedHere = true;
+    Path sums = Sums.beside(path);
     path = Files.move(path, to);
+    var _ = sums.toFile().renameTo(Sums.beside(to).toFile());
   }
 
   /** Whether somebody has written to a closed file since it was read, or has taken it away. */

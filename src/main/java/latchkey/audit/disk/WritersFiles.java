@@ -1,9 +1,13 @@
 package latchkey.audit.disk;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import latchkey.audit.Ranges;
 import latchkey.audit.Writers;
@@ -13,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** A member's {@link Writers} on disk. One thread loads and saves. */
 public final class WritersFiles {
   private static final String BEGUN = ".begun-";
+  private static final String TAKEN = ".taken-";
+  private static final String END_OF_NOTE = ";";
 
   private final Path folder;
   private final Writers writers;
@@ -24,6 +30,11 @@ public final class WritersFiles {
   private @Nullable Ranges savedNewest;
 
   private List<Path> oldMarks = List.of();
+
+  /** Starts the names of this process's two files of notes, which take turns between saves. */
+  private final String ownNotes = TAKEN + UUID.randomUUID();
+
+  private volatile int turn;
 
   public WritersFiles(Path folder, Writers writers) {
     this.folder = folder;
@@ -38,23 +49,37 @@ public final class WritersFiles {
     return segment.resolveSibling(BEGUN + segment.getFileName());
   }
 
+  /**
+   * For any thread. Notes a record that is newer than the last save. The note is not synced, so it
+   * outlasts only the process.
+   */
+  public void note(Ranges record) {
+    try {
+      Files.writeString(notes(turn), Checksummed.text(record) + END_OF_NOTE, CREATE, APPEND);
+    } catch (IOException _) {
+      // The next save has it, or says what is wrong.
+    }
+  }
+
   /** A member that cannot show that it lost nothing has heard from nobody. */
   public void load(Ranges held) throws IOException {
     heard.load();
     unfinished.load();
     try (Stream<Path> files = Files.list(folder)) {
-      oldMarks = files.filter(it -> it.getFileName().toString().startsWith(BEGUN)).toList();
+      oldMarks = files.filter(this::isAnOldMark).toList();
     }
     savedNewest = readNewest();
     if (savedNewest == null || oldMarks.stream().anyMatch(WritersFiles::lacksItsSegment)) {
       writers.heard().clear();
     } else {
-      writers.recall(savedNewest, held);
+      writers.recall(savedNewest.plus(readNotes()), held);
     }
   }
 
   /** The sign of a loss goes only once its effect is saved. */
   public void save() throws IOException {
+    int last = turn;
+    turn = 1 - last;
     Ranges now = writers.newest();
     heard.save();
     unfinished.save();
@@ -66,19 +91,49 @@ public final class WritersFiles {
       Files.deleteIfExists(mark);
     }
     oldMarks = List.of();
+    Files.deleteIfExists(notes(last));
+  }
+
+  private Path notes(int ofTurn) {
+    return folder.resolve(ownNotes + ofTurn);
+  }
+
+  private boolean isAnOldMark(Path file) {
+    return startsWith(file, BEGUN) || (startsWith(file, TAKEN) && !startsWith(file, ownNotes));
+  }
+
+  private Ranges readNotes() {
+    return Ranges.union(
+        oldMarks.stream()
+            .filter(it -> startsWith(it, TAKEN))
+            .flatMap(it -> Stream.of(textOf(it).split(END_OF_NOTE, -1)))
+            .flatMap(note -> Checksummed.parseIfWhole(note).stream())
+            .toList());
   }
 
   private @Nullable Ranges readNewest() {
     try {
-      String text = Files.readString(newest);
+      String text = textOf(newest);
       return text.isEmpty() ? null : Checksummed.parse(text);
-    } catch (IOException | IllegalArgumentException _) {
+    } catch (IllegalArgumentException _) {
       return null;
+    }
+  }
+
+  private static String textOf(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException _) {
+      return "";
     }
   }
 
   private static boolean lacksItsSegment(Path mark) {
     String name = mark.getFileName().toString().substring(BEGUN.length());
-    return Files.notExists(mark.resolveSibling(name));
+    return startsWith(mark, BEGUN) && Files.notExists(mark.resolveSibling(name));
+  }
+
+  private static boolean startsWith(Path file, String prefix) {
+    return file.getFileName().toString().startsWith(prefix);
   }
 }

@@ -36,9 +36,10 @@ import latchkey.audit.Records;
 import latchkey.audit.Search;
 import latchkey.audit.Stored;
 import latchkey.lab.Patience;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShelfTest {
   private static final Retention KEEP_ALL = new Retention() {};
@@ -123,7 +124,6 @@ class ShelfTest {
   }
 
   @Test
-  @KnownIssue
   void norIsOneThatWasWrittenBeforeARestart() throws IOException {
     try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
       shelf.keep(batch(1), false).join();
@@ -135,6 +135,69 @@ class ShelfTest {
 
       assertThat(shelf.read(batch(1).ranges()).handle((batch, _) -> batch).join()).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 70, 9000, 180_000})
+  void norOneThatChangedWhileNoProcessRan(int place) throws IOException {
+    for (int run = 0; run < 3; run++) {
+      try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+        for (int i = 1; i <= 500; i++) {
+          shelf.keep(batch(500 * run + i), false).join();
+        }
+        assertThat(shelf.stock().join().held().count()).isEqualTo(500 * run + 500);
+      }
+    }
+    flip(Shelf.LIVE_FILE, place);
+
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      assertThat(shelf.stock().join().held()).isEqualTo(Ranges.NONE);
+      assertThat(names()).anyMatch(name -> name.endsWith(".damaged"));
+      shelf.keep(batch(9000), false).join();
+    }
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      assertThat(shelf.read(batch(9000).ranges()).join()).isEqualTo(batch(9000));
+    }
+  }
+
+  @Test
+  void norOneOfAClosedFileThatWasNotYetCompressed() throws IOException {
+    try (Shelf shelf = shelf(dir, 1)) {
+      shelf.keep(batch(1), false).join();
+      shelf.keep(batch(2), false).join();
+      shelf.keep(batch(3), false).join();
+    }
+    flip("audit-000000001.jsonl", batch(1).lines().indexOf("alice"));
+
+    try (Shelf shelf = start(1, KEEP_ALL)) {
+      assertThat(shelf.stock().join().held()).isEqualTo(batch(2).ranges().plus(batch(3).ranges()));
+      await(() -> Files.notExists(dir.resolve(".sums-audit-000000002.jsonl")));
+    }
+  }
+
+  @Test
+  void aLiveFileThatAnEarlierReleaseHasAddedToOrReplacedIsNotTakenForDamaged() throws IOException {
+    Path live = dir.resolve(Shelf.LIVE_FILE);
+    String other =
+        Batch.of(List.of(Records.of("s", "b", 1, 11, Records.command("b", "r")))).lines();
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      shelf.keep(batch(1), false).join();
+    }
+    for (String lines : List.of(batch(1).lines() + other, other + batch(1).lines())) {
+      Files.writeString(live, lines);
+      for (int seq = 2; seq < 4; seq++) {
+        try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+          shelf.keep(batch(seq), false).join();
+          assertThat(shelf.stock().join().held().count()).isEqualTo(seq + 1);
+        }
+      }
+    }
+  }
+
+  private void flip(String name, int place) throws IOException {
+    byte[] bytes = Files.readAllBytes(dir.resolve(name));
+    bytes[place] ^= 1;
+    Files.write(dir.resolve(name), bytes);
   }
 
   @Test

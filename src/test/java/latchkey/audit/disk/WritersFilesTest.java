@@ -45,6 +45,33 @@ class WritersFilesTest {
   }
 
   @Test
+  void soDoesARecordThatCameAfterTheLastSave() throws IOException {
+    Ranges later = Ranges.of("b", "run", 20, 23);
+    var killed = new WritersFiles(folder, new Writers());
+    killed.note(Ranges.of("b", "run", 21, 22));
+    assertThat(heardAtAStartWith(BOTH.plus(later))).containsOnly("a", "b");
+
+    killed.note(Ranges.of("b", "run", 23, 24));
+    assertThat(heardAtAStartWith(BOTH.plus(later))).containsOnly("a");
+    assertThat(folder).isDirectoryNotContaining("glob:**/.taken-*");
+  }
+
+  @Test
+  void aNoteIsNoSignOfALossIfItIsTornOrOfThisProcess() throws IOException {
+    String whole = Checksummed.text(Ranges.of("b", "run", 190, 191));
+    for (int cut = 0; cut < whole.length(); cut++) {
+      Files.writeString(folder.resolve(".taken-x0"), whole.substring(0, cut));
+      Files.writeString(folder.resolve(".taken-x1"), "\0".repeat(cut) + whole.substring(cut + 1));
+      var writers = new Writers();
+      var files = new WritersFiles(folder, writers);
+      files.note(Ranges.of("a", "run", 50, 51));
+      files.load(BOTH);
+      assertThat(writers.heard()).as("at %d", cut).containsOnly("a", "b");
+      files.save();
+    }
+  }
+
+  @Test
   void soDoesTheLossOfTheNotes() throws IOException {
     Files.writeString(folder.resolve(".newest"), "");
 
