@@ -170,6 +170,16 @@ def commands(lab, server, key):
             len(list((lab.dir / "empty").glob("*"))),
             int(name == "logins"),
         )
+    (kept,) = (lab.dir / "empty").glob("*")
+    check(
+        "CLI-3: that file is the listing for a close, with mode 0600 and no secret",
+        (
+            kept.name.startswith("seen-lines-"),
+            kept.stat().st_mode & 0o777,
+            any(secret in kept.read_text() for secret in (key.split("_")[2], "lk1.")),
+        ),
+        (True, 0o600, False),
+    )
     for name, judge in (("enrol", control), ("apply", check)):
         judge(
             f"CLI-3: {name} repeats a key that was given in error",
