@@ -43,6 +43,8 @@ def bindfs(L, audit):
 def trial(L, mount):
     sink, audit, tag = Collector(L), folder(L, SERVER), mount.__name__
     add_option(L, SERVER, sink.option)
+    shutil.rmtree(audit)
+    audit.mkdir()
     fail = mount(L, audit)
     try:
         L.do("start", SERVER)
