@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.simulation.world.Box;
+import latchkey.simulation.world.History;
 import latchkey.simulation.world.LineKey;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Move;
@@ -45,15 +46,20 @@ final class Bars {
   /** The principal's logins that may have opened by then, on this box or its kin. */
   List<Login> loginsOf(String principal, Box box, long byMs) {
     return byPrincipal.getOrDefault(principal, List.of()).stream()
-        .filter(login -> login.firstSentMs() <= byMs && Moves.areKin(login.box(), box))
+        .filter(login -> login.firstSentMs() <= byMs && Moves.areKin(login.box(), box, byMs))
         .toList();
   }
 
   /** Whether the login's line may have been barred at some time from its redemption to then. */
   boolean mayBar(Login login, long serverIndex, long byMs) {
-    return mayMeetABar(login, moves.since(login.mint(), login.box(), serverIndex, byMs), byMs)
-        && (mayBarEveryName(login.principal(), login.box(), login.mint().attempt().sentMs(), byMs)
-            || mayBarItsLine(login, byMs));
+    if (login.box().isJunos()) {
+      return false;
+    }
+    long mintedMs = login.mint().attempt().sentMs();
+    return new Blackouts(judge).mayBar(login, byMs)
+        || (mayMeetABar(login, moves.since(login.mint(), login.box(), serverIndex, byMs), byMs)
+            && (mayBarEveryName(login.principal(), login.box(), mintedMs, byMs)
+                || mayBarItsLine(login, byMs)));
   }
 
   /**
@@ -61,10 +67,37 @@ final class Bars {
    * What a move takes out of use is no cause then.
    */
   boolean mayDeny(Login login, long byMs) {
-    return mayMeetABar(login, Stream.empty(), byMs)
-        && (mayBarCoarsely(login.principal(), login.box(), byMs, Stream.empty())
-            || mayBarItsLine(login, byMs)
-            || mayShareItsLineThroughASwap(login, byMs));
+    if (login.box().isJunos()) {
+      return mayBeRevoked(login, byMs);
+    }
+    return new Blackouts(judge).mayBar(login, byMs)
+        || (mayMeetABar(login, Stream.empty(), byMs)
+            && (mayBarCoarsely(login.principal(), login.box(), byMs, Stream.empty())
+                || mayBarItsLine(login, byMs)
+                || mayShareItsLineThroughASwap(login, byMs)));
+  }
+
+  /**
+   * A Linux host opens a further session on a closed line too, since it only looks the user up. Its
+   * start may be any forgotten login's, so any mark on the principal bars it.
+   */
+  boolean mayBarAClosedLine(Login login, long byMs) {
+    return login.box().isLinux()
+        && new Evidence(judge.world().history()).mayBeClosedWhileOpen(login, byMs)
+        && lineOf(login).logins.stream().anyMatch(it -> mayHaveAStrayStart(it, byMs))
+        && revocations.mayConcern(login.principal(), login.box(), 0, byMs);
+  }
+
+  private boolean mayHaveAStrayStart(Login login, long byMs) {
+    return new Evidence(judge.world().history())
+        .closesOf(login)
+        .anyMatch(
+            close ->
+                login.shells.stream()
+                    .flatMap(shell -> shell.starts.stream())
+                    .anyMatch(
+                        start ->
+                            close.attempt().sentMs() <= start.endedMs() && start.sentMs() <= byMs));
   }
 
   /** A record takes its lines to its new address, where they do not empty if its box has stayed. */
@@ -99,9 +132,16 @@ final class Bars {
         .anyMatch(other -> mayHoldABar(other, login.firstSentMs(), byMs));
   }
 
-  /** Whether a mint between these times may have found the principal's plain name barred. */
-  boolean mayBarThePlainName(String principal, Box box, long fromMs, long toMs) {
-    return mayBarEveryName(principal, box, fromMs, toMs)
+  /** Whether the mint may have found its principal's plain name barred. */
+  boolean mayBarThePlainName(History.Mint mint, Box box) {
+    String principal = mint.signIn().principal();
+    long fromMs = mint.attempt().beganMs();
+    long toMs = mint.attempt().endedMs();
+    if (box.isJunos() && moves.of(box, toMs).findAny().isEmpty()) {
+      return false;
+    }
+    return new Blackouts(judge).mayBar(mint, box, principal, toMs)
+        || mayBarEveryName(principal, box, fromMs, toMs)
         || loginsOf(principal, box, toMs).stream()
             .filter(login -> login.caller().user().equals(principal))
             .filter(login -> !login.box().hasOwnPorts() || hasMoved(login, toMs))
@@ -116,7 +156,6 @@ final class Bars {
     var minting = login.mint().attempt();
     return revocations.mayConcern(login.principal(), login.box(), minting.markIndex(), byMs)
         || mayHaveMissedMarks(minting.sentMs(), byMs)
-        || new Blackouts(judge).mayBar(login.principal(), login.box(), byMs)
         || lineOf(login).logins.stream()
             .filter(other -> other != login && mayBeCoarse(other, byMs))
             .anyMatch(other -> Evidence.settledMs(other) >= minting.sentMs());
@@ -150,9 +189,6 @@ final class Bars {
   }
 
   private boolean mayBarCoarsely(String principal, Box box, long byMs, Stream<Move> moved) {
-    if (new Blackouts(judge).mayBar(principal, box, byMs)) {
-      return true;
-    }
     return loginsOf(principal, box, byMs).stream().anyMatch(login -> mayBeCoarse(login, byMs))
         && (revocations.mayConcern(principal, box, 0, byMs)
             || moved.findAny().isPresent()
@@ -161,11 +197,7 @@ final class Bars {
 
   /** Until the old shard has been reached, the new one knows no older name to be safe. */
   private boolean mayAwaitItsHandOver(Move move, long atMs) {
-    Timeline peace = judge.truth().peace;
-    long sentMs = move.change.firstSentMs();
-    return move.kind != Move.Kind.NEW_ADDRESS
-        && peace.lastHeldFor(Conditions.HEAL_MS, Math.max(atMs, sentMs))
-            < move.change.saved().endedMs() + Conditions.CLOCK_SLACK_MS;
+    return move.kind != Move.Kind.NEW_ADDRESS && judge.truth().mayAwaitItsHandOver(move, atMs);
   }
 
   /** The shells that were open at such a move end only when an admin closes them. */

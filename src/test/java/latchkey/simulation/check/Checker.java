@@ -20,6 +20,7 @@ public final class Checker {
   private final ServerWatch servers;
   private final ChangeCheck changes;
   private final LocalLockCheck localLocks;
+  private boolean stopped;
 
   /** Starts watching. Each change must be made through {@link Canaries}. */
   public Checker(World world) {
@@ -53,8 +54,22 @@ public final class Checker {
     new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
   }
 
+  /** For when the world is about to leave what these checks assume. */
+  public void stop() {
+    stopped = true;
+    world.network().onChange(() -> {});
+    world.servers().forEach(server -> server.afterEachStep(_ -> {}));
+  }
+
   private void keepSampling() {
+    if (stopped) {
+      return;
+    }
     sample();
+    long nowMs = world.scheduler().nowMs();
+    if (truth.peace.heldThroughout(nowMs - Conditions.HEAL_MS, nowMs)) {
+      localLocks.checkBoxes(nowMs - Conditions.HEAL_MS);
+    }
     world.scheduler().after(SAMPLE_PERIOD_MS, this::keepSampling);
   }
 

@@ -40,8 +40,11 @@ record CommandCheck(Judge judge, Bars bars) {
     Box box = shell.login().box();
     long index = judge.truth().bindingIndex(request, request.endedMs());
     if (line.isSurelyOver(request.beganMs(), request.endedMs(), index)
-        && !new Blackouts(judge).mayKeepRights(shell.login(), line, request)
-        && judge.moves().of(box, request.endedMs()).noneMatch(move -> move.boxes.contains(box))) {
+        && !new Blackouts(judge).mayKeepRights(shell.login(), line, request, index)
+        && judge
+            .moves()
+            .of(box, request.endedMs())
+            .noneMatch(move -> move.kind != Move.Kind.NEW_ADDRESS && move.boxes.contains(box))) {
       judge.denied(A_LINE_ENDS_WITH_ITS_SHELLS, request, shell);
     }
     // An answer that comes when its shell is gone reaches nobody.
@@ -66,13 +69,16 @@ record CommandCheck(Judge judge, Bars bars) {
     }
   }
 
-  /** This has no excuse. */
+  /** A device that asks about commands has no excuse. */
   private void checkRevoked(Attempt<?> request, Shell shell, LineHistory line, long index) {
     if (judge.revocations().surelyKill(shell.mint(), index)) {
       boolean tempted =
           line.logins.stream()
               .filter(other -> other.firstSentMs() <= request.endedMs())
               .anyMatch(other -> !judge.revocations().mayKill(other.mint(), request.endedMs()));
+      if (tempted && shell.login().box().isJunos()) {
+        return; // Its exec does not say whose it is, and the line has no bar.
+      }
       judge.denied(
           tempted ? P6_NO_LOGIN_REVIVES_A_REVOKED_SHELL : P6_THE_REVOKED_ARE_DENIED,
           request,
@@ -106,9 +112,7 @@ record CommandCheck(Judge judge, Bars bars) {
         switch (request.outcome()) {
           case STALE -> true;
           case REVOKED -> bars.mayDeny(login, byMs);
-          case BARRED ->
-              bars.mayDeny(login, byMs)
-                  || (login.box().isLinux() && evidence.mayBeClosedWhileOpen(login, byMs));
+          case BARRED -> bars.mayDeny(login, byMs) || bars.mayBarAClosedLine(login, byMs);
           case LOCKED, DEVICE_LOCKED ->
               judge.mayBeLocked(
                   request.outcome(),

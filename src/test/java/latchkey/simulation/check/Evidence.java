@@ -124,14 +124,14 @@ record Evidence(History history) {
   Stream<History.Close> closesOf(Login login) {
     return history.closes.stream()
         .filter(close -> LineKey.of(close.seen()).equals(LineKey.of(login)))
-        .filter(close -> coversThePort(close.seen(), login))
+        .filter(close -> coversThePort(close, login))
         .filter(close -> close.attempt().outcome() != Outcome.CONFLICT);
   }
 
   /** A key has no port if its box ever shared its lines, even at another time. */
-  private static boolean coversThePort(Login seen, Login login) {
-    return seen.mint().device().platform().lineKind() != LineKind.OWN_PORT
-        || seen.caller().port().equals(login.caller().port());
+  private static boolean coversThePort(History.Close close, Login login) {
+    return close.kind() != LineKind.OWN_PORT
+        || close.seen().caller().port().equals(login.caller().port());
   }
 
   private long accountedMs(Shell shell, List<Login> line) {

@@ -104,6 +104,19 @@ final class LineHistory {
                 login -> endsMs.computeIfAbsent(login, it -> lastRightsMs(it, left)) < fromMs);
   }
 
+  /** Those that may have had rights between these times, if no stop record had ended any. */
+  Stream<Login> unexpired(long fromMs, long toMs, long index) {
+    return logins.stream()
+        .filter(it -> it.firstSentMs() <= toMs && fromMs <= latestExpiryMs(it))
+        .filter(it -> !revocations.surelyLogOut(it.mint().signIn(), index));
+  }
+
+  boolean hasAStopBetween(long fromMs, long toMs) {
+    return othersThan(null)
+        .flatMap(shell -> shell.stops.stream())
+        .anyMatch(stop -> fromMs <= stop.endedMs() && stop.sentMs() <= toMs);
+  }
+
   /** Whether another shell's stop record was sent after this one's login, and by then. */
   boolean hasAnothersStop(Shell shell, long byMs) {
     return othersThan(shell)
@@ -120,20 +133,39 @@ final class LineHistory {
     return mayBeTakenForAnother(shell, byMs) || mayLackItsOwnRights(shell, byMs);
   }
 
-  /** Anybody can cause a look-up, so on Linux only its start gives a further session rights. */
+  /**
+   * Anybody can cause a look-up, so on Linux only its start gives a further session rights. Without
+   * one, a shell lasts only until another beside it stops or expires.
+   */
   private boolean mayLackItsOwnRights(Shell shell, long byMs) {
     return shell.login().box().isLinux()
-        && logins.stream().anyMatch(login -> login.shells.size() > 1)
-        && (acknowledgedMs(shell.starts) >= byMs - 2 * SLACK_MS || hasAnothersStart(shell));
+        && logins.stream()
+            .flatMap(login -> login.shells.stream().skip(1))
+            .anyMatch(further -> further.openedMs() <= byMs)
+        && othersThan(shell).anyMatch(other -> mayHaveEnded(other, byMs))
+        && (acknowledgedMs(shell.starts) >= byMs - 2 * SLACK_MS || hasATwinsRecord(shell, byMs));
   }
 
-  /** Whether its start record has the very bytes of an earlier shell's, sent or lost. */
-  private boolean hasAnothersStart(Shell shell) {
+  private boolean mayHaveEnded(Shell shell, long byMs) {
+    return Math.min(firstSentMs(shell.stops), earliestEndMs(shell.login())) <= byMs;
+  }
+
+  /**
+   * Whether an earlier shell that nothing tells from this one has sent a record: a start, of which
+   * this one's is a copy, or else a stop, which this one's start is taken to belong to.
+   */
+  private boolean hasATwinsRecord(Shell shell, long byMs) {
     boolean timed = shell.login().box().habits().givesTimes();
     return othersThan(shell)
         .filter(other -> other.openedMs() <= acknowledgedMs(shell.starts))
         .filter(other -> other.task().equals(shell.task()))
+        .filter(other -> firstSentMs(other.stops) <= byMs || hasTheSameStart(other, shell))
         .anyMatch(other -> !timed || other.openedSeconds() == shell.openedSeconds());
+  }
+
+  private static boolean hasTheSameStart(Shell first, Shell second) {
+    return firstSentMs(first.starts) <= acknowledgedMs(second.starts)
+        && first.login().caller().equals(second.login().caller());
   }
 
   private boolean mayBeTakenForAnother(Shell shell, long byMs) {

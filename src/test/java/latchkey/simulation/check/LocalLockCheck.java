@@ -1,25 +1,29 @@
 package latchkey.simulation.check;
 
 import static latchkey.simulation.Invariant.EVERY_REFUSAL_HAS_A_CAUSE;
+import static latchkey.simulation.Invariant.P15_A_LOCAL_LOCK_FOLLOWS_ITS_BOX;
 import static latchkey.simulation.Invariant.P15_A_LOCAL_LOCK_IS_NEVER_LIFTED;
 import static latchkey.simulation.Invariant.P15_A_LOCAL_LOCK_IS_SAVED_ONCE;
 import static latchkey.simulation.Invariant.P15_ITS_AUTHOR_IS_JUDGED_AGAIN;
 import static latchkey.simulation.Invariant.P15_THE_LOCALLY_LOCKED_ARE_DENIED;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import latchkey.model.Device;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
 import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.LockHere;
 import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Move;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
@@ -74,12 +78,84 @@ final class LocalLockCheck {
     }
   }
 
-  /** Whether a move may have taken a box of the locked name to the server's region. */
+  /**
+   * Whether the locked name is at home in the server's region, and one of its boxes has moved in
+   * the lock's region since the author signed in.
+   */
   private boolean hasFollowedItsBox(LockHere lock, Server server) {
+    return history.boxes.stream()
+        .flatMap(box -> box.records().stream())
+        .filter(it -> it.name().equals(lock.subject.device()))
+        .filter(it -> it.region().equals(server.region().label()))
+        .anyMatch(record -> movesAfter(lock).anyMatch(move -> takesABoxOf(record, move, lock)));
+  }
+
+  /** A box within a network's addresses falls into it whenever its own record goes. */
+  private boolean takesABoxOf(Device record, Move move, LockHere lock) {
+    return move.boxes.stream()
+        .filter(box -> move.before.get(box).region().equals(lock.region.label()))
+        .anyMatch(
+            box ->
+                box.mayHaveShellsOf(record.name(), world.scheduler().nowMs())
+                    || record.prefix().contains(move.before.get(box).prefix()));
+  }
+
+  private Stream<Move> movesAfter(LockHere lock) {
     return history.moves.stream()
-        .flatMap(move -> move.boxes.stream())
-        .filter(box -> box.sources().contains(lock.subject.device()))
-        .anyMatch(box -> box.hasBeenIn(lock.region) && box.hasBeenIn(server.region()));
+        .filter(it -> it.change.saved() == null || it.change.index() > lock.author.epoch());
+  }
+
+  /** All has been at peace since this time, which is long enough for any lock to catch up. */
+  void checkBoxes(long sinceMs) {
+    for (LockHere lock : history.localLocks) {
+      if (lock.subject.kind() == Subject.Kind.DEVICE && lock.takenMs() <= sinceMs) {
+        movesAfter(lock)
+            .flatMap(move -> move.boxes.stream())
+            .distinct()
+            .filter(box -> hasStoodStill(box, sinceMs) && wasLocked(box, lock))
+            .forEach(box -> world.servers().forEach(server -> checkBox(lock, box, server)));
+      }
+    }
+  }
+
+  private boolean hasStoodStill(Box box, long sinceMs) {
+    return history.moves.stream()
+        .filter(move -> move.boxes.contains(box))
+        .map(move -> move.change)
+        .allMatch(
+            it ->
+                it.saved() == null
+                    ? it.isRefused() && it.attempts.getLast().endedMs() <= sinceMs
+                    : it.saved().endedMs() <= sinceMs);
+  }
+
+  /** The witness took the lock at some index from its author's up to the one in its reply. */
+  private boolean wasLocked(Box box, LockHere lock) {
+    return LongStream.rangeClosed(lock.author.epoch(), lock.takenIndex())
+        .mapToObj(index -> history.recordAt(box, index))
+        .allMatch(
+            it ->
+                it.name().equals(lock.subject.device()) && it.region().equals(lock.region.label()));
+  }
+
+  /** The box's home refuses it, until a mark on the name that it then has settles the lock. */
+  private void checkBox(LockHere lock, Box box, Server server) {
+    Device record = server.recordOf(box);
+    if (record != null && record.region().equals(server.region().label())) {
+      tally.check(
+          P15_A_LOCAL_LOCK_FOLLOWS_ITS_BOX,
+          server.locksOut(record, box)
+              || Stream.concat(Stream.of(lock), lock.heirs.stream())
+                  .anyMatch(it -> isSettledOn(box, it)),
+          () ->
+              "%s serves %s as %s at %d ms, after %s"
+                  .formatted(server, box, record.name(), world.scheduler().nowMs(), lock));
+    }
+  }
+
+  private boolean isSettledOn(Box box, LockHere lock) {
+    return !lock.settledAt.isEmpty()
+        && history.recordAt(box, lock.settledAt.first()).name().equals(lock.subject.device());
   }
 
   void checkHistory(Judge judge) {
@@ -110,11 +186,10 @@ final class LocalLockCheck {
   /** Only a move that the lock's region had yet to hear of may pass it on, and only with a box. */
   private void checkHeir(LockHere lock, LockHere heir) {
     boolean moved =
-        history.moves.stream()
-            .filter(it -> it.change.saved() == null || it.change.index() > lock.author.epoch())
+        movesAfter(lock)
             .flatMap(move -> move.boxes.stream())
             .filter(box -> box.names().contains(heir.subject.device()))
-            .anyMatch(box -> box.sources().contains(lock.subject.device()));
+            .anyMatch(box -> box.mayHaveShellsOf(lock.subject.device(), world.scheduler().nowMs()));
     tally.check(EVERY_REFUSAL_HAS_A_CAUSE, moved, () -> heir + " comes of " + lock);
   }
 
@@ -160,11 +235,8 @@ final class LocalLockCheck {
     history.keySignIns.stream()
         .filter(it -> it.job().equals(subject.principal()))
         .forEach(it -> requests.add(it.attempt()));
-    // A retry gets the sign-in that its first attempt got (P3), whatever has killed it since.
-    var codes = new HashSet<History.Code>();
     history.codeSignIns.stream()
-        .sorted(Comparator.comparingLong(it -> it.attempt().beganMs()))
-        .filter(it -> it.code().engineer().equals(subject.principal()) && codes.add(it.code()))
+        .filter(it -> it.code().engineer().equals(subject.principal()))
         .forEach(it -> requests.add(it.attempt()));
     history.mints.stream()
         .filter(mint -> hits(subject, mint))

@@ -1,6 +1,5 @@
 package latchkey.simulation.check;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import latchkey.simulation.world.Attempt;
@@ -18,19 +17,18 @@ final class Moves {
   }
 
   /**
-   * Whether the two have had a record in common, or swaps have carried shells from one to the
-   * other.
+   * Whether by then the two have had a record in common, or swaps have carried shells from one to
+   * the other.
    */
-  static boolean areKin(Box one, Box other) {
-    return !Collections.disjoint(one.sources(), other.names())
-        || !Collections.disjoint(one.names(), other.sources());
+  static boolean areKin(Box one, Box other, long byMs) {
+    return one == other || one.mayHaveShellsOf(other, byMs) || other.mayHaveShellsOf(one, byMs);
   }
 
   /** The moves of the box and its kin that had been sent by then. */
   Stream<Move> of(Box box, long byMs) {
     return saved.stream()
         .filter(move -> move.change.firstSentMs() <= byMs)
-        .filter(move -> move.boxes.stream().anyMatch(moved -> areKin(moved, box)));
+        .filter(move -> move.boxes.stream().anyMatch(moved -> areKin(moved, box, byMs)));
   }
 
   /** Those that the user or the server that minted the token, or this server, did not yet know. */

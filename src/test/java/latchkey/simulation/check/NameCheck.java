@@ -21,7 +21,7 @@ record NameCheck(Judge judge, Bars bars) {
     var attempt = mint.attempt();
     String principal = mint.signIn().principal();
     Box box = judge.boxOf(mint);
-    if (!bars.mayBarThePlainName(principal, box, attempt.beganMs(), attempt.endedMs())) {
+    if (!bars.mayBarThePlainName(mint, box)) {
       judge
           .tally()
           .check(

@@ -8,6 +8,7 @@ import java.util.Map;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Move;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
@@ -30,6 +31,7 @@ final class Truth {
   private final World world;
   private final List<Conditions> regions;
   private final Map<Server, Timeline> running = new LinkedHashMap<>();
+  private final Map<Region, Timeline> onlyDown = new LinkedHashMap<>();
   private final List<Node> nodes;
   private Node lastBad;
 
@@ -38,12 +40,15 @@ final class Truth {
     nodes = world.nodes();
     regions = Region.ALL.stream().map(region -> new Conditions(world, region)).toList();
     world.servers().forEach(server -> running.put(server, new Timeline()));
+    Region.ALL.forEach(region -> onlyDown.put(region, new Timeline()));
   }
 
   void sample() {
     regions.forEach(Conditions::sample);
     peace.set(world.scheduler().nowMs(), regions.stream().allMatch(Conditions::isAtPeace));
     atMostOneBadMember.set(world.scheduler().nowMs(), hasAtMostOneBadMember());
+    onlyDown.forEach(
+        (region, timeline) -> timeline.set(world.scheduler().nowMs(), isOnlyDown(region)));
     running.forEach(
         (server, timeline) ->
             timeline.set(
@@ -53,6 +58,17 @@ final class Truth {
 
   boolean ranThroughout(Server server, long fromMs, long toMs) {
     return running.get(server).heldThroughout(fromMs, toMs + Checker.SAMPLING_MS);
+  }
+
+  /** Whether nothing was wrong between these times, but for the region's dead processes. */
+  boolean isOnlyDown(Region region, long fromMs, long toMs) {
+    return onlyDown.get(region).heldThroughout(fromMs, toMs);
+  }
+
+  /** Whether the former home of the move's boxes may not have been reached by then. */
+  boolean mayAwaitItsHandOver(Move move, long atMs) {
+    return peace.lastHeldFor(Conditions.HEAL_MS, Math.max(atMs, move.change.firstSentMs()))
+        < move.change.saved().endedMs() + Conditions.CLOCK_SLACK_MS;
   }
 
   Conditions of(Region region) {
@@ -107,6 +123,16 @@ final class Truth {
         && !follows
         && bad.stream().allMatch(Member.class::isInstance)
         && regions.stream().allMatch(Conditions::hasClearPaths);
+  }
+
+  private boolean isOnlyDown(Region region) {
+    for (Node node : nodes) {
+      boolean whole = node.process().isDead() || node.machine().isHealthy();
+      if (node.region() == region ? !whole : !node.isReady()) {
+        return false;
+      }
+    }
+    return regions.stream().allMatch(Conditions::hasClearPaths);
   }
 
   private boolean isBad(Node node) {

@@ -18,6 +18,9 @@ import latchkey.simulation.machine.Network;
 public final class Group {
   public record Committed(Position position, byte[] data) {}
 
+  /** It went on after two members at once could not show that their disks were current. */
+  public record Restart(long lastCommitMs, long atMs) {}
+
   final Network network;
   final List<String> members;
   final Timing timing;
@@ -36,8 +39,12 @@ public final class Group {
 
   private final Map<Position, byte[]> states = new HashMap<>();
   private final List<Committed> committed = new ArrayList<>();
-  private final List<Long> restartsInDoubtMs = new ArrayList<>();
+  private final List<Restart> restartsInDoubt = new ArrayList<>();
   private long committedIndex;
+  private long committedMs;
+
+  /** The last commit before the latest pause as long as an election. */
+  private long pausedMs;
 
   public Group(Network network, List<String> members, Timing timing, Tally tally) {
     this.network = network;
@@ -56,9 +63,8 @@ public final class Group {
     states.keySet().removeIf(position -> position.index() > committedIndex);
   }
 
-  /** When it went on after two members at once could not show that their disks were current. */
-  public List<Long> restartsInDoubtMs() {
-    return restartsInDoubtMs;
+  public List<Restart> restartsInDoubt() {
+    return restartsInDoubt;
   }
 
   /** Every committed entry that holds data, in order. */
@@ -88,12 +94,15 @@ public final class Group {
   void applied(String member, Position position, byte[] data) {
     long term = committedTerms.floorEntry(position.index()).getValue();
     if (position.index() > committedIndex) {
+      long nowMs = network.scheduler().nowMs();
+      pausedMs = nowMs - committedMs >= timing.electionMs() ? committedMs : pausedMs;
+      committedMs = nowMs;
       committedIndex = position.index();
       if (data != null) {
         committed.add(new Committed(position, data));
       }
       if (position.stretch() != new Position(term, 0).stretch()) {
-        restartsInDoubtMs.add(network.scheduler().nowMs());
+        restartsInDoubt.add(new Restart(pausedMs, nowMs));
       }
       if (position.term() != term) {
         committedTerms.put(committedIndex, position.term());

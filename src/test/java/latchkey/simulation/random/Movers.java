@@ -74,7 +74,7 @@ final class Movers {
         move(Kind.REGION, List.of(), new Part(covered, moved));
       }
       case 3 -> {
-        if (box.isLinux()) {
+        if (keepsItsPlatform(box)) {
           return;
         }
         Platform other =
@@ -116,7 +116,7 @@ final class Movers {
       if (network.prefix().contains(Prefix.of(box.address()))) {
         boxes.stream()
             .filter(other -> network.prefix().contains(Prefix.of(other.address())))
-            .forEach(other -> other.mayInheritFrom(box));
+            .forEach(other -> other.mayInheritFrom(box, chance.nowMs()));
         if (network.platform().lineKind() != box.record().platform().lineKind()) {
           return Kind.REMOVE_INTO_OTHER_LINES;
         }
@@ -155,11 +155,11 @@ final class Movers {
     Device old = box.record();
     Device others = other.record();
     if (other != box
-        && !box.isLinux()
-        && !other.isLinux()
+        && !keepsItsPlatform(box)
+        && !keepsItsPlatform(other)
         && !moving.contains(other)
         && others.prefix().length() == Prefix.MAX_LENGTH) {
-      box.maySwapWith(other);
+      box.maySwapWith(other, chance.nowMs());
       move(
           Kind.SWAP_ADDRESSES,
           List.of(),
@@ -178,7 +178,7 @@ final class Movers {
       edits.add(new Edit.PutDevice(part.record));
       moved.addAll(part.boxes);
       noteIfNetwork(part.record);
-      part.boxes.forEach(box -> box.mayBecome(part.record));
+      part.boxes.forEach(box -> box.mayBecome(part.record, chance.nowMs()));
     }
     send(
         kind,
@@ -210,6 +210,10 @@ final class Movers {
           }
           onceSaved.run();
         });
+  }
+
+  private static boolean keepsItsPlatform(Box box) {
+    return box.isLinux() || box.isJunos();
   }
 
   private List<Box> coveredBy(Device record) {

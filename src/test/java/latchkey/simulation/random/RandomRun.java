@@ -1,5 +1,7 @@
 package latchkey.simulation.random;
 
+import static java.util.Objects.requireNonNullElse;
+import static latchkey.simulation.Invariant.AN_UNSTOPPABLE_SHELL_IS_LISTED;
 import static latchkey.simulation.Invariant.EVERYTHING_SERVES_ONCE_FAULTS_END;
 import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Region.WEST;
@@ -11,8 +13,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import latchkey.model.Device;
 import latchkey.model.Growth;
 import latchkey.model.Platform;
 import latchkey.model.Settings;
@@ -27,6 +31,8 @@ import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.Listing;
+import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Outcome;
@@ -73,6 +79,8 @@ public final class RandomRun {
   private final Mode mode;
   private final boolean locksLocally;
   private final boolean grows;
+  private final boolean hasJunos;
+  private final boolean restores;
   private World world;
 
   public RandomRun(long seed) {
@@ -85,6 +93,8 @@ public final class RandomRun {
     chance = new Scheduler(seed);
     // By its last digit, so that every other seed is the run that it always was.
     grows = mode == Mode.GROWING || (mode == Mode.MIXED && seed % 10 == 4);
+    hasJunos = seed % 10 == 3;
+    restores = seed % 10 == 7;
   }
 
   /** Throws an {@link AssertionError} at the first invariant that fails. */
@@ -115,6 +125,7 @@ public final class RandomRun {
       world.history().upgradedMs = Long.MAX_VALUE;
     }
     world.boot();
+    var loss = restores && world.firstLevel() == Level.NEWEST ? new DirectoryLoss(world) : null;
 
     var checker = new Checker(world);
     var stage = new Stage(world, shortLives || stalls ? 5 * FAULTS_MS / 2 : FAULTS_MS, story);
@@ -123,9 +134,40 @@ public final class RandomRun {
     stage.tell("the faults end");
     recover();
     Responders.settle(world);
-    tempt(boxes);
+    tempt(boxes, Box::record);
     checker.checkHistory();
+    boxes.stream().filter(at -> at.box.isJunos()).forEach(this::expectListed);
+    if (loss != null) {
+      checker.stop();
+      restore(loss, stage, boxes);
+    }
     return this;
+  }
+
+  private void restore(DirectoryLoss loss, Stage stage, List<Terminals> boxes) {
+    List<Login> earlier = List.copyOf(world.history().logins);
+    loss.restore(stage);
+    loss.unlockAll(boxes.stream().map(at -> at.box).toList());
+    tempt(boxes, stage.anyServer()::recordOf)
+        .forEach(shell -> loss.checkDenied(shell.commands.getLast(), shell.login()));
+    for (Login login : earlier) {
+      if (login.copies.stream().noneMatch(Attempt::wasTakenUp)) {
+        loss.checkDenied(login.redeemAt(stage.anyServer()), login);
+      }
+    }
+    chance.runFor(2 * Totp.STEP_MS); // A restore spends every code up to the next step.
+    Region.ALL.forEach(this::expectService);
+  }
+
+  /** Nothing stops these shells, so an admin must be able to find each. */
+  private void expectListed(Terminals at) {
+    for (Shell shell : at.openShells()) {
+      Server server = chance.oneOf(world.servers());
+      Device record = requireNonNullElse(server.recordOf(at.box), at.box.record());
+      Listing listing = Listing.of(shell.login(), record, server);
+      listing.attempt().await();
+      tally.check(AN_UNSTOPPABLE_SHELL_IS_LISTED, listing.standsForTheLogin(), shell::toString);
+    }
   }
 
   /** A world that never leaves the first feature level, after its traffic and faults. */
@@ -140,7 +182,7 @@ public final class RandomRun {
   }
 
   private List<Terminals> play(Stage stage, Checker checker, boolean stalls) {
-    List<Terminals> boxes = Terminals.some(stage);
+    List<Terminals> boxes = Terminals.some(stage, hasJunos);
     var operators = new Operators(stage, checker);
     new Users(stage, boxes).start();
     operators.start();
@@ -226,16 +268,21 @@ public final class RandomRun {
 
   /**
    * Each job logs in once more at each box, and then every shell that is still open tries again.
+   * Returns those shells.
    */
-  private void tempt(List<Terminals> boxes) {
+  private List<Shell> tempt(List<Terminals> boxes, Function<Box, Device> recordOf) {
     History history = world.history();
     Server server = chance.oneOf(world.servers());
     var signIns = Population.JOBS.stream().map(job -> history.signIn(server, job)).toList();
     var mints = new LinkedHashMap<History.Mint, Box>();
     for (Attempt<SignedIn> signIn : signIns) {
       if (signIn.await().isYes()) {
-        boxes.forEach(
-            at -> mints.put(history.mint(server, signIn.value(), at.box.record()), at.box));
+        for (Terminals at : boxes) {
+          Device record = recordOf.apply(at.box);
+          if (record != null) {
+            mints.put(history.mint(server, signIn.value(), record), at.box);
+          }
+        }
       }
     }
     var logins = new ArrayList<Attempt<?>>();
@@ -248,11 +295,12 @@ public final class RandomRun {
           }
         });
     logins.forEach(Attempt::await);
-    boxes.stream()
-        .flatMap(at -> at.openShells().stream())
+    List<Shell> shells = boxes.stream().flatMap(at -> at.askingShells().stream()).toList();
+    shells.stream()
         .map(shell -> shell.runAt(chance.oneOf(world.servers()), "show version"))
         .toList()
         .forEach(Attempt::await);
+    return shells;
   }
 
   private void expectService(Region region) {

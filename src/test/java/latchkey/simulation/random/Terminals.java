@@ -63,7 +63,7 @@ final class Terminals {
   }
 
   /** A few, so that logins often meet on a line. Some share a record. */
-  static List<Terminals> some(Stage stage) {
+  static List<Terminals> some(Stage stage, boolean withJunos) {
     Scheduler chance = stage.chance;
     var boxes = new LinkedHashSet<Box>();
     for (long left = chance.between(2, 8); left > 0; left--) {
@@ -77,11 +77,19 @@ final class Terminals {
         boxes.add(stage.history.box(Population.device(region, chance.oneOf(PLATFORMS))));
       }
     }
+    if (withJunos && stage.isUpgraded()) {
+      boxes.add(stage.history.box(Population.device(chance.oneOf(Region.ALL), Platform.JUNOS)));
+    }
     return boxes.stream().map(box -> new Terminals(stage, box)).toList();
   }
 
   List<Shell> openShells() {
     return busy.keySet().stream().filter(shell -> shell.openedMs() != Shell.NEVER).toList();
+  }
+
+  /** Those of the open shells that ask about their commands. */
+  List<Shell> askingShells() {
+    return box.isJunos() ? List.of() : openShells();
   }
 
   /** Those that are still opening too. */
@@ -164,7 +172,7 @@ final class Terminals {
       return;
     }
     if (commands > 0) {
-      shell.runAt(server(), COMMAND);
+      ask(shell);
       long pauseMs = chance.oneIn(30) ? chance.between(10_000, 80_000) : chance.between(50, 3000);
       stage.later(pauseMs, () -> run(shell, commands - 1));
       if (chance.oneIn(25)) {
@@ -174,6 +182,12 @@ final class Terminals {
       stage.later(1000, () -> run(shell, 0));
     } else if (!chance.oneIn(10)) {
       logOut(shell);
+    }
+  }
+
+  private void ask(Shell shell) {
+    if (!box.isJunos()) {
+      shell.runAt(server(), COMMAND);
     }
   }
 
@@ -200,7 +214,7 @@ final class Terminals {
       send(shell::stopAt);
     }
     if (chance.oneIn(2)) {
-      stage.later(chance.between(6000, 15_000), () -> shell.runAt(server(), COMMAND));
+      stage.later(chance.between(6000, 15_000), () -> ask(shell));
     }
   }
 

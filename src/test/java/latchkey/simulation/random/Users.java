@@ -108,6 +108,6 @@ final class Users {
   /** As when every device fails over to one server, which then reads many lines at once. */
   private void stampede() {
     Server server = stage.anyServer();
-    boxes.forEach(at -> at.openShells().forEach(shell -> shell.runAt(server, "show version")));
+    boxes.forEach(at -> at.askingShells().forEach(shell -> shell.runAt(server, "show version")));
   }
 }

@@ -2,12 +2,15 @@ package latchkey.simulation.world;
 
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import latchkey.model.Device;
 import latchkey.model.LineKind;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Caller;
 
@@ -19,13 +22,19 @@ public final class Box {
   public final List<Restart> restarts = new ArrayList<>();
 
   private final String firstName;
-  private final Set<String> names = new HashSet<>();
   private final Set<Device> records = new HashSet<>();
-  private final Set<String> sources = new HashSet<>();
+
+  /** With the time from which it may have had each. */
+  private final Map<String, Long> names = new HashMap<>();
+
+  /** The same for the records whose shells may be remembered under one of its own. */
+  private final Map<String, Long> sources = new HashMap<>();
+
   private Device record;
   private InetAddress address;
   private Habits habits = Habits.THOROUGH;
   private long clockErrorMs;
+  private int sent;
   private boolean hasOwnPorts = true;
 
   Box(Device record, InetAddress address) {
@@ -41,45 +50,52 @@ public final class Box {
 
   public void setRecord(Device record) {
     this.record = record;
-    mayBecome(record);
+    mayBecome(record, 0);
   }
 
   /** Notes a record that a change would give it, whether or not anyone learns the outcome. */
-  public void mayBecome(Device other) {
-    names.add(other.name());
+  public void mayBecome(Device other, long nowMs) {
+    names.putIfAbsent(other.name(), nowMs);
     records.add(other);
-    sources.add(other.name());
+    sources.putIfAbsent(other.name(), nowMs);
     hasOwnPorts &= other.platform().lineKind() == LineKind.OWN_PORT;
   }
 
   /**
    * Nobody can tell whether the two moved with their records, so each may have the other's shells.
    */
-  public void maySwapWith(Box other) {
-    mayInheritFrom(other);
-    other.mayInheritFrom(this);
+  public void maySwapWith(Box other, long nowMs) {
+    mayInheritFrom(other, nowMs);
+    other.mayInheritFrom(this, nowMs);
   }
 
-  public void mayInheritFrom(Box other) {
-    sources.addAll(other.sources);
+  public void mayInheritFrom(Box other, long nowMs) {
+    List.copyOf(other.sources.keySet()).forEach(name -> sources.putIfAbsent(name, nowMs));
   }
 
-  /** The names of the records whose shells may be remembered under one of its own. */
-  public Set<String> sources() {
-    return sources;
+  /** Whether by then the shells of the record with this name may be remembered under its own. */
+  public boolean mayHaveShellsOf(String name, long byMs) {
+    return sources.getOrDefault(name, Shell.NEVER) <= byMs;
+  }
+
+  /** The same for any record that the other may have had by then. */
+  public boolean mayHaveShellsOf(Box other, long byMs) {
+    return other.names().stream()
+        .anyMatch(name -> other.names.get(name) <= byMs && mayHaveShellsOf(name, byMs));
+  }
+
+  /** All that it may have had. */
+  public Set<Device> records() {
+    return records;
   }
 
   public boolean hasHad(Device some) {
     return records.contains(some);
   }
 
-  public boolean hasBeenIn(Region region) {
-    return records.stream().anyMatch(it -> it.region().equals(region.label()));
-  }
-
   /** Of every record that it has had. */
   public Set<String> names() {
-    return names;
+    return names.keySet();
   }
 
   /** By every record that it has had. */
@@ -92,8 +108,20 @@ public final class Box {
     return record.platform().equals(Platform.LINUX);
   }
 
+  /** It never asks about a command. */
+  public boolean isJunos() {
+    return record.platform().equals(Platform.JUNOS);
+  }
+
   public InetAddress address() {
     return address;
+  }
+
+  /** A box whose record has several addresses sends from each in turn. */
+  InetAddress nextSource() {
+    List<Prefix> all = record.addresses();
+    int turn = sent++ % all.size();
+    return turn == 0 ? address : all.get(turn).firstAddress();
   }
 
   public void setAddress(InetAddress address) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.LineKind;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
 import latchkey.model.SignIn;
@@ -33,11 +34,17 @@ public final class History {
   /**
    * An admin's close of the line on which this login was, as a listing from this time had it.
    *
+   * @param kind that of the listed line, which may be newer than what the login's user knew
    * @param revoked the ids of the tokens that the listing showed as revoked
    * @param spared the other listed logins whose shells the admin found open
    */
   public record Close(
-      Login seen, long listedMs, List<String> revoked, List<Login> spared, Attempt<?> attempt) {}
+      Login seen,
+      LineKind kind,
+      long listedMs,
+      List<String> revoked,
+      List<Login> spared,
+      Attempt<?> attempt) {}
 
   public final List<KeySignIn> keySignIns = new ArrayList<>();
   public final List<CodeSignIn> codeSignIns = new ArrayList<>();
@@ -123,6 +130,16 @@ public final class History {
   public Move move(Move.Kind kind, Change change, List<Box> moved) {
     moves.add(new Move(kind, change, moved));
     return moves.getLast();
+  }
+
+  /** The box's record at this index, or its last if it had been removed. */
+  public Device recordAt(Box box, long index) {
+    return moves.stream()
+        .filter(move -> move.boxes.contains(box))
+        .filter(move -> move.change.saved() == null || index < move.change.index())
+        .map(move -> move.before.get(box))
+        .findFirst()
+        .orElse(box.record());
   }
 
   boolean hasMoved(Box box) {

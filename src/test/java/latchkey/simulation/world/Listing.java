@@ -19,7 +19,10 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
   private static final int LIMIT = 1000;
 
   public static Listing of(Login login, Server server) {
-    Device record = login.box().record();
+    return of(login, login.box().record(), server);
+  }
+
+  public static Listing of(Login login, Device record, Server server) {
     var query = new LoginQuery(login.principal(), record.name(), false);
     return new Listing(
         login,
@@ -61,6 +64,13 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
         && row().filter(row -> row.where().address().equals(address)).isPresent();
   }
 
+  /** Whether the login is listed, or a row that may stand for it. */
+  public boolean standsForTheLogin() {
+    return attempt.outcome().isYes()
+        && (row().isPresent()
+            || attempt.value().parts().stream().anyMatch(it -> !it.page().unnamed().isEmpty()));
+  }
+
   /**
    * The ids of the tokens that are listed as revoked by more than a local lock, or else as good.
    */
@@ -91,7 +101,9 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
         .world
         .history()
         .closes
-        .add(new History.Close(login, attempt.sentMs(), tokens(true), spared, close));
+        .add(
+            new History.Close(
+                login, row.login().line().kind(), attempt.sentMs(), tokens(true), spared, close));
     return close;
   }
 

@@ -93,6 +93,15 @@ public final class LockHere {
         .orElse(Shell.NEVER);
   }
 
+  /** The witness had at most this index when it took the lock. */
+  public long takenIndex() {
+    return attempts.stream()
+        .filter(attempt -> attempt.outcome().isYes())
+        .mapToLong(attempt -> attempt.value().locks().getFirst().index())
+        .min()
+        .orElseThrow();
+  }
+
   public boolean isSettledUpTo(long index) {
     return !settledAt.isEmpty() && settledAt.first() <= index;
   }

@@ -28,7 +28,7 @@ public final class Login {
     this.box = box;
     this.caller = caller;
     this.number = number;
-    source = box.address();
+    source = box.nextSource();
   }
 
   public History.Mint mint() {

@@ -1,6 +1,10 @@
 package latchkey.simulation.world;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.List;
+import java.util.Map;
+import latchkey.model.Device;
 
 /** A change to the inventory that gives some boxes another record, or none. */
 public final class Move {
@@ -38,6 +42,9 @@ public final class Move {
   public final List<Box> boxes;
   public final String oldName;
 
+  /** The record that each of the boxes had. */
+  public final Map<Box, Device> before;
+
   private long knownMs = Long.MAX_VALUE;
 
   Move(Kind kind, Change change, List<Box> boxes) {
@@ -45,6 +52,7 @@ public final class Move {
     this.change = change;
     this.boxes = boxes;
     oldName = boxes.getFirst().record().name();
+    before = boxes.stream().collect(toMap(box -> box, Box::record));
   }
 
   /** From when users ask for tokens by the new record. */

@@ -125,6 +125,7 @@ public final class Population {
       edits.addAll(engineer(onCall(region)).edits());
       PLATFORMS.forEach(platform -> edits.add(new Edit.PutDevice(device(region, platform))));
       edits.add(new Edit.PutDevice(device(region, Platform.LINUX)));
+      edits.add(new Edit.PutDevice(device(region, Platform.JUNOS)));
       edits.add(new Edit.PutDevice(network(region, Platform.IOS)));
       edits.add(new Edit.PutDevice(network(region, Platform.NXOS)));
     }

@@ -158,6 +158,18 @@ public final class Server extends Node {
     return broker.localLocking().here().all().stream().anyMatch(it -> it.number() == lock.number);
   }
 
+  /** Whether a local lock that it holds is on this box of the record's. */
+  public boolean locksOut(Device record, Box box) {
+    String address = record.prefix().isHost() ? "" : Prefix.of(box.address()).toString();
+    var line = new Line(record.name(), "", "", "", record.platform().lineKind(), 0, address);
+    return broker.localLocking().here().against(line) != null;
+  }
+
+  /** In its own view, or null. */
+  public Device recordOf(Box box) {
+    return view().estate().deviceAt(Prefix.of(box.address()));
+  }
+
   public Intake intake() {
     return broker.intake();
   }
@@ -262,7 +274,7 @@ public final class Server extends Node {
 
   /** Sends an accounting record, which the real TACACS+ code reads. */
   Attempt<AccountingReply> account(Box box, int flags, Caller caller, List<String> arguments) {
-    InetAddress source = box.address();
+    InetAddress source = box.nextSource();
     var record = new AccountingRequest(flags, caller, new Arguments(arguments));
     return ask(
         _ -> {

@@ -107,7 +107,7 @@ public final class Shell {
     asked.add(
         server.ask(
             login.box(),
-            login.box().address(),
+            login.box().nextSource(),
             login.caller(),
             (broker, asker) -> broker.authorizer().exec(asker),
             Shell::outcomeOf));
@@ -129,7 +129,7 @@ public final class Shell {
     commands.add(
         server.ask(
             login.box(),
-            login.box().address(),
+            login.box().nextSource(),
             login.box().isLinux() ? new Caller(name(), "UNK", "UNK") : login.caller(),
             (broker, asker) -> broker.authorizer().command(asker, command),
             Shell::outcomeOf));

@@ -35,6 +35,7 @@ public final class World {
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.RestoreWatch", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.runtime.HealthLog", "error");
     System.setProperty("org.slf4j.simpleLogger.log.latchkey.store.HandOvers", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.latchkey.consensus.Detours", "error");
   }
 
   private final Scheduler scheduler;

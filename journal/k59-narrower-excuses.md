@@ -1,0 +1,31 @@
+# The simulation's excuses, narrowed (K59, C7, C8, C11, C12)
+
+**Found by** a model reviewer, who read the commits that followed failing seeds. Several excuses accepted more than their limits need.
+
+| Excuse | It accepted | It now needs |
+|---|---|---|
+| `Blackouts.mayBar` | Any bar for good after a restart in doubt, by any mark however old, and in any region for a box that had moved | A loss at a home of that box, a mark since then or a move that passes the loss on, and a name from before it. A sudden loss of power in peace excuses nothing |
+| `Blackouts.mayKeepRights` | A permit after any such restart, for a token's and a login's lifetime | Such a loss, a stop after it, and a login that has neither expired nor logged out |
+| `barred` on a closed Linux line | Any | A start after the close, and a mark that may concern the principal |
+| `mayLackItsOwnRights` | A denial beside a further session at any time of the run, or beside a twin that had sent nothing | A further session by then, a neighbour that has stopped or expired, and a record of the twin's |
+| `hasFollowedItsBox` | A lock in any region that the box was ever in, and no lock at all | A move out of the lock's region since its author signed in. The lock must follow within 10 s of peace |
+| `Moves.areKin` | The causes of boxes that became kin only later in the run | Kinship by then |
+| A code's retry under a local lock | Either answer | A refusal |
+| `isSurelyOver` | Any permit once the box had a new address | A move of another kind |
+
+Random runs also gained a Junos box, requests from a box's second address, and a restore of the directory.
+
+**Wrong guesses.**
+
+- We first allowed a loss to bar only shared lines. Seed 240 denied a shell on a port of its own, and rightly: a lost login may have replaced it there, and been revoked.
+- We first asked that a move give the locked name to the other region. A box that falls into a network's record also takes a lock on that network home (810001071 and 810001080 of `--moving`).
+  That is more than following the box needs, but the lock is on the very device that its author named.
+
+**A fault in a check.** Seed 810000147 of `--moving` denied a shell whose line an admin had closed. The check took the kind of line from the record that the user knew, which was a platform behind. It now takes it from the listing.
+
+**Two bugs that the excuses had covered.** Both deny a good shell, and both fit [two histories](../docs/shells.md#what-no-shard-can-decide). `GuessedRightsTest` is expected to fail on them.
+
+- A further Linux session whose start is lost, or looks like a copy, has no rights once the first has stopped. Giving a look-up rights would let anybody keep an ended line alive.
+- With no starts, the late stop of an expired shell ends the rights of the newer login to which its `elapsed_time` points.
+
+**The starved process that wakes early** (81e7329) was looked at again, and stands. The fault had ended, and a real process runs as soon as it has a CPU.
