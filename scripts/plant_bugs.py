@@ -135,6 +135,22 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "local-lock-is-reported-at-once": [
         ("server/LocalLocking", "= LocalLock.LIST_HOLDS_MS - 2000", "= 0")
     ],
+    "local-lock-stays-with-its-name": [
+        ("store/KeptLocks", "heirs.after(earlier)", "List.<LocalLock>of()")
+    ],
+    "a-loss-of-power-loses-shells": [
+        ("store/RestoreWatch", "EndDoubt(it.toMs(), false)", "EndDoubt(it.toMs(), true)")
+    ],
+    "a-restore-ignores-lost-moves": [
+        ("store/shells/LostMoves", "if (names.contains(device.key.name()))", "if (false)")
+    ],
+    "a-stop-empties-a-junos-line": [
+        (
+            "store/shells/LineState",
+            "mayEmpty && after.count.isAllProbablyStopped()",
+            "kind == LineKind.UNASKED || (mayEmpty && after.count.isAllProbablyStopped())",
+        )
+    ],
     "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],
     "no-flush-on-a-mark": [("server/LineCache", ">= touches.latest(line)", ">= 0")],
     "a-shard-ignores-the-senders-index": [
@@ -296,6 +312,7 @@ SCENARIOS = {
     "a-late-witness-hands-nothing-over": "LostDirectoryTest",
     "a-late-witness-takes-an-early-image": "LostDirectoryTest",
     "local-lock-leaves-the-cache": "LocalLocksTest",
+    "a-loss-of-power-loses-shells": "RestoresTest",
     "a-deposit-is-dropped": "DepositsTest",
     "snapshot-drops-deposits": "DepositsTest",
 }
