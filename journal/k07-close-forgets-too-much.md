@@ -47,10 +47,20 @@ A model tester of this fix found two gaps.
 - `report-reopened-junos-shell-vanishes.py`: a shell that a mark had reopened has no rights, just like one whose stop was guessed, so any other shell's stop emptied its Junos line. Such a line now waits for that
   shell's own records, or another close (`ClosesTest.aReopenedJunosShellIsListedUntilItsOwnStop`).
 
-The denial of seed 42 is a real fault, and is still open. A closed shell may be open, so the time of its close does not show that a later stop is another's. But giving each such stop to the closed shell would leave
-a stopped shell its rights after every honest close. `DeniedShellsTest.theStopOfAClosedShellWithNoStartEndsNoNeighboursRights` is expected to fail, and the checker's excuse stays until it passes.
+The denial of seed 42 is a real fault. A closed shell may be open, so the time of its close does not show that a later stop is another's. But giving each such stop to the closed shell would leave
+a stopped shell its rights after every honest close.
 
 ## The stop of a closed shell
 
-A shell that is set aside now takes a stop whose `elapsed_time` points to its own login (`ShellsInDoubtTest.theStopOfAClosedShellWithNoStartEndsNoNeighboursRights`). A newer shell that logged in within 3 s of it then keeps its rights after its own stop, as a tester showed (`revocation-closed-shell-takes-a-newer-shells-stop.py`). Denying it would be worse.
-It also takes one that a known clock shows to be late. With no such clock, a stop that is late by just the time between two logins is still taken for the newer one's. The checker's excuse is narrowed to late stops.
+A shell that is set aside took any stop whose `elapsed_time` pointed to its own login, and any that a known clock showed to be late. A model tester showed that a newer shell then kept its rights after its own stop,
+if it had logged in within 3 s (`revocation-closed-shell-takes-a-newer-shells-stop.py`) or the clock had been set back (`revocation-closed-shell-takes-a-stop-after-a-clock-step.py`). **The fix caused both.**
+
+The closed shell now needs evidence (`RightsGuess.speaksFor`): the elapsed time points nearer to it and misses the newer shell by a whole second, which rounding cannot bring about, or the clock puts the shell's beginning at its login. Without that the answer is that of 0.3.0, so the fix is undone
+where both histories fit. The cost is 0.3.0's denial there, which is in `DeniedShellsTest`. A clock that is set back by just the time between the logins still misleads (`RevivedShellsTest`). We kept that, since late records are far more common.
+`ClosesTest.aClosedShellDoesNotTakeTheTimelyStopOfTheNextLogin` and the test after it show the fix.
+
+## A stop long after the close
+
+A model tester named this from reading, and `denial-stop-long-after-a-close.py` shows it. A count keeps a closed shell for 10 minutes. A good shell that outlived that could no longer be ended by its stop, so its user's next logout barred the line
+until another close. **The fix caused this.** `ClosedLogins` now keeps the starts of the shells that it is owed, and hands them back for a stop that fits nothing else, a restart or a mark. They count toward the budget.
+The test is `ClosesTest.alsoHoursAfterTheClose`.

@@ -10,7 +10,7 @@
 
 **Tried and dropped.** The third could have used the notes of dropped shells as they are. Those last for a million records, which on a quiet shard is for good, and meanwhile no stop would end a shell's rights on a device that sends no starts.
 
-**What is left.** If the shell ends while its box is at the other address, the network's copy still comes back as revoked, and bars its line until a close. The same goes for logins that have lost their names.
+**What is left.** Logins that have lost their names still come back as revoked.
 
 **Tests.** `OtherAddressesTest.anAddressThatComesBackBringsBackNoShellThatHasEnded`, and in `ShellsInDoubtTest`, `aBoxThatReturnsToItsAddressInANetworkKeepsItsGoodShells` and `theLateStopOfAClosedShellEndsNoOtherOnceTheBoxHasOwnPorts`.
 
@@ -19,4 +19,8 @@
 In seed 734200435 of `--moving`, a record was removed, added again and moved before it took its second address back, and an ended shell barred a good one. Seed 160 did the same after a rename.
 Only the first address need have been the same throughout, since each of those steps hands the lines on (`OtherAddressesTest.norIfItsRecordHasChangedItsRegionOrNameMeanwhile`).
 
-In seed 734200719 the first address had changed too. The old box may then have stayed behind with its shell open, and be the one that the record now names. So its copy still bars the line once a mark hits it (`DeniedShellsTest`).
+In seed 734200719 the first address had changed too. A plain renumbering that is rolled back did the same to a shell that had ended meanwhile (`denial-old-address-brings-back-an-ended-shell.py`).
+
+We had called that undecidable, since the old box may have stayed behind with its shell open while another sent the stop. But a stop that repeats a shell's user, remote address, task id and start time is no other box's.
+From level 4 a line that was copied notes each such stop among the recent records, and a copy that comes back leaves those shells out. It costs one of those ids for each.
+`OtherAddressesTest.norAfterItsFirstAddressHasChanged` and the two tests after it show that. A shell that a restart, a close or a stop with no such time has ended still comes back (`DeniedShellsTest`).

@@ -11,7 +11,9 @@ A close [no longer gives up a hand-over](k06-close-cancels-a-hand-over.md).
 
 **What is left.** If that login logs out, and the shell's rights then come from an earlier one with no name, the line may have no `live` row.
 
-The second script still exits 1, at 4c7ee04 and later, though we had counted it as fixed. The close spares the good shell, but the listing does not name its login: `ShellListing.isCurrent` skips the lines of the
-record's earlier incarnation, which the new one inherits only once the hand-over has come. No fix has been tried. `report-renumbered-devices-login-is-not-listed.py` shows it as a known issue.
+**The listing.** We had counted the second script as fixed while it still exited 1. The close spared the good shell, but `ShellListing.isCurrent` skipped the lines of the record's earlier incarnation, which the new one
+copies only once the hand-over has come. From level 4 those lines are listed (`Numbering.yetToBeCopied`). That also lets a revoked RADIUS shell among them get its Disconnect-Request. A close of such a line is refused, where it
+would have found nothing and reported success. One whose commands are denied until the hand-over is listed as `barred`. It costs a walk of the lineage for each such line.
+`ListingTest.itsOwnLoginsStayListedWhileItIsRenumbered`, the test after it and `report-renumbered-devices-login-is-not-listed.py` show it.
 
 **Tests.** `ShellsInDoubtTest.aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt` checks the row, and `ClosesTest.aCloseCancelsNoHandOver` the refusal.

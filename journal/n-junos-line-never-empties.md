@@ -10,5 +10,14 @@
 
 **Test.** `ShellsInDoubtTest.stopsWithNoTaskEmptyALineThoughOneStartIsLate`.
 
-**What is left.** A tester of the operator's tools showed that a stop can still take the start of a shell that began up to 2 s before its own, if its own start is late. The other shell's stop then fits nothing, and both stay listed until a close.
-`report-junos-line-never-empties-after-two-late-records.py` is expected to fail. We have not tried a fix: the 2 s allow for rounding, and a line that empties on a guess would hide an unstoppable shell.
+## Two late records
+
+**Found by** a model tester of the operator's tools, with `report-junos-line-never-empties-after-two-late-records.py`.
+
+**Cause.** A stop whose own start was late took an earlier shell's, and that shell's stop then fitted nothing. We had blamed the 2 s that allow for rounding. But these stops do not say when their shells began, so each fits every earlier start.
+
+**Fix.** From level 4 such a stop is kept while a start is due, with the time of the start that it took. If a nearer start comes, the two change places. Each shell that leaves the count has still had one start and one stop, so no line empties on a guess.
+
+**Cost.** A line keeps up to 64 such stops while it lacks a start.
+
+**Test.** `StopsWithNoTaskTest` sends the records of two to four shells in random orders.

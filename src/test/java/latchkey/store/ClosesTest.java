@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.Device;
+import latchkey.model.DeviceTimes;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Refusal;
@@ -158,6 +159,66 @@ class ClosesTest {
     shard.revoke(open.token());
 
     assertThat(shard.mint("alice", leaf).given).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoHoursAfterTheClose(boolean markFirst) {
+    Session open = shard.logIn("alice", leaf).start();
+    apply(closeAsListed());
+    shard.runFor(120 * LIFETIME_MS);
+    shard.restart();
+
+    if (markFirst) {
+      shard.revoke(open.token());
+      assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
+    }
+    open.stop();
+    shard.revoke(open.token());
+
+    assertThat(shard.mint("alice", leaf).given).isZero();
+  }
+
+  @Test
+  void butAnotherShellsStopDoesNot() {
+    Session open = shard.logIn("alice", leaf).start();
+    apply(closeAsListed());
+    shard.runFor(120 * LIFETIME_MS);
+    shard.logIn("alice", leaf).start().stop();
+    shard.mint("alice", leaf).stop();
+
+    shard.revoke(open.token());
+
+    assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500, 2000})
+  void aClosedShellDoesNotTakeTheTimelyStopOfTheNextLogin(long gapMs) {
+    shard.logIn("alice", leaf);
+    shard.close();
+    shard.runFor(gapMs);
+    Session newer = shard.logIn("alice", leaf);
+    shard.runFor(15_000);
+
+    newer.stop(DeviceTimes.NONE, 15_000);
+
+    assertThat(newer.command()).isPresent();
+  }
+
+  @Test
+  void norOneThatSeemsLateBecauseTheClockWasSetBack() {
+    Session first = shard.logIn("alice", leaf);
+    first.stop(new DeviceTimes(first.openedAtS, first.openedAtS), 0);
+    shard.logIn("alice", leaf);
+    shard.close();
+    shard.runFor(7000);
+    Session newer = shard.logIn("alice", leaf);
+    shard.runFor(20_000);
+
+    newer.stop(new DeviceTimes(newer.openedAtS + 15, newer.openedAtS - 5), 20_000);
+
+    assertThat(newer.command()).isPresent();
   }
 
   @Test

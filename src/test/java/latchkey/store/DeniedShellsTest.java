@@ -2,14 +2,10 @@ package latchkey.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
-import latchkey.model.Edit;
 import latchkey.model.Platform;
-import latchkey.model.Prefix;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
 import latchkey.testing.KnownIssue;
@@ -41,21 +37,43 @@ class DeniedShellsTest {
 
   @Test
   @KnownIssue
-  void anAddressThatComesBackAfterTheFirstHasChangedBringsBackNoShellThatHasEnded() {
-    List<Prefix> hosts =
-        Stream.of("192.0.2.7", "192.0.2.8", "192.0.2.9").map(Prefix::parse).toList();
-    Device dual = OtherAddressesTest.device("a", "west", hosts.subList(0, 2));
-    Device moved = OtherAddressesTest.device("a", "west", hosts.subList(2, 3));
-    Device both = OtherAddressesTest.device("a", "west", List.of(hosts.get(2), hosts.get(1)));
-    shard.edit(new Edit.PutDevice(dual));
-    Session ended = shard.logIn("alice", dual).start();
-    shard.edit(new Edit.PutDevice(moved));
-    ended.movedTo(moved).stop();
+  void norDoesATimelyOneIfTheNeighbourLoggedInAtOnce() {
+    Session closed = shard.logIn("alice", leaf);
+    shard.close();
+    shard.runFor(100);
+    Session good = shard.logIn("alice", leaf);
+    shard.runFor(30_000);
+
+    closed.stop(DeviceTimes.NONE, 30_000);
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue
+  void anAddressThatComesBackBringsBackNoShellWhoseStopGaveNoTime() {
+    Session ended = shard.logIn("alice", leaf).start();
+    Device moved = shard.put("leaf", "192.0.2.9", Platform.EOS);
+    ended.movedTo(moved).stop(DeviceTimes.NONE, 0);
     shard.revoke(ended.token());
     Session good = shard.logIn("alice", moved);
 
-    shard.edit(new Edit.PutDevice(both));
-    shard.handOverTo(both);
+    shard.handOverTo(shard.put("leaf", "192.0.2.1", Platform.EOS));
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue
+  void aNetworksCoarseShellBarsNoHostThatTakesAnotherOfItsAddresses() {
+    shard.budget = 1;
+    Device ring = shard.put("ring", "198.51.100.0/24", Platform.EOS);
+    shard.logIn("alice", ring).start();
+    shard.runFor(3 * Shard.LIFETIME_MS);
+    Session good = shard.logIn("alice", leaf).start();
+    shard.runFor(1000);
+
+    shard.handOverTo(shard.put("leaf", "198.51.100.9", Platform.EOS));
 
     assertThat(good.command()).isEmpty();
   }

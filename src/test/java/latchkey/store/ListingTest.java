@@ -3,6 +3,7 @@ package latchkey.store;
 import static latchkey.model.Platform.EOS;
 import static latchkey.model.Platform.JUNOS;
 import static latchkey.model.Platform.LINUX;
+import static latchkey.model.Platform.NXOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,8 @@ import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Line;
+import latchkey.model.LoginName;
+import latchkey.model.Principal;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
@@ -19,6 +22,8 @@ import latchkey.store.shells.Scope;
 import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No edit of the inventory hides a shell from a listing. */
 class ListingTest {
@@ -37,6 +42,71 @@ class ListingTest {
     shard.handOverTo(renamed);
     assertThat(rows(ALICES, 10)).containsExactly("alice on new");
     assertThat(rows(LoginQuery.UNSTOPPABLE, 10)).isEmpty();
+  }
+
+  @Test
+  void itsOwnLoginsStayListedWhileItIsRenumbered() {
+    shard.put("old", "192.0.2.1", EOS);
+    Device renamed = shard.put("new", "192.0.2.1", EOS, new Edit.RemoveDevice("old"));
+    var good = shard.logIn("alice", renamed).start();
+    var stolen = shard.logIn(shard.signIn("alice"), renamed, "elsewhere").start();
+    shard.revoke(stolen.token());
+
+    for (int last = 2; last <= 3; last++) {
+      shard.put("new", "192.0.2." + last, EOS);
+      for (var query :
+          List.of(
+              ALICES, new LoginQuery("", "new", false), new LoginQuery("alice", "new", false))) {
+        assertThat(rows(query, 1)).containsExactly(" on new", "alice on new", "alice on new");
+        assertThat(shard.page(query, 0, 9).logins())
+            .extracting(it -> it.lineRefusal().isPresent())
+            .containsExactly(false, true);
+      }
+    }
+
+    assertThat(good.command()).isEmpty();
+    assertThatThrownBy(shard::close).hasMessageContaining("yet to hand its shells over");
+  }
+
+  @Test
+  void andSoDoesAnUnstoppableOneWhichNoCloseCanReachYet() {
+    shard.put("old", "192.0.2.1", JUNOS);
+    Device renamed = shard.put("new", "192.0.2.1", JUNOS, new Edit.RemoveDevice("old"));
+    shard.revoke(shard.logIn("alice", renamed).start().token());
+
+    Device moved = shard.put("new", "192.0.2.2", JUNOS);
+
+    assertThat(rows(LoginQuery.UNSTOPPABLE, 1)).containsExactly(" on new", "alice on new");
+    assertThatThrownBy(shard::close).hasMessageContaining("yet to hand its shells over");
+    shard.handOverTo(moved);
+    assertThat(rows(LoginQuery.UNSTOPPABLE, 1)).containsExactly("alice on new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,true", "true,false", "true,true"})
+  void aRemovedPrincipalsStopEndsItsShell(boolean abbreviated, boolean handOver) {
+    String name = "a-job-whose-name-fills-its-box";
+    shard.edit(new Edit.PutPrincipal(new Principal(name, Principal.Kind.JOB, List.of(), false)));
+    var shell = shard.mint(name, shard.put("old", "192.0.2.1", NXOS));
+    shell.redeem(1, Shard.JUMP_HOST);
+    shell.start();
+    shard.edit(new Edit.RemovePrincipal(name));
+    shard.revoke(Subject.principal(name));
+    if (handOver) {
+      shell.movedTo(shard.put("new", "192.0.2.1", NXOS, new Edit.RemoveDevice("old")));
+    }
+    if (abbreviated) {
+      var typed = LoginName.parse(shell.line.loginName().textOn(NXOS, Level.NEWEST));
+      assertThat(typed.isAbbreviated()).isTrue();
+      shell.line = Line.of(shell.device.name(), NXOS.lineKind(), "", typed, Shard.JUMP_HOST, "");
+    }
+
+    shell.stop();
+    if (handOver) {
+      shard.handOverTo(shell.device);
+    }
+
+    assertThat(rows(new LoginQuery("", "", false), 9)).isEmpty();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
+import latchkey.model.DeviceTimes;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
 import latchkey.model.Platform;
@@ -88,6 +89,61 @@ class OtherAddressesTest {
     shard.handOverTo(both);
 
     assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  void norAfterItsFirstAddressHasChanged() {
+    var shard = new Shard(Level.NEWEST);
+    Device dual = device("a", "west", HOSTS.subList(0, 2));
+    Device moved = device("a", "west", HOSTS.subList(2, 3));
+    Device both = device("a", "west", List.of(HOSTS.get(2), HOSTS.get(1)));
+    shard.edit(new Edit.PutDevice(dual));
+    Shard.Session ended = shard.logIn("alice", dual).start();
+    shard.edit(new Edit.PutDevice(moved));
+    ended.movedTo(moved).stop();
+    shard.revoke(ended.token());
+    Shard.Session good = shard.logIn("alice", moved);
+
+    shard.edit(new Edit.PutDevice(both));
+    shard.handOverTo(both);
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAFirstAddressThatComesBack(boolean inANetwork) {
+    var shard = new Shard(Level.NEWEST);
+    Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
+    Device ring = shard.put("ring", inANetwork ? "192.0.2.0/24" : "192.0.3.0/24", Platform.EOS);
+    Shard.Session ended = shard.logIn("alice", leaf).start();
+    Device moved = shard.put("leaf", "192.0.4.1", Platform.EOS);
+    if (inANetwork) {
+      shard.handOverTo(ring);
+    }
+    shard.runFor(5000);
+    ended.movedTo(moved).stop(new DeviceTimes(ended.openedAtS + 5, ended.openedAtS), 5000);
+    shard.revoke(ended.token());
+    Shard.Session good = shard.logIn("alice", moved);
+
+    shard.handOverTo(shard.put("leaf", "192.0.2.1", Platform.EOS));
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  void butAStopThatMayBeAnotherBoxsEndsNothingAtTheOldAddress() {
+    var shard = new Shard(Level.NEWEST);
+    Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
+    Shard.Session stolen = shard.logIn("alice", leaf).start();
+    shard.revoke(stolen.token());
+    Device replaced = shard.put("leaf", "192.0.4.1", Platform.EOS);
+    shard.runFor(5000);
+    stolen.movedTo(replaced).stop(new DeviceTimes(stolen.openedAtS + 5, 0), 0);
+
+    shard.handOverTo(shard.put("leaf", "192.0.2.1", Platform.EOS));
+
+    assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
+import latchkey.model.DeviceTimes;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.SignIn;
@@ -124,6 +125,22 @@ class RevivedShellsTest {
     shard.take(new Delta.Marked(runs.stream().map(it -> Mark.logOut(it.signIn)).toList()));
 
     assertThat(runs.getLast().command()).isPresent();
+  }
+
+  @Test
+  @KnownIssue
+  void aStopEndsItsShellThoughTheClockWasSetBackToAClosedShellsLogin() {
+    Session first = shard.logIn("alice", leaf);
+    first.stop(new DeviceTimes(first.openedAtS, first.openedAtS), 0);
+    shard.logIn("alice", leaf);
+    shard.close();
+    shard.runFor(10_000);
+    Session newer = shard.logIn("alice", leaf);
+    shard.runFor(30_000);
+
+    newer.stop(new DeviceTimes(newer.openedAtS + 20, newer.openedAtS - 10), 30_000);
+
+    assertThat(newer.command()).isPresent();
   }
 
   private void assertOutlastsTheNextLogin(Session revoked) {

@@ -34,6 +34,7 @@ import latchkey.model.Standing;
 import latchkey.model.Subject;
 import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Inherited;
+import latchkey.store.shells.Scope;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 
@@ -100,6 +101,11 @@ final class Shard {
     void stop() {
       var stop = new StoreCommand.Stop(line, task, hash(), 0);
       state.apply(new StoreCommand.End(stop, false, stamp("stop")));
+    }
+
+    void stop(DeviceTimes times, long elapsedMs) {
+      var stop = new StoreCommand.Stop(line, task, hash(), elapsedMs);
+      state.apply(new StoreCommand.End(stop, true, stamp("stop", times)));
     }
 
     void startAndStopWithNoTimes() {
@@ -240,6 +246,13 @@ final class Shard {
 
   LoginPage page(LoginQuery query, long after, int limit) {
     return state.page(new StoreRequest.ListLogins(state.mirror.index(), query, after, limit));
+  }
+
+  /** The first line that is listed. */
+  void close() {
+    runFor(1);
+    LoginPage.Listed listed = page(new LoginQuery("", "", false), 0, 9).logins().getFirst();
+    state.apply(new StoreCommand.Close(listed.login().line(), Scope.LINE, listed.seen()));
   }
 
   byte[] snapshot() {

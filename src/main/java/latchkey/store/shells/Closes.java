@@ -73,6 +73,10 @@ record Closes(LineTable table, Numbering numbering) {
   private void closeLine(DeviceLines device, Line line, Seen seen, long nowMs) {
     DeviceLines keeper = numbering.keeperOf(line);
     requireHandedOver(keeper == null || keeper.key.equals(device.key));
+    requireHandedOver(
+        seen.confirmed()
+            || numbering.yetToBeCopied(line.device()).stream()
+                .noneMatch(it -> table.stateOf(it, line).hasShells()));
     LineState state = table.stateOf(device, line);
     requireItsBoxKnown(table.lines.get(device, line), seen);
     requireAsSeen(!state.hasShells() || isAsSeen(state.grewAtMs(), seen(line, state, nowMs), seen));

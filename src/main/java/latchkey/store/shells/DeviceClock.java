@@ -1,6 +1,7 @@
 package latchkey.store.shells;
 
 import java.util.List;
+import latchkey.model.DeviceTimes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ record DeviceClock(String box, long aheadMs, long startS) {
   static final long PROMPT_START_MS = 250;
 
   /** Two such starts differ by that, and because a record's time is in whole seconds. */
-  private static final long PRECISION_MS = 1000 + PROMPT_START_MS;
+  static final long PRECISION_MS = 1000 + PROMPT_START_MS;
 
   /** Of a network's boxes, those that were read last. */
   private static final int MOST_BOXES = 64;
@@ -53,9 +54,16 @@ record DeviceClock(String box, long aheadMs, long startS) {
     return clock != null && Math.abs(clock.aheadMs - aheadMs) <= TOLERANCE_MS;
   }
 
-  boolean isBehind(List<DeviceClock> known) {
+  /** When the shell began whose stop this was read from, if that stop seems late; or else 0. */
+  long beginningIfLateMs(Report stop, List<DeviceClock> known) {
     DeviceClock clock = of(box, known);
-    return clock != null && clock.aheadMs - aheadMs > TOLERANCE_MS;
+    if (clock == null || clock.aheadMs - aheadMs <= TOLERANCE_MS) {
+      return 0;
+    }
+    DeviceTimes times = stop.times();
+    long beganMs =
+        times.beganS() != 0 ? 1000 * times.beganS() : 1000 * times.madeS() - stop.elapsedMs();
+    return beganMs - clock.aheadMs;
   }
 
   /**

@@ -11,7 +11,8 @@ import latchkey.wire.Feature;
  * @param besideUnknown a record may be that of a shell which the line does not count
  * @param onlyLongExpired no such shell has left this very line lately, or been lost with the state
  * @param madeAfterMs the device's clock shows that the record was made after this, or it is 0
- * @param late the device's clock is known, and shows that the record did not come at once
+ * @param lateBeganAtMs the device's clock shows that this stop did not come at once, and that its
+ *     shell began then; or it is 0
  * @param setAside the shells that are gone only by an admin's close, and so may still be open
  */
 public record Doubts(
@@ -21,7 +22,7 @@ public record Doubts(
     boolean onlyLongExpired,
     Task task,
     long madeAfterMs,
-    boolean late,
+    long lateBeganAtMs,
     List<Shell.Id> setAside) {
 
   /** Whether a shell that has left this very line, and still owes a stop, had the record's task. */
@@ -35,35 +36,50 @@ public record Doubts(
 
   Doubts with(Task known) {
     return new Doubts(
-        cautious, exact, besideUnknown, onlyLongExpired, known, madeAfterMs, late, setAside);
+        cautious,
+        exact,
+        besideUnknown,
+        onlyLongExpired,
+        known,
+        madeAfterMs,
+        lateBeganAtMs,
+        setAside);
   }
 
   Doubts ofARecordMadeAfter(long timeMs) {
     return new Doubts(
-        cautious, exact, besideUnknown, onlyLongExpired, task, timeMs, late, setAside);
+        cautious, exact, besideUnknown, onlyLongExpired, task, timeMs, lateBeganAtMs, setAside);
   }
 
-  Doubts ofALateRecord() {
+  Doubts ofALateStop(long beganAtMs) {
     return new Doubts(
-        cautious, exact, besideUnknown, onlyLongExpired, task, madeAfterMs, true, setAside);
+        cautious, exact, besideUnknown, onlyLongExpired, task, madeAfterMs, beganAtMs, setAside);
   }
 
   Doubts beside(ClosedLogins closed) {
     return new Doubts(
-        cautious, exact, besideUnknown, onlyLongExpired, task, madeAfterMs, late, closed.owed());
+        cautious,
+        exact,
+        besideUnknown,
+        onlyLongExpired,
+        task,
+        madeAfterMs,
+        lateBeganAtMs,
+        closed.owed());
   }
 
   /** The shells that overflow a line leave no notes, and they blur its count. */
   Doubts besideUntrackedIn(ShellCount count) {
     Task known = count.blurred() && task == Task.NO_FORMER_SHELLS ? Task.UNKNOWN : task;
     return count.untracked() > 0
-        ? new Doubts(cautious, exact, true, false, known, madeAfterMs, late, setAside)
+        ? new Doubts(cautious, exact, true, false, known, madeAfterMs, lateBeganAtMs, setAside)
         : this;
   }
 
   Doubts orBesideUnknown(boolean unknown) {
     return unknown
-        ? new Doubts(cautious, exact, true, onlyLongExpired, task, madeAfterMs, late, setAside)
+        ? new Doubts(
+            cautious, exact, true, onlyLongExpired, task, madeAfterMs, lateBeganAtMs, setAside)
         : this;
   }
 }

@@ -90,6 +90,18 @@ final class FormerShells {
     }
   }
 
+  /** Notes the end of a shell of which a former address may have kept a copy. */
+  void addEnded(Line line, Shell shell) {
+    records.add(line.device(), idOf(line, shell));
+  }
+
+  /** Such a copy, without the shells that this line's device has seen end. */
+  LineState withoutEnded(Line line, LineState copy) {
+    return table.has(Feature.SHELLS_IN_DOUBT)
+        ? copy.without(shell -> records.contains(line.device(), idOf(line, shell)))
+        : copy;
+  }
+
   /** Notes that shells which are gone from a shared line may send their stops from any port. */
   void addOnAnyPort(String device, Line line) {
     records.add(device, idOnAnyPort(line));
@@ -136,7 +148,7 @@ final class FormerShells {
         onlyLongExpired,
         Doubts.Task.UNKNOWN,
         0,
-        false,
+        0,
         List.of());
   }
 
@@ -200,6 +212,11 @@ final class FormerShells {
 
   private static long idOf(Line line, String task, Step step) {
     return idOf(line) ^ Digest.of(step.prefix + task).high();
+  }
+
+  private static long idOf(Line line, Shell ended) {
+    return idOf(line)
+        ^ Digest.of("ended " + ended.id() + " " + ended.startedAtS() + " " + ended.task()).high();
   }
 
   private static long idOnItsBox(Line line) {

@@ -17,6 +17,19 @@ record HeldRecord(Kind kind, Line line, String address, Report report, int gener
     RESTART
   }
 
+  HeldRecord of(String principal) {
+    var named =
+        new Line(
+            line.device(),
+            principal,
+            line.remoteAddress(),
+            line.port(),
+            line.kind(),
+            line.number(),
+            line.box());
+    return new HeldRecord(kind, named, address, report, generation);
+  }
+
   boolean isCopyOf(HeldRecord other) {
     return report.id() == other.report.id() && address.equals(other.address);
   }

@@ -180,7 +180,8 @@ public final class Inheritance {
       LineState state = table.stateOf(tracked);
       Line line = tracked.line().movedTo(heir.place(), origin.from().place()).orElse(null);
       if (line != null) {
-        table.put(device, line, table.stateOf(device, line).joining(state), 0);
+        table.put(
+            device, line, table.stateOf(device, line).joining(former.withoutEnded(line, state)), 0);
         copied.add(line);
       } else if (state.mayHaveShells()) {
         CoarseRecord record = coarse(tracked.line(), heir.place());
@@ -203,7 +204,11 @@ public final class Inheritance {
         LineState merged =
             table
                 .stateOf(device, line)
-                .inheriting(held.state(), table.has(Feature.SHELLS_IN_DOUBT), newestMint, nowMs);
+                .inheriting(
+                    former.withoutEnded(line, held.state()),
+                    table.has(Feature.SHELLS_IN_DOUBT),
+                    newestMint,
+                    nowMs);
         table.put(device, line, merged, 0);
       } else if (held.state().hasShells()) {
         CoarseRecord record = coarse(held.line(), heir.place());

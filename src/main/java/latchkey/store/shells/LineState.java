@@ -3,6 +3,7 @@ package latchkey.store.shells;
 import static java.util.stream.Collectors.toCollection;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -199,8 +200,9 @@ public record LineState(
     if (doubts.cautious() && here(kind, doubts).besideUnknown() && isOlderThanEveryLogin(stop)) {
       return this;
     }
-    ShellCount left = count.stop(stop, expiresAtMs, here(kind, doubts));
-    LineState after = recorded(left, stop, kind, doubts);
+    LineState before = recallingTheShellOf(stop);
+    ShellCount left = before.count.stop(stop, expiresAtMs, here(kind, doubts));
+    LineState after = before.recorded(left, stop, kind, doubts);
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
       after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));
     }
@@ -211,6 +213,23 @@ public record LineState(
     return mayEmpty && after.count.isAllProbablyStopped()
         ? after.closed(stop.arrivedAtMs())
         : after;
+  }
+
+  /** A shell that was set aside may send its stop long after the count has dropped it. */
+  private LineState recallingTheShellOf(Report stop) {
+    List<Shell> fitting = Lists.keeping(setAside.started(), it -> it.mayEndBy(stop));
+    long nowMs = stop.arrivedAtMs();
+    return !fitting.isEmpty() && count.hasNoPlaceFor(stop)
+        ? counted(count.recalling(fitting, nowMs), nowMs)
+        : this;
+  }
+
+  /** Without these shells, whose stops came to another copy of the line. */
+  LineState without(Predicate<Shell> stopped) {
+    ShellCount left = count.without(stopped);
+    return left.equals(count)
+        ? this
+        : with(setAside.ending(count.shells(), it -> !left.keeps(it.id()))).counted(left, grewAtMs);
   }
 
   /** Whether this stop, which has no start, cannot have been late. */
@@ -239,7 +258,7 @@ public record LineState(
     }
     Predicate<Shell> older = it -> it.startedAtS() != 0 && it.startedAtS() < deviceTimeS;
     ShellCount sorted = doubts.cautious() ? count.unswapping(older, expiresAtMs, nowMs) : count;
-    return with(setAside.ending(sorted.shells(), older))
+    return with(setAside.ending(sorted.recalling(setAside.started(), nowMs).shells(), older))
         .counted(sorted.ending(older, nowMs), nowMs);
   }
 
@@ -263,7 +282,9 @@ public record LineState(
         ? this
         : new LineState(
             setAside.logins().joining(logins),
-            count.reopening(setAside.owed(), setAside.expiresAtMs()),
+            count
+                .recalling(setAside.started(), grewAtMs)
+                .reopening(setAside.owed(), setAside.expiresAtMs()),
             Math.max(expiresAtMs, setAside.expiresAtMs()),
             lastMint,
             grewAtMs);
@@ -333,7 +354,8 @@ public record LineState(
 
   /** About how many logins' worth of memory this takes. */
   public int weight() {
-    int records = count.shells().size() + count.earlyStops().size();
+    int shells = Math.max(count.shells().size(), setAside.started().size());
+    int records = shells + count.earlyStops().size();
     return Math.max(1, Math.max(logins.named().size() + setAside.logins().named().size(), records));
   }
 

@@ -223,6 +223,12 @@ final class LineTable {
     return stateOf(device, counting(device, line)).hasShells();
   }
 
+  /** Whether the line has had shells ever since it got some from another record or address. */
+  boolean hasCopiedShells(DeviceLines device, Line line) {
+    TrackedLine tracked = device.settled == 0 ? null : lines.get(device, line);
+    return tracked != null && tracked.sinceIndex() == 0;
+  }
+
   /** Takes a step on the line that counts these shells. The step must be pure. */
   void change(DeviceLines known, Line asked, UnaryOperator<LineState> step) {
     DeviceLines device = own(known.key);

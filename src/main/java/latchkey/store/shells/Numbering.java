@@ -6,6 +6,8 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Line;
@@ -149,6 +151,28 @@ final class Numbering {
       heir = table.lineages().whole(own.from());
     }
     return table.device(DeviceLines.Key.of(heir));
+  }
+
+  /**
+   * The record's own earlier incarnations, whose lines it copies only once its hand-over has come.
+   */
+  List<DeviceLines> yetToBeCopied(String name) {
+    Lineage now = table.lineageOf(name);
+    if (now == null || now.succeeded() || !table.has(Feature.WHOLE_LISTINGS)) {
+      return List.of();
+    }
+    var earlier = new ArrayList<DeviceLines>();
+    for (Lineage heir = now; !table.isSettled(heir); ) {
+      Lineage.Origin own = heir.originByName();
+      if (own == null || !heir.continues(own.from())) {
+        break;
+      }
+      if (!heir.hasTheLinesOf(own.from())) {
+        earlier.add(table.device(DeviceLines.Key.of(own.from())));
+      }
+      heir = table.lineages().whole(own.from());
+    }
+    return earlier;
   }
 
   /** What the record left at an address while it waited is found by its name too. */

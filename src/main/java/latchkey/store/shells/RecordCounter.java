@@ -6,6 +6,7 @@ import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.LoginName;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.wire.Feature;
@@ -30,7 +31,7 @@ final class RecordCounter {
   void take(HeldRecord.Kind kind, Line line, Report report) {
     if (table.has(Feature.HAND_OVER_BY_BOX)
         && numbering.isFromALaterRecord(line)
-        && isAPrincipals(line)) {
+        && mayBeAPrincipals(line)) {
       // The device's new home counts this shell, and would never hear of the record from here.
       throw new Refused(Refusal.NO_STORE, "This region has yet to learn of the device's move.");
     }
@@ -41,7 +42,7 @@ final class RecordCounter {
     var record = new HeldRecord(kind, line, address, report, awaited);
     if (awaited == 0) {
       count(device, record);
-    } else if ((kind == HeldRecord.Kind.RESTART || isAPrincipals(line))
+    } else if ((kind == HeldRecord.Kind.RESTART || mayBeAPrincipals(line))
         && device.held.stream().noneMatch(record::isCopyOf)) {
       if (device.held.size() >= MAX_HELD_RECORDS) {
         throw new Refused(Refusal.OVERLOADED);
@@ -64,12 +65,27 @@ final class RecordCounter {
         .forEach(record -> count(device, record));
   }
 
-  private void count(DeviceLines device, HeldRecord record) {
+  private void count(DeviceLines device, HeldRecord sent) {
+    HeldRecord record = underItsFullName(device, sent);
     switch (record.kind()) {
       case START -> countStart(device, record);
       case STOP -> countStop(device, record);
       case RESTART -> countRestart(device, record);
     }
+  }
+
+  /** No server can spell out the abbreviated name of a principal that has been removed. */
+  private HeldRecord underItsFullName(DeviceLines device, HeldRecord record) {
+    LoginName name = record.line().loginName();
+    if (!name.isAbbreviated() || !table.has(Feature.SHELLS_IN_DOUBT)) {
+      return record;
+    }
+    return table.lines.of(device).stream()
+        .map(TrackedLine::line)
+        .filter(it -> it.number() == name.number() && name.canBeOf(it.user()))
+        .findFirst()
+        .map(it -> record.of(it.user()))
+        .orElse(record);
   }
 
   private void countStart(DeviceLines known, HeldRecord record) {
@@ -123,14 +139,21 @@ final class RecordCounter {
         doubts = doubts.ofARecordMadeAfter(stop.arrivedAtMs() - DeviceClock.TIMELY_MS);
       } else if (state.showsStopToBeTimely(line.kind(), stop, doubts)) {
         device.clocks = clock.replacingItsBoxIn(device.clocks);
-      } else if (clock.isBehind(device.clocks)) {
-        doubts = doubts.ofALateRecord();
+      } else {
+        doubts = doubts.ofALateStop(clock.beginningIfLateMs(stop, device.clocks));
       }
       if (doubts.task() == Doubts.Task.A_FORMER_SHELLS && !state.count().hasAShellFor(stop)) {
         former.addStop(line, stop.task());
       }
     }
-    table.put(device, counting, state.stop(line.kind(), stop, doubts));
+    LineState after = state.stop(line.kind(), stop, doubts);
+    if (doubts.exact() && table.hasCopiedShells(device, counting)) {
+      Shell ended = state.count().namedBy(stop);
+      if (ended != null && !after.count().keeps(ended.id())) {
+        former.addEnded(counting, ended);
+      }
+    }
+    table.put(device, counting, after);
   }
 
   private void countRestart(DeviceLines device, HeldRecord record) {
@@ -165,6 +188,14 @@ final class RecordCounter {
 
   private boolean isAPrincipals(Line line) {
     return table.mirror.view().estate().accounts().get(line.user()) != null;
+  }
+
+  /** Also of one that has been removed, which leaves a mark, and may leave shells. */
+  private boolean mayBeAPrincipals(Line line) {
+    return isAPrincipals(line)
+        || (table.has(Feature.SHELLS_IN_DOUBT)
+            && (line.loginName().isAbbreviated()
+                || table.mirror.view().marks().newestOnSignIns(line.user()) > 0));
   }
 
   /**

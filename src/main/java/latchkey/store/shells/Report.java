@@ -22,6 +22,15 @@ public record Report(long id, String task, DeviceTimes times, long elapsedMs, lo
         id, task, new DeviceTimes(times.beganS(), times.beganS()), elapsedMs, arrivedAtMs);
   }
 
+  /** How far a stop's earliest time is from that of a start. */
+  long secondsFrom(long startS) {
+    return Math.abs((times.beganS() != 0 ? times.beganS() : times.madeS()) - startS);
+  }
+
+  Report madeAt(long madeS) {
+    return movedBy(madeS - times.madeS());
+  }
+
   Report aSecondLater() {
     return movedBy(1);
   }

@@ -87,9 +87,24 @@ record RightsGuess(List<Shell> shells) {
   }
 
   private static boolean pointsTo(Shell shell, Report stop) {
-    long beganAtMs = stop.arrivedAtMs() - stop.elapsedMs();
     return stop.elapsedMs() != Report.UNTIMED
-        && Math.abs(shell.openedAtMs() - beganAtMs) <= USUAL_DELAY_MS + ROUNDING_MS;
+        && missMs(shell, stop) <= USUAL_DELAY_MS + ROUNDING_MS;
+  }
+
+  private static long missMs(Shell shell, Report stop) {
+    return Math.abs(shell.openedAtMs() - (stop.arrivedAtMs() - stop.elapsedMs()));
+  }
+
+  /**
+   * Whether the stop's times speak for a closed shell against the counted one, by more than their
+   * rounding. A clock that was set back makes any stop seem late, so lateness alone does not.
+   */
+  private boolean speaksFor(Shell closed, int counted, Report stop, Doubts doubts) {
+    return Math.abs(closed.openedAtMs() - doubts.lateBeganAtMs()) <= DeviceClock.PRECISION_MS
+        || (pointsTo(closed, stop)
+            && (counted == NOWHERE
+                || Math.max(missMs(closed, stop) + 1, ROUNDING_MS)
+                    <= missMs(shells.get(counted), stop)));
   }
 
   /** A late stop would seem to be of a shell that began after the oldest one here. */
@@ -103,16 +118,16 @@ record RightsGuess(List<Shell> shells) {
    * A close does not show that of a shell which it only set aside.
    */
   private int guessWithoutStarts(Report stop, Doubts doubts) {
+    int counted = guessByAge(stop, shell -> shell.counts() && !shell.hasAStop());
     int closed =
         find(
             it ->
                 it.state() == Shell.State.GONE
                     && doubts.setAside().contains(Shell.Id.of(it))
-                    && (doubts.late() || pointsTo(it, stop)));
+                    && speaksFor(it, counted, stop, doubts));
     if (closed != NOWHERE) {
       return closed;
     }
-    int counted = guessByAge(stop, shell -> shell.counts() && !shell.hasAStop());
     if (doubts.cautious() && pointsTo(counted, stop)) {
       long byElapsedMs = shells.getFirst().openedAtMs() + stop.elapsedMs() - PROMPT_MS;
       long madeAfterMs = Math.max(doubts.madeAfterMs(), byElapsedMs);

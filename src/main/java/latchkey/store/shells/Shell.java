@@ -164,6 +164,11 @@ public record Shell(
         && !task.isEmpty();
   }
 
+  /** For a stop that fits it: whether that also gives the time of its start. */
+  boolean isNamedBy(Report stop) {
+    return !task.isEmpty() && startedAtS != 0 && stop.secondsFrom(startedAtS) <= ROUNDING_S;
+  }
+
   private boolean fits(DeviceTimes stop) {
     if (startedAtS == 0 || stop.madeS() == 0) {
       return true;

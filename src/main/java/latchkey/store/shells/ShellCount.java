@@ -5,7 +5,9 @@ import static latchkey.store.shells.Lists.NOWHERE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.wire.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shells that may be open on a line. The count is never below the true number, however records
@@ -36,6 +38,15 @@ public record ShellCount(
 
     boolean isSpent() {
       return spentOnS != 0;
+    }
+
+    /** Whether it has no task, and fits this shell's start better than the one that it took. */
+    boolean wasMeantFor(Shell shell) {
+      return isSpent()
+          && stop.task().isEmpty()
+          && shell.startedAtS() != 0
+          && shell.mayEndBy(stop)
+          && stop.secondsFrom(shell.startedAtS()) < stop.secondsFrom(spentOnS);
     }
   }
 
@@ -158,8 +169,16 @@ public record ShellCount(
 
   ShellCount start(Report start, long newestExpiryMs, Doubts doubts) {
     long nowMs = start.arrivedAtMs();
-    Shell fresh =
-        afterSpentStops(Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs));
+    Shell own = Shell.opened(start.id(), nowMs, 0).startedBy(start, newestExpiryMs);
+    int misspent = Lists.indexOf(earlyStops, it -> it.wasMeantFor(own));
+    if (misspent != NOWHERE) {
+      // That stop takes this start instead, and gives back the one that it took.
+      EarlyStop was = earlyStops.get(misspent);
+      var now = new EarlyStop(was.stop(), true, own.startedAtS());
+      return new ShellCount(shells, Lists.replacing(earlyStops, misspent, now), untracked, blurred)
+          .start(start.madeAt(was.spentOnS()), newestExpiryMs, doubts);
+    }
+    Shell fresh = afterSpentStops(own);
     int early = Lists.indexOf(earlyStops, it -> !it.isSpent() && fresh.endsBy(it.stop(), doubts));
     int oldest = isOfNoCountedShell(nowMs, doubts) ? NOWHERE : findAwaitingStart(nowMs);
     // A stop that is not surely this shell's may be that of the oldest.
@@ -180,7 +199,9 @@ public record ShellCount(
         ShellCount left =
             (awaited && doubts.cautious() ? paired.displacing(shells.get(ended)) : paired)
                 .having(bringingAnExecTo(ended, doubts).stopping(ended, newestExpiryMs));
-        return doubts.cautious() ? left.spending(earlyStops.get(early).stop(), fresh) : left;
+        return doubts.cautious()
+            ? left.spending(earlyStops.get(early).stop(), fresh, doubts)
+            : left;
       }
     }
     if (waiting == NOWHERE) {
@@ -221,7 +242,7 @@ public record ShellCount(
    * rights. A stop takes only one off, so it stays counted until the other shell's comes.
    */
   private Shell afterSpentStops(Shell started) {
-    if (started.startedAtS() == 0) {
+    if (started.startedAtS() == 0 || started.task().isEmpty()) {
       return started;
     }
     int spent = Lists.indexOf(earlyStops, it -> it.isSpent() && started.mayEndBy(it.stop()));
@@ -287,7 +308,7 @@ public record ShellCount(
       // A copy of its start may still come, and must not begin another shell.
       return left.keeping(EarlyStop.of(stop.fittingOnlyItsOwnStart(), false));
     }
-    return left.settling(shell, newestExpiryMs, doubts).spending(stop, shell);
+    return left.settling(shell, newestExpiryMs, doubts).spending(stop, shell, doubts);
   }
 
   /** Whether a shell that the stop fits may have ended just as one began whose start is due. */
@@ -300,14 +321,52 @@ public record ShellCount(
     return find(shell -> shell.mayEndBy(stop)) != NOWHERE;
   }
 
+  /**
+   * The one shell whose task and start time the stop repeats, so that it is no other box's; or
+   * null.
+   */
+  @Nullable Shell namedBy(Report stop) {
+    List<Shell> fitting = Lists.keeping(shells, it -> it.mayEndBy(stop));
+    return fitting.size() == 1 && fitting.getFirst().isNamedBy(stop) ? fitting.getFirst() : null;
+  }
+
+  /**
+   * Takes off the chosen shells, whose stops were counted elsewhere, unless a start is in doubt.
+   */
+  ShellCount without(Predicate<Shell> stopped) {
+    return findInDoubt() == NOWHERE ? having(Lists.keeping(shells, stopped.negate())) : this;
+  }
+
+  /** With those of these closed shells that it no longer keeps. */
+  ShellCount recalling(List<Shell> closed, long nowMs) {
+    Stream<Shell> dropped = closed.stream().filter(it -> !keeps(it.id())).map(it -> it.gone(nowMs));
+    return having(Stream.concat(dropped, shells.stream()).toList());
+  }
+
+  /** Whether a stop can only be that of a shell which has left the count. */
+  boolean hasNoPlaceFor(Report stop) {
+    return !hasAShellFor(stop)
+        && find(it -> it.counts() && !it.started() && !it.isALookUp()) == NOWHERE;
+  }
+
   RightsGuess guess() {
     return new RightsGuess(shells);
   }
 
   /**
    * A stop that does not say when its shell began may be that of a newer one, whose start is due.
+   * So may one with no task.
    */
-  private ShellCount spending(Report stop, Shell taken) {
+  private ShellCount spending(Report stop, Shell taken, Doubts doubts) {
+    if (doubts.exact() && stop.task().isEmpty()) {
+      boolean mayFitBetter =
+          taken.startedAtS() != 0
+              && stop.times().madeS() != 0
+              && stop.secondsFrom(taken.startedAtS()) > 0;
+      return mayFitBetter && lacksAStart()
+          ? keeping(new EarlyStop(stop, true, taken.startedAtS()))
+          : this;
+    }
     return taken.surelyEndedBy(stop) && stop.times().beganS() == 0 && lacksAStart()
         ? keeping(new EarlyStop(stop.aSecondEarlier(), true, taken.startedAtS()))
         : this;

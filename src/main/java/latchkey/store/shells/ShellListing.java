@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -110,7 +111,9 @@ public final class ShellListing {
     if (AWAITED <= next && next < COARSE) {
       next = listAwaited(filter, ground, next, limit, nowMs);
     }
-    if (after == 0 && !filter.device().isEmpty() && table.device(filter.device()).number == 0) {
+    if (after == 0
+        && !filter.device().isEmpty()
+        && incarnationsOf(filter.device()).allMatch(it -> it.number == 0)) {
       add(deviceRow(table.device(filter.device()), filter, ground, nowMs), limit);
       return new Page(named, unnamed, 0);
     }
@@ -153,7 +156,7 @@ public final class ShellListing {
           || (filter.onlyUnstoppable()
               && line.kind() != LineKind.UNASKED
               && !isAdvised(line.device()))
-          || !isCurrent(table.deviceOf(tracked), ground)
+          || !hasItsLinesListed(table.deviceOf(tracked), ground)
           || sweep.hasTimedOut(line, tracked.state(), nowMs)) {
         continue;
       }
@@ -192,13 +195,25 @@ public final class ShellListing {
     if (filter.principal().isEmpty() || filter.device().isEmpty()) {
       return table.linesAfter(Math.max(0, number - 1), RECORDS_PER_SCAN);
     }
-    return table
-        .linesOf(table.device(filter.device()), filter.principal(), 0, Long.MAX_VALUE)
-        .stream()
+    return linesOf(filter.device(), filter.principal())
         .filter(it -> it.number() >= number)
         .sorted(Comparator.comparingLong(TrackedLine::number))
         .limit(RECORDS_PER_SCAN)
         .toList();
+  }
+
+  private Stream<TrackedLine> linesOf(String device, String principal) {
+    return incarnationsOf(device)
+        .flatMap(it -> table.linesOf(it, principal, 0, Long.MAX_VALUE).stream());
+  }
+
+  /** Those whose lines are listed. */
+  private Stream<DeviceLines> incarnationsOf(String name) {
+    return Stream.concat(Stream.of(table.device(name)), numbering.yetToBeCopied(name).stream());
+  }
+
+  private boolean hasItsLinesListed(DeviceLines device, Ground ground) {
+    return isCurrent(device, ground) || numbering.yetToBeCopied(device.key.name()).contains(device);
   }
 
   private @Nullable UnnamedRow lineRow(
@@ -277,7 +292,7 @@ public final class ShellListing {
 
   /** Whether a request for every shell of the principal's on the device would end no good one. */
   private boolean hasOnlyRevokedShells(DeviceLines device, String principal) {
-    return table.linesOf(device, principal, 0, Long.MAX_VALUE).stream()
+    return linesOf(device.key.name(), principal)
         .map(table::stateOf)
         .allMatch(
             state ->
@@ -396,11 +411,16 @@ public final class ShellListing {
     return false;
   }
 
-  /** A line is as good as barred if one of its namesakes is. */
+  /** A line is as good as barred if one of its namesakes is, or if its copy may get a bar. */
   private LineState asJudged(TrackedLine tracked, LineState state) {
     DeviceLines device = table.deviceOf(tracked);
     Line deciding = table.namesakes.deciding(device, tracked.line());
-    return table.stateOf(device, deciding).isBarred() ? state.besideRevokedShells() : state;
+    boolean awaited =
+        !device.key.equals(table.device(device.key.name()).key)
+            && numbering.keeperOf(deciding) == null;
+    return awaited || table.stateOf(device, deciding).isBarred()
+        ? state.besideRevokedShells()
+        : state;
   }
 
   /** A revoked shell there is denied, but can go on without asking. */

@@ -53,7 +53,7 @@ record SmallWorld(
 
   private static final long LIFETIME_MS = 60_000;
   private static final Doubts DOUBTS =
-      new Doubts(true, true, false, false, Doubts.Task.UNKNOWN, 0, false, List.of());
+      new Doubts(true, true, false, false, Doubts.Task.UNKNOWN, 0, 0, List.of());
   private static final long RESENT_EXEC = 99;
 
   static SmallWorld of(Rules rules) {
