@@ -20,7 +20,8 @@ In seed 734200435 of `--moving`, a record was removed, added again and moved bef
 Only the first address need have been the same throughout, since each of those steps hands the lines on (`OtherAddressesTest.norIfItsRecordHasChangedItsRegionOrNameMeanwhile`).
 
 In seed 734200719 the first address had changed too. A plain renumbering that is rolled back did the same to a shell that had ended meanwhile (`denial-old-address-brings-back-an-ended-shell.py`).
+A model tester of the clients showed that over RADIUS it also disconnected a good shell (`denial-renumbering-rolled-back-revives-an-ended-shell.py`).
 
-We had called that undecidable, since the old box may have stayed behind with its shell open while another sent the stop. But a stop that repeats a shell's user, remote address, task id and start time is no other box's.
+We had called that undecidable, since the old box may have stayed behind with its shell open while another sent the stop. But a stop that repeats a shell's user, remote address, task id and beginning is no other box's.
 From level 4 a line that was copied notes each such stop among the recent records, and a copy that comes back leaves those shells out. It costs one of those ids for each.
 `OtherAddressesTest.norAfterItsFirstAddressHasChanged` and the two tests after it show that. A shell that a restart, a close or a stop with no such time has ended still comes back (`DeniedShellsTest`).

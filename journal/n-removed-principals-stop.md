@@ -1,6 +1,6 @@
 # A removed principal's stop record was dropped
 
-**Found by** a model tester of shells, from reading. `report-removed-principals-stop-is-dropped.py` shows it.
+**Found by** a model tester of shells, as a lead. `report-removed-principals-stop-is-dropped.py` shows it.
 
 **How it showed.** A principal was removed with a shell open. The shell's stop record was acknowledged, and the shell stayed listed as revoked until a close. That took an abbreviated login name, or a device that awaited a hand-over.
 

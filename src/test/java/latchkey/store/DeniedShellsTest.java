@@ -54,7 +54,9 @@ class DeniedShellsTest {
   void anAddressThatComesBackBringsBackNoShellWhoseStopGaveNoTime() {
     Session ended = shard.logIn("alice", leaf).start();
     Device moved = shard.put("leaf", "192.0.2.9", Platform.EOS);
-    ended.movedTo(moved).stop(DeviceTimes.NONE, 0);
+    var stop = new StoreCommand.Stop(ended.line, ended.task, Digest.of("stop"), 0);
+    var stamp = new StoreCommand.Stamp(1, DeviceTimes.NONE, moved.prefix());
+    shard.state.apply(new StoreCommand.End(stop, false, stamp));
     shard.revoke(ended.token());
     Session good = shard.logIn("alice", moved);
 

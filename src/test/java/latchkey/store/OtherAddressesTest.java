@@ -25,6 +25,7 @@ import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A box with several addresses has one set of lines, which follows each of them through edits. */
@@ -111,8 +112,8 @@ class OtherAddressesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoesAFirstAddressThatComesBack(boolean inANetwork) {
+  @CsvSource({"false,true", "true,true", "false,false"})
+  void norDoesAFirstAddressThatComesBack(boolean inANetwork, boolean hasAClock) {
     var shard = new Shard(Level.NEWEST);
     Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
     Device ring = shard.put("ring", inANetwork ? "192.0.2.0/24" : "192.0.3.0/24", Platform.EOS);
@@ -122,7 +123,8 @@ class OtherAddressesTest {
       shard.handOverTo(ring);
     }
     shard.runFor(5000);
-    ended.movedTo(moved).stop(new DeviceTimes(ended.openedAtS + 5, ended.openedAtS), 5000);
+    var times = new DeviceTimes(ended.openedAtS + 5, ended.openedAtS);
+    ended.movedTo(moved).stop(hasAClock ? times : DeviceTimes.NONE, 5000);
     shard.revoke(ended.token());
     Shard.Session good = shard.logIn("alice", moved);
 

@@ -86,7 +86,7 @@ record RightsGuess(List<Shell> shells) {
     return at != NOWHERE && pointsTo(shells.get(at), stop);
   }
 
-  private static boolean pointsTo(Shell shell, Report stop) {
+  static boolean pointsTo(Shell shell, Report stop) {
     return stop.elapsedMs() != Report.UNTIMED
         && missMs(shell, stop) <= USUAL_DELAY_MS + ROUNDING_MS;
   }

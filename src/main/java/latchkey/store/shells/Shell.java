@@ -164,9 +164,8 @@ public record Shell(
         && !task.isEmpty();
   }
 
-  /** For a stop that fits it: whether that also gives the time of its start. */
-  boolean isNamedBy(Report stop) {
-    return !task.isEmpty() && startedAtS != 0 && stop.secondsFrom(startedAtS) <= ROUNDING_S;
+  boolean startedAtTheTimeOf(Report stop) {
+    return startedAtS != 0 && stop.secondsFrom(startedAtS) <= ROUNDING_S;
   }
 
   private boolean fits(DeviceTimes stop) {

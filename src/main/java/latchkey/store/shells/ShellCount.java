@@ -322,12 +322,15 @@ public record ShellCount(
   }
 
   /**
-   * The one shell whose task and start time the stop repeats, so that it is no other box's; or
-   * null.
+   * The one shell whose task and beginning the stop repeats, so that it is no other box's; or null.
    */
   @Nullable Shell namedBy(Report stop) {
     List<Shell> fitting = Lists.keeping(shells, it -> it.mayEndBy(stop));
-    return fitting.size() == 1 && fitting.getFirst().isNamedBy(stop) ? fitting.getFirst() : null;
+    if (fitting.size() != 1 || stop.task().isEmpty() || countsOneWithNoStart()) {
+      return null;
+    }
+    Shell shell = fitting.getFirst();
+    return shell.startedAtTheTimeOf(stop) || RightsGuess.pointsTo(shell, stop) ? shell : null;
   }
 
   /**
@@ -345,8 +348,11 @@ public record ShellCount(
 
   /** Whether a stop can only be that of a shell which has left the count. */
   boolean hasNoPlaceFor(Report stop) {
-    return !hasAShellFor(stop)
-        && find(it -> it.counts() && !it.started() && !it.isALookUp()) == NOWHERE;
+    return !hasAShellFor(stop) && !countsOneWithNoStart();
+  }
+
+  private boolean countsOneWithNoStart() {
+    return find(it -> it.counts() && !it.started() && !it.isALookUp()) != NOWHERE;
   }
 
   RightsGuess guess() {
