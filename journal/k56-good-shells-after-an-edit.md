@@ -25,3 +25,11 @@ A model tester of the clients showed that over RADIUS it also disconnected a goo
 We had called that undecidable, since the old box may have stayed behind with its shell open while another sent the stop. But a stop that repeats a shell's user, remote address, task id and beginning is no other box's.
 From level 4 a line that was copied notes each such stop among the recent records, and a copy that comes back leaves those shells out. It costs one of those ids for each.
 `OtherAddressesTest.norAfterItsFirstAddressHasChanged` and the two tests after it show that. A shell that a restart, a close or a stop with no such time has ended still comes back (`DeniedShellsTest`).
+
+## The third script could not set itself up
+
+We had counted `denial-closed-shell-is-lost-to-own-ports.py` as fixed, but a rerun exited 2: the user got a numbered name. A change of platform also revokes the device's logins. Once the sweep had written that mark down, it had
+[undone the close](k07-close-forgets-too-much.md), and the heir took the shell for a revoked one. Our test had waited for no sweep.
+
+A line that counts only such reopened shells now passes to a record with own ports as a closed one, unless a mark names one of its logins (`Inheritance.staysClosed`). It costs nothing.
+The test is `ClosesTest.aChangeToOwnPortsUndoesACloseOnlyForALoginThatAMarkNames`.

@@ -221,6 +221,28 @@ class ClosesTest {
     assertThat(newer.command()).isPresent();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeToOwnPortsUndoesACloseOnlyForALoginThatAMarkNames(boolean named) {
+    Session closed = shard.logIn("alice", leaf);
+    shard.close();
+    if (named) {
+      shard.revoke(closed.token());
+    }
+    Device router = shard.put("leaf", "192.0.2.1", Platform.IOS);
+    shard.runFor(1000);
+    shard.handOverTo(router);
+    Session good = shard.logIn("alice", router);
+
+    closed.movedTo(router).stop();
+
+    assertThat(good.given).isEqualTo(named ? 1 : 0);
+    assertThat(good.command()).isEmpty();
+    Device back = shard.put("leaf", "192.0.2.1", Platform.EOS);
+    shard.handOverTo(back);
+    assertThat(shard.mint("alice", back).given).isPositive();
+  }
+
   @Test
   void aReopenedJunosShellIsListedUntilItsOwnStop() {
     Device junos = shard.put("edge", "192.0.2.3", Platform.JUNOS);

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
+import latchkey.model.Marks;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.wire.Feature;
@@ -210,7 +211,7 @@ public final class Inheritance {
                     newestMint,
                     nowMs);
         table.put(device, line, merged, 0);
-      } else if (held.state().hasShells()) {
+      } else if (held.state().hasShells() && !staysClosed(held, heir)) {
         CoarseRecord record = coarse(held.line(), heir.place());
         add(device, held.line().user(), record, nowMs);
         bar(device, held.line().user(), record, exposed);
@@ -239,13 +240,24 @@ public final class Inheritance {
    * On a port of its own, the login that could revive one proves that it has ended.
    */
   private static Bequest.Held withItsClosedShells(Bequest.Held held, Lineage heir) {
-    boolean ownPort = heir.place().platform().lineKind() == LineKind.OWN_PORT;
-    return ownPort && !held.line().isOverRadius()
-        ? held
-        : new Bequest.Held(held.line(), held.state().reopened());
+    return getsOwnPorts(held, heir) ? held : new Bequest.Held(held.line(), held.state().reopened());
   }
 
-  /** For a line that counts no shell, and that the heir has no name for. */
+  /** A change of platform revokes the device's logins, which by itself undoes a close. */
+  private boolean staysClosed(Bequest.Held held, Lineage heir) {
+    Marks marks = table.mirror.view().marks();
+    return getsOwnPorts(held, heir)
+        && held.state().count().isOnlyReopened()
+        && held.state().logins().named().stream()
+            .map(LineLogins.Named::token)
+            .noneMatch(it -> marks.names(it.signIn()) || marks.namesToken(it.subject().id()));
+  }
+
+  private static boolean getsOwnPorts(Bequest.Held held, Lineage heir) {
+    return heir.place().platform().lineKind() == LineKind.OWN_PORT && !held.line().isOverRadius();
+  }
+
+  /** For a line that counts no shell but closed ones, and that the heir has no name for. */
   private void allowForGoneShells(DeviceLines device, Bequest.Held held, long nowMs) {
     Line line = held.line();
     if (held.state().mayHaveShells()) {

@@ -483,6 +483,12 @@ public record ShellCount(
         blurred);
   }
 
+  /** Whether an admin has closed every shell that it counts. */
+  boolean isOnlyReopened() {
+    return untracked == 0
+        && find(it -> it.counts() && it.state() != Shell.State.REOPENED) == NOWHERE;
+  }
+
   boolean keeps(long id) {
     return find(shell -> shell.id() == id) != NOWHERE;
   }
