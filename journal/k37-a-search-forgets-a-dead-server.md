@@ -72,6 +72,14 @@ That is not synced, since a kill keeps it, and a loss of power takes no synced r
 
 We weighed doubting every member that stops together with a server. Each power failure would then spoil all searches until the last server was back, which `noRegionIsNamedForADeadServerIfTheMemberKeptItsDisk` forbids.
 
+## An old disk that waited for a retired server
+
+A model tester of the operator's tools found it, with `report-old-disk-awaits-a-retired-server.py`. A server was retired, one member was replaced, and another came back from a backup that still called that server unfinished.
+The new member had never heard from it, which looked like a loss, so every search exited 4 for good.
+
+Reports now name the unfinished servers, at level 4. A member counts a server as heard once every other member knows it to have finished, when none of them could raise a doubt any more.
+Letting the old disk believe any member that says "finished" was weighed, but that member's knowledge may be the older one. `SureCopiesTest.norIfOneMemberIsReplacedAndAnotherThenReturnsWithOlderNotes` shows it.
+
 ## What is left
 
 - A disk that goes back by under a second, notes and all, looks like a server that stopped sooner. The manual has the argument.

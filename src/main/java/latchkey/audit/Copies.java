@@ -294,6 +294,13 @@ public final class Copies {
     }
 
     @Override
+    public void reported(Member member, Report report, int level) {
+      if (Feature.SURE_COPIES.isOnAt(level)) {
+        stragglers.awaits(member, report.unfinished());
+      }
+    }
+
+    @Override
     public void answered(Member member, Stock stock) {
       if (watching.has(Feature.SURE_COPIES)) {
         stragglers.answered(member, stock);

@@ -147,7 +147,8 @@ public final class HolderService implements Service {
         copies.expired().ofServers(writers),
         copies.owed(),
         tails.stream().filter(it -> prefixes.stream().anyMatch(it.segment()::startsWith)).toList(),
-        copies.machine());
+        copies.machine(),
+        List.of());
   }
 
   private synchronized Report report(Stock stock, long knownBaseId) {
@@ -174,6 +175,7 @@ public final class HolderService implements Service {
         copies.expired(),
         copies.owed(),
         own.tails(),
-        copies.machine());
+        copies.machine(),
+        List.copyOf(copies.writers().unfinished()));
   }
 }

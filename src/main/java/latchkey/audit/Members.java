@@ -41,6 +41,9 @@ final class Members {
     /** Called when either of the two has started, and now and then besides. */
     default void remembers(Member member, Report.Base base, int level) {}
 
+    /** Called with each report, after {@link #remembers}. */
+    default void reported(Member member, Report report, int level) {}
+
     /** Called before the member's new stock replaces its last. */
     default void answered(Member member, Stock stock) {}
   }
@@ -216,6 +219,7 @@ final class Members {
         baseWriters = asked;
         listener.remembers(this, report.base().get(), level);
       }
+      listener.reported(this, report, level);
       machine = report.machine();
       spread = machines() >= MACHINES_OF_A_SHARD;
       hasNamedMachine = true;

@@ -14,6 +14,7 @@ import latchkey.wire.Since;
  * @param expired what it has found to be past the retention and unclaimed, and does not repair
  * @param owed as in {@link Holding}
  * @param machine the same for all the processes that one kernel runs
+ * @param unfinished as in {@link Writers}. Only another holder of copies needs it
  */
 record Report(
     Stock news,
@@ -23,7 +24,8 @@ record Report(
     Ranges expired,
     long owed,
     List<Tail> tails,
-    String machine) {
+    String machine,
+    @Since(4) List<String> unfinished) {
   /**
    * The claims come with it, so that they outlive the members that a server told.
    *

@@ -42,6 +42,11 @@ final class Stragglers {
   /** The members that have said whom they have heard from, since this one started. */
   private final Set<Member> vetted = new HashSet<>();
 
+  /** The servers that others have heard from, and the unfinished ones that each named last. */
+  private final Set<String> hearsay = new HashSet<>();
+
+  private final Map<Member, List<String>> awaited = new HashMap<>();
+
   private final Map<String, Deque<Heard>> servers = new HashMap<>();
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
   private final Set<Loss> logged = new HashSet<>();
@@ -95,6 +100,21 @@ final class Stragglers {
   void remembers(Member member, Set<String> heard) {
     mayHaveLost(member, server -> !heard.contains(server));
     vetted.add(member);
+    hearsay.addAll(heard);
+  }
+
+  /**
+   * A server that every other member knows to have finished counts as heard here too. Otherwise one
+   * of them that came back with an old disk would take this one to have lost that server's records.
+   */
+  void awaits(Member member, List<String> unfinished) {
+    awaited.put(member, unfinished);
+    hearsay.removeIf(it -> servers.containsKey(it) || writers.heard().contains(it));
+    if (awaited.keySet().containsAll(members.all)) {
+      hearsay.stream()
+          .filter(server -> awaited.values().stream().noneMatch(it -> it.contains(server)))
+          .forEach(writers.heard()::add);
+    }
   }
 
   private void mayHaveLost(Member member, Predicate<String> ofServer) {

@@ -324,6 +324,29 @@ class SureCopiesTest {
     assertWhole(searcher);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIfOneMemberIsReplacedAndAnotherThenReturnsWithOlderNotes(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.load(6000);
+    settle(region.server.copies.leave());
+    region.server.machine.process().kill();
+    region.scheduler.runFor(10_000);
+    Host replaced = region.members.get((int) (seed % 3));
+    replaced.destroy();
+    replaced.start();
+    region.scheduler.runFor(15_000);
+
+    Host old = region.members.get((int) ((seed + 1) % 3));
+    old.copies.writers().unfinished().add(region.server.id);
+    restart(old);
+    region.scheduler.runFor(15_000);
+    region.refusesAtOnce = true;
+
+    assertWhole(searcher);
+  }
+
   @Test
   void norDoesADeadServerIfAMemberReturnsAsEmptyAsItWas() {
     Host searcher = region.addServer();
