@@ -41,11 +41,12 @@ final class CompiledRole {
     firstDeny = first(denies(role, _ -> true));
     firstFlawedDeny = first(denies(role, index -> !sound.containsKey(index)));
     List<Role.Rule> rules = role.rules();
-    signed =
-        denies(
-            role,
-            index -> DO.matcher(rules.get(index).pattern()).find() || namesASign(sound.get(index)));
+    signed = denies(role, index -> isForWholeLines(rules.get(index), sound.get(index)));
     slashed = denies(role, index -> rules.get(index).pattern().contains("/"));
+  }
+
+  static boolean isForWholeLines(Role.Rule deny, @Nullable CommandPattern pattern) {
+    return DO.matcher(deny.pattern()).find() || namesASign(pattern);
   }
 
   Role role() {

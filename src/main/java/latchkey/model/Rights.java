@@ -61,6 +61,12 @@ public final class Rights {
     return flaws;
   }
 
+  /** Whether this deny is also tried on a whole line, with its filters. */
+  public static boolean isForWholeLines(Role.Rule deny) {
+    var alone = new Role("alone", 0, List.of(deny));
+    return CompiledRole.isForWholeLines(deny, patternsOf(alone, _ -> {}).get(0));
+  }
+
   /** The patterns that are safe to run, by the index of their rules. */
   private static SortedMap<Integer, CommandPattern> patternsOf(Role role, Consumer<String> onFlaw) {
     var patterns = new TreeMap<Integer, CommandPattern>();

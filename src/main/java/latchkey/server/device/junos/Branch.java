@@ -56,6 +56,14 @@ record Branch(String start, List<Term> rest) {
     return Term.quoted(start) + new Term.Sequence(rest).posix(except);
   }
 
+  Term term() {
+    return new Term.Sequence(
+        Stream.concat(
+                start.chars().<Term>mapToObj(c -> new Term.Letter(Character.toString(c), false)),
+                rest.stream())
+            .toList());
+  }
+
   Branch after(int characters) {
     return new Branch(start.substring(characters), rest);
   }

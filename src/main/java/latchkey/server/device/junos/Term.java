@@ -20,7 +20,25 @@ sealed interface Term {
 
   record Choice(List<Term> terms) implements Term {}
 
-  record Repeat(Term term, String count) implements Term {}
+  record Repeat(Term term, String count) implements Term {
+    /** {@link Integer#MAX_VALUE} stands for no limit. */
+    static Repeat of(Term term, int least, int most) {
+      boolean endless = most == Integer.MAX_VALUE;
+      String count = "{" + least + "," + (endless ? "" : most) + "}";
+      return new Repeat(term, !endless || least > 1 ? count : least == 0 ? "*" : "+");
+    }
+
+    int least() {
+      return count.startsWith("{")
+          ? Integer.parseInt(count.replaceAll("[{}]|,.*", ""))
+          : count.equals("+") ? 1 : 0;
+    }
+
+    int most() {
+      String digits = count.equals("?") ? "1" : count.replaceAll(".*[{,]|[}*+]", "");
+      return digits.isEmpty() ? Integer.MAX_VALUE : Integer.parseInt(digits);
+    }
+  }
 
   /** The end of a command, which filters may follow. Only a deny may hold one. */
   record End() implements Term {}

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,11 +66,14 @@ final class Translation {
   private final List<Numbered> holes = new ArrayList<>();
   private final SortedSet<Integer> unsent = new TreeSet<>();
 
+  private final List<Role.Rule> rules;
+  private final Map<Integer, Boolean> forWholeLines = new HashMap<>();
   private final JunosPatterns patterns;
   private boolean permitsTheRest;
   private long work;
 
   private Translation(Role role) {
+    rules = role.rules();
     int number = 1;
     while (number <= role.rules().size() && !permitsTheRest && read(role, number)) {
       number++;
@@ -92,7 +96,7 @@ final class Translation {
       work += other.work;
       other.allowed.stream()
           .filter(it -> !Statements.mayStartConfiguring(it.branch()))
-          .forEach(it -> allow.add(it.branch().posix(Term.SIGNS)));
+          .forEach(it -> allow(allow, it.branch().term()));
     }
     return first.patterns.allowing(allow.values());
   }
@@ -141,15 +145,13 @@ final class Translation {
   }
 
   private void permit(Term term, List<Numbered> branches) {
-    if (term.isExact()
-        && branches.stream().allMatch(this::canBeAllowed)
-        && allow.add(term.posix(Term.SIGNS))) {
+    if (term.isExact() && branches.stream().allMatch(this::canBeAllowed) && allow(allow, term)) {
       allowed.addAll(branches);
       return;
     }
     for (Numbered each : branches) {
       Branch branch = each.branch();
-      if (branch.isExact() && canBeAllowed(each) && allow.add(branch.posix(Term.SIGNS))) {
+      if (branch.isExact() && canBeAllowed(each) && allow(allow, branch.term())) {
         allowed.add(each);
       } else if (branch.isPlain() || branch.isOpen()) {
         holes.add(each);
@@ -160,10 +162,14 @@ final class Translation {
     }
   }
 
+  private static boolean allow(Attributes values, Term permit) {
+    Term trimmed = Trimming.of(permit);
+    return trimmed.isExact() && values.add(trimmed.posix(Term.SIGNS));
+  }
+
   /** An allow of everything would override the class of the role's template user. */
   private boolean canBeAllowed(Numbered permit) {
-    return !isEverything(permit)
-        && denies.stream().noneMatch(it -> it.branch().mayOverlap(permit.branch()));
+    return !isEverything(permit) && denies.stream().noneMatch(it -> overlap(it, permit));
   }
 
   private static boolean isEverything(Numbered permit) {
@@ -243,12 +249,13 @@ final class Translation {
       }
     }
     return followers.entrySet().stream()
-        .allMatch(it -> denyOutsideHoles.add(leaving(it.getKey(), it.getValue())));
+        .allMatch(it -> denyOutsideHoles.add(leaving(it.getKey(), it.getValue(), open)));
   }
 
-  private static String leaving(String start, Set<String> next) {
+  private static String leaving(String start, Set<String> next, Set<String> open) {
     String other = new Term.Letter(String.join("", next), true).posix("");
-    return Term.quoted(start) + (next.contains("") ? other : "(" + other + "|$)");
+    String filtered = open.contains(start + " ") ? "| \\|" : "";
+    return Term.quoted(start) + (next.contains("") ? other : "(" + other + filtered + "|$)");
   }
 
   /** Junos judges a statement by its path alone, whether it is set or deleted. */
@@ -299,7 +306,15 @@ final class Translation {
         .anyMatch(it -> it.branch().isOpen() && start.startsWith(it.branch().start()));
   }
 
-  private static boolean overlap(Numbered one, Numbered other) {
-    return one.branch().mayOverlap(other.branch());
+  /** A permit of plain words also covers the filters after them. */
+  private boolean overlap(Numbered denial, Numbered permit) {
+    Branch denied = denial.branch();
+    String words = permit.branch().start();
+    return denied.mayOverlap(permit.branch())
+        || (denied.start().length() == words.length() + 1
+            && denied.start().startsWith(words)
+            && denied.start().endsWith(" ")
+            && forWholeLines.computeIfAbsent(
+                denial.rule(), rule -> Rights.isForWholeLines(rules.get(rule - 1))));
   }
 }

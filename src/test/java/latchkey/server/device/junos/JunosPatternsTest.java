@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.model.Rights;
 import latchkey.model.Role;
+import latchkey.model.Shipped;
 import org.junit.jupiter.api.Test;
 
 class JunosPatternsTest {
@@ -31,6 +33,90 @@ class JunosPatternsTest {
       assertThat(List.of("request halt", "request reboot")).noneMatch(junos::lets);
       assertThat(junos.lets("request support")).isTrue();
     }
+  }
+
+  @Test
+  void aDenyOfAFilterBindsThoughTheCommandBeforeItIsPermitted() {
+    List<String> denies =
+        List.of(
+            "show log \\| match .*",
+            "show log \\|.*",
+            "show log [|] (match|find) a",
+            "show log (\\| match|> ).*",
+            "show log .*\\|.*match a",
+            "show .* \\| match .*",
+            ".*\\| match a");
+    List<String> lines =
+        List.of("show log | match a", "show log|match a", "show log | count | match a");
+    for (String deny : denies) {
+      for (String permit : List.of("show log", "show (log|arp)( .*)?", "show .*", ".*")) {
+        Role role = role("-" + deny, "+" + permit);
+        JunosPatterns junos = JunosPatterns.of(List.of(role));
+        Rights rights = Rights.of(role, Shipped.named("junos"));
+
+        assertThat(lines.stream().filter(line -> !rights.permits(line)))
+            .as("under %s", role)
+            .isNotEmpty()
+            .noneMatch(junos::lets);
+        assertThat(junos.lets("show log")).as("under %s", role).isTrue();
+      }
+    }
+    assertThat(patterns("-show log .*", "+show log").lets("show log | count")).isTrue();
+    assertThat(List.of("show log messages", "show login | count"))
+        .allMatch(patterns("-show log \\|.*", "+show .*")::lets);
+  }
+
+  @Test
+  void theSpaceBeforeAFilterIsNoArgument() {
+    for (JunosPatterns junos :
+        List.of(
+            patterns("+clear bgp .*"),
+            patterns("-clear bgp", "+clear bgp( .*)?"),
+            patterns("-clear bgp x", "+clear bgp .*"),
+            JunosPatterns.of(List.of(role("+exit"), role("+clear bgp .*"))))) {
+      assertThat(List.of("clear bgp", "clear bgp | no-more", "clear bgp|no-more"))
+          .noneMatch(junos::lets);
+      assertThat(List.of("clear bgp a", "clear bgp a | no-more", "clear bgp a|no-more"))
+          .allMatch(junos::lets);
+    }
+  }
+
+  @Test
+  void aFilterChangesNothingInWhatAPermitTakes() {
+    var random = new Random(2636);
+    List<String> commands =
+        List.of("a", "b", "ab", "a b", "b a", "a a", "aa b", "a ba", "a b a", "b b b", "a ab b");
+    int sent = 0;
+    for (int run = 0; run < 1500; run++) {
+      String permit = "a" + randomPattern(random, 2);
+      JunosPatterns junos = patterns("+" + permit);
+      boolean whole = junos.unsentRules().isEmpty() && junos.denyCommands().equals(List.of(".*"));
+      sent += whole ? 1 : 0;
+      for (String command : commands) {
+        boolean permitted = Pattern.matches(permit, command);
+        if (whole || !permitted) {
+          assertThat(List.of(command, command + " | count", command + "|count"))
+              .as("under /%s/, as %s", permit, junos)
+              .allMatch(line -> junos.lets(line) == permitted);
+        }
+      }
+    }
+    assertThat(sent).isGreaterThan(1200);
+  }
+
+  private static String randomPattern(Random random, int depth) {
+    List<String> letters = List.of("a", "b", " ", " ", ".", ".", "[ a]", "[ ;]", "\\S");
+    List<String> counts = List.of("", "", "", "", "*", "+", "?", "{2}", "{0,2}", "{2,}");
+    var text = new StringBuilder();
+    for (int terms = random.nextInt(4); terms > 0; terms--) {
+      String term = letters.get(random.nextInt(letters.size()));
+      if (depth > 0 && random.nextInt(4) == 0) {
+        String other = random.nextBoolean() ? "" : "|" + randomPattern(random, depth - 1);
+        term = "(" + randomPattern(random, depth - 1) + other + ")";
+      }
+      text.append(term).append(counts.get(random.nextInt(counts.size())));
+    }
+    return text.toString();
   }
 
   @Test
