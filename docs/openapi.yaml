@@ -957,6 +957,7 @@ components:
         user: {type: string}
         device: {type: string}
         command: {type: string}
+        arguments: {type: array, items: {type: string}, description: "The command again, as a program and its arguments. On Linux these are judged in its place."}
     ExplainReply:
       type: object
       required: [permit, grants, notes]

@@ -19,3 +19,5 @@ Java's standard output swallows errors. Some commands took an error for a reader
 ## Tests
 
 `UserCommandsIT.outputThatIsLostOrAnArgumentThatIsGarbledIsAnError`.
+
+A model tester of clients and connectors found that `apply --dry-run` still exited 0, as a saved change does (`report-dry-run-whose-diff-is-lost-exits-0.py`). A dry run now exits 1. `UserCommandsIT` has the case.

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import latchkey.lab.InLab;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,8 @@ public final class Main {
     int status = run(args);
     if (status == 0 && System.out.checkError() && !printsToAPipe()) {
       System.err.println("latchkey: the output could not be written in full");
-      status = args.length > 0 && CHANGES.contains(args[0]) ? 0 : 1;
+      boolean dry = Stream.of(args).anyMatch(it -> it.matches("--dry-run(=true)?"));
+      status = args.length > 0 && CHANGES.contains(args[0]) && !dry ? 0 : 1;
     }
     System.exit(status);
   }

@@ -42,7 +42,10 @@ final class PolicyCommand {
     @Override
     public Integer call() throws IOException {
       try (Connection connection = cluster.connect()) {
-        var request = new ExplainRequest(user, device, String.join(" ", words));
+        // One word is a whole line. Otherwise joining them must not lose where an argument ends.
+        boolean plain = words.size() == 1 || words.stream().allMatch(it -> it.matches("[^ ]+"));
+        var request =
+            new ExplainRequest(user, device, String.join(" ", words), plain ? null : words);
         ExplainReply reply =
             Connection.await(connection.client().explain(connection.credential(), request));
         var lines = new ArrayList<>(verdict(reply));

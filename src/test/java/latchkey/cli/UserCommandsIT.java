@@ -334,6 +334,8 @@ class UserCommandsIT {
     ProcessBuilder full = Launcher.command(home, "get", "roles", "--lab", labDir);
 
     assertThat(full.redirectOutput(new File("/dev/full")).start().waitFor()).isOne();
+    ProcessBuilder dry = Launcher.command(home, "reseal", "--dry-run", "--lab", labDir);
+    assertThat(dry.redirectOutput(new File("/dev/full")).start().waitFor()).isOne();
     assertThat(garbledAfter("revoke")).contains("Use UTF-8").contains("exit 2");
     assertThat(garbledAfter("revoke job-13 --no-report --reason"))
         .contains("Use UTF-8")

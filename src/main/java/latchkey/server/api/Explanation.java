@@ -20,18 +20,18 @@ import latchkey.server.device.junos.JunosPatterns;
 
 /** Traces a ruling, by the code that rules on real commands, back to its rule and grants. */
 record Explanation(View view, LocalLocks local, Principal principal, Device device) {
-  ExplainReply of(String command) {
+  /** With no arguments, a command's own quotes say where they end. */
+  ExplainReply of(String command, List<String> arguments) {
     Policy policy = view.estate().policy();
     Rights rights = policy.rights(principal, device);
     List<String> notes = notes();
     if (rights == null) {
       return new ExplainReply(false, null, List.of(), null, null, null, notes, null);
     }
+    String spelt =
+        arguments.isEmpty() ? ArgumentLists.spellTyped(command) : ArgumentLists.spell(arguments);
     Rights.Ruling ruling =
-        rights.explain(
-            rights.profile().grammar().sendsArgumentLists()
-                ? ArgumentLists.spellTyped(command)
-                : command);
+        rights.explain(rights.profile().grammar().sendsArgumentLists() ? spelt : command);
     if (!ruling.permit() && rights.roles().size() > 1) {
       List<String> others = rights.roles().stream().skip(1).map(Role::name).toList();
       notes.addFirst("The user's other roles deny it too: " + String.join(", ", others) + ".");

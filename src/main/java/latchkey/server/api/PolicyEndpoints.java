@@ -37,6 +37,9 @@ record PolicyEndpoints(Broker broker) {
     View view = broker.view();
     Principal user = Specs.knownPrincipal(view, Specs.required(request.user(), "user"));
     var explanation = new Explanation(view, local, user, Specs.knownDevice(view, request.device()));
-    return Bodies.reply(explanation.of(Specs.required(request.command(), "command")));
+    return Bodies.reply(
+        explanation.of(
+            Specs.required(request.command(), "command"),
+            Specs.listed(request.arguments(), "arguments")));
   }
 }

@@ -161,6 +161,28 @@ class ChangePlanTest {
   }
 
   @Test
+  void anExplanationOnLinuxKeepsTheBoundsOfArguments() {
+    apply(
+        """
+        'principals': [{'name': 'j', 'kind': 'job'}], 'devices': [%s],
+        'roles': [{'name': 'r', 'privilege': 1, 'rules': [{'deny': 'reboot'}, {'permit': '.*'}]}],
+        'grants': [{'name': 'g', 'principal_groups': ['*'], 'device_groups': ['*'], 'role': 'r'}]
+        """,
+        R1.replace("ios", "linux"));
+    var explanation =
+        new Explanation(
+            new View(1, level, estate, Marks.NONE, Map.of()),
+            LocalLocks.NONE,
+            estate.accounts().get("j").principal(),
+            estate.devices().get("r1"));
+    String line = "sudo -p your password reboot";
+
+    assertThat(explanation.of(line, List.of()).permit()).isTrue();
+    assertThat(explanation.of(line, List.of("sudo", "-p", "your password", "reboot")).permit())
+        .isFalse();
+  }
+
+  @Test
   void anExplanationSaysWhatJunosWillDoAndNotOnlyWhatTheRuleSays() {
     apply(
         """
@@ -176,8 +198,8 @@ class ChangePlanTest {
             estate.accounts().get("j").principal(),
             estate.devices().get("r1"));
 
-    assertThat(explanation.of("ping").permit()).isTrue();
-    assertThat(explanation.of("show arp"))
+    assertThat(explanation.of("ping", List.of()).permit()).isTrue();
+    assertThat(explanation.of("show arp", List.of()))
         .extracting(ExplainReply::permit, ExplainReply::rule, ExplainReply::unsent)
         .containsExactly(false, 2, true);
   }

@@ -1,0 +1,9 @@
+# `policy explain` lost an argument's quotes
+
+**Found by** a model tester of clients and connectors, with `report-explain-drops-the-quotes-of-an-argument.py`.
+
+`explain USER BOX -- sudo -p "your password" reboot` said "Permitted" of what servers deny. The user's shell had taken the quotes, and the command joined the words with spaces.
+
+It now also sends the words as `arguments`, if one is empty or has a space, and a server judges those on Linux. Putting the quotes back was weighed, but the command does not know the platform, and on the others quotes are text.
+
+The cost is that a server of 0.3.0 refuses such a question with 400. `ChangePlanTest.anExplanationOnLinuxKeepsTheBoundsOfArguments` shows the server's part, and the script the command's.
