@@ -23,3 +23,8 @@ A cut server adds `"cut": true` when it lacks a key or a role, and the client th
 ## What was dropped
 
 Failing over after `locked` as well would help somebody who was unlocked during the cut, but would also lead the client around a local lock.
+
+## What the fix broke
+
+A model tester of clients and connectors showed it with `denial-one-refused-mint-in-a-cut-stalls-the-client.py`. Such a refusal moved the whole client on, as a failure does. Other threads' good mints then began at the servers
+behind the dead link, and took 11 s. The client now leaves a cut server only for one that has decided the request. `ClientTest.aCutServersRefusalSendsNoOtherRequestToASilentServer` shows it.

@@ -318,7 +318,7 @@ public final class Client {
   private <T> CompletableFuture<T> rounds(
       Request request, Class<T> reply, Consumer<RuntimeException> onFailure, long leftMs) {
     long startNs = System.nanoTime();
-    return attempt(request, reply, preferred, servers.size(), onFailure)
+    return attempt(request, reply, preferred, servers.size(), false, onFailure)
         .exceptionallyCompose(
             thrown -> {
               long askedMs = 1000L * waitAskedS(unwrap(thrown));
@@ -333,31 +333,49 @@ public final class Client {
             });
   }
 
+  /**
+   * @param secondOpinion whether a cut server has refused it. That one is well, so later requests
+   *     leave it only for one that decides
+   */
   private <T> CompletableFuture<T> attempt(
       Request request,
       Class<T> reply,
       int server,
       int serversLeft,
+      boolean secondOpinion,
       Consumer<RuntimeException> onFailure) {
     boolean isOlder = begunNanos.isPresent() && request.begunNanos().isPresent();
     return transport
         .send(servers.get(server), isOlder ? request.begunAt(begunNanos) : request)
         .thenApply(response -> read(servers.get(server), response, reply))
+        .whenComplete(
+            (_, thrown) -> {
+              if (secondOpinion && (thrown == null || isAVerdict(unwrap(thrown)))) {
+                preferred = server;
+              }
+            })
         .exceptionallyCompose(
             thrown -> {
               RuntimeException failure = unwrap(thrown);
               onFailure.accept(failure);
-              if (!anotherServerMayDo(failure) && !isFromACut(failure)) {
+              if (isAVerdict(failure)) {
                 return failedFuture(failure);
               }
               int next = (server + 1) % servers.size();
-              preferred = next;
+              boolean stays = secondOpinion || isFromACut(failure);
+              if (!stays) {
+                preferred = next;
+              }
               return serversLeft == 1
                   ? failedFuture(failure)
-                  : attempt(request, reply, next, serversLeft - 1, onFailure)
+                  : attempt(request, reply, next, serversLeft - 1, stays, onFailure)
                       .exceptionallyCompose(
                           later -> failedFuture(moreTelling(failure, unwrap(later))));
             });
+  }
+
+  private static boolean isAVerdict(RuntimeException failure) {
+    return !anotherServerMayDo(failure) && !isFromACut(failure);
   }
 
   private static boolean isFromACut(RuntimeException failure) {
@@ -370,7 +388,7 @@ public final class Client {
 
   /** A verdict says most, then a wait that may end in one, then any other reason, then silence. */
   private static int weightOf(RuntimeException failure) {
-    if (!anotherServerMayDo(failure) && !isFromACut(failure)) {
+    if (isAVerdict(failure)) {
       return 4;
     }
     return waitAskedS(failure) > 0

@@ -128,6 +128,35 @@ class ClientTest {
         .hasMessageContaining("in a cut");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "FORBIDS_IN_A_CUT HANGS IS_DOWN, FORBIDS_IN_A_CUT",
+    "IS_DOWN FORBIDS_IN_A_CUT HANGS, FORBIDS_IN_A_CUT",
+    "FORBIDS_IN_A_CUT HANGS SAVES, SAVES",
+    "FORBIDS_IN_A_CUT FORBIDS SAVES, FORBIDS"
+  })
+  void aCutServersRefusalSendsNoOtherRequestToASilentServer(String servers, String next) {
+    var answers = new ArrayList<Runnable>();
+    var tries = new ArrayList<String>();
+    Transport stepwise =
+        (server, request) -> {
+          tries.add(server.toString());
+          var turn = new CompletableFuture<Void>();
+          answers.add(() -> turn.complete(null));
+          return turn.thenCompose(_ -> answer(server, request));
+        };
+    var client = new Client(stepwise, Stream.of(servers.split(" ")).map(URI::create).toList());
+
+    var _ = client.mint("credential", "retired");
+    while (!answers.isEmpty()) {
+      answers.removeFirst().run();
+      var _ = client.mint("credential", "good");
+      answers.removeLast();
+      assertThat(tries.getLast()).isIn("FORBIDS_IN_A_CUT", next);
+    }
+    assertThat(tries.getLast()).isEqualTo(next);
+  }
+
   @Test
   void aWaitThatOneServerAskedForOutlastsTheNextOnesRefusal() {
     var tries = new ArrayList<URI>();
