@@ -48,7 +48,7 @@ public record LabDrill(
 
   /** Returns once the lab is down. Its logs and the histories stay in the folder. */
   public History run(Path dir) throws IOException, InterruptedException {
-    options.fleet(fleetOf(workload)).loaded();
+    options.fleet(fleetOf(workload));
     progress.accept("Starting a lab in " + dir);
     try (Lab lab = Lab.up(dir, options);
         var load = new LoadProcesses()) {

@@ -8,18 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import latchkey.lab.wan.Valve;
 import latchkey.link.Transport;
-import latchkey.linux.Priority;
 import latchkey.linux.Syncs;
 
 /** Makes a process that a lab has launched suffer the slow disk and the isolation it is given. */
 public final class InLab {
   private static final String FOLDER = "latchkey.lab.folder";
   private static final String PROCESS = "latchkey.lab.process";
-  private static final String BUSY = "latchkey.lab.busy";
-
-  /** What a server takes under a drill's load, where a member takes less than one. */
-  private static final double BUSY_CPUS = 2.5;
-
   private static final Duration SYNC_STEP = Duration.ofMillis(1);
 
   private InLab() {}
@@ -28,19 +22,11 @@ public final class InLab {
     return List.of("-D" + FOLDER + "=" + folder.dir(), "-D" + PROCESS + "=" + id);
   }
 
-  /** For a process that is to get a larger share of a full machine. */
-  static String busyFlag() {
-    return "-D" + BUSY + "=true";
-  }
-
   /** Does nothing in a process that no lab has launched. */
   public static void obeyHandicaps() {
     String dir = System.getProperty(FOLDER);
     if (dir == null) {
       return;
-    }
-    if (Boolean.getBoolean(BUSY)) {
-      Priority.raiseOwnSession(BUSY_CPUS);
     }
     var folder = new LabFolder(Path.of(dir));
     var own = new Handicaps(folder, System.getProperty(PROCESS));

@@ -55,7 +55,6 @@ public final class LabOptions {
   private boolean brief;
 
   private FleetSize fleet = FleetSize.DEFAULT;
-  private boolean loaded;
 
   /** The folder that {@code --dir} named. */
   public Optional<Path> dir() {
@@ -88,12 +87,6 @@ public final class LabOptions {
   /** For few cores and little load: the processes start sooner, and run slower. */
   public LabOptions brief() {
     brief = true;
-    return this;
-  }
-
-  /** For a lab that shares its machine with a load, which keeps its servers busy. */
-  public LabOptions loaded() {
-    loaded = true;
     return this;
   }
 
@@ -135,10 +128,6 @@ public final class LabOptions {
 
   boolean isBrief() {
     return brief;
-  }
-
-  boolean isLoaded() {
-    return loaded;
   }
 
   int shardCount() {

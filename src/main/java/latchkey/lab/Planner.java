@@ -105,7 +105,6 @@ final class Planner {
     String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
     Cache cache = process.kind() == Kind.SERVER ? Cache.SERVER : Cache.GENERAL;
-    boolean busy = process.kind() == Kind.SERVER && options.isLoaded() && cpusEach(processes) > 1;
     return launch(
         process,
         lab,
@@ -114,7 +113,7 @@ final class Planner {
             process.id(),
             JavaCommand.forRole(flags, cache),
             cpusEach(processes),
-            busy ? List.of(InLab.busyFlag()) : List.of()));
+            List.of()));
   }
 
   private static Plan.Launch launch(Identity process, LabFolder lab, List<String> java)
