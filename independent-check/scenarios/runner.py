@@ -6,7 +6,7 @@ from pathlib import Path
 
 from cluster.lab import Lab
 from scenarios import audit, authority, cuts, lifetimes, lines, lost_write, marks, override, races
-from scenarios import late_requests, overload, restores, sequences, shared_lifetimes
+from scenarios import late_requests, local_locks, overload, restores, sequences, shared_lifetimes
 from scenarios.scene import Broken, Scene
 
 GROUPS = {
@@ -32,6 +32,7 @@ GROUPS = {
         lines.own_port_keeps_the_later_token,
         late_requests.unlock_that_waited_lifts_no_newer_lock,
         late_requests.locked_admin_reads_nothing,
+        local_locks.holds_through_restarts_and_is_saved_once,
         lost_write.spent_token_after_a_wipe,
         lost_write.spent_token_after_a_rollback,
         override.override_a_store_then_a_directory_member,
@@ -50,6 +51,7 @@ GROUPS = {
         sequences.random_sequences,
         shared_lifetimes.each_shell_keeps_its_own_lifetime,
         lifetimes.credentials_expire_and_locks_do_not,
+        local_locks.is_taken_past_the_ceiling,
     ],
 }
 # Tokens outlive each outage, so that expiry cannot be what refuses a second use.
