@@ -127,7 +127,7 @@ class AuditIT {
       assertThat(fleet.logIn("job-2", device, id)).isEqualTo("yes");
       lab.slowDisk(id, 0);
     }
-    assertThat(withoutSecondCopies(search("--user job-2 --event redeem")))
+    assertThat(search("--user job-2 --event redeem"))
         .map(it -> it.get("port").asString())
         .isEqualTo(disks);
   }
