@@ -44,26 +44,16 @@ final class CheckedLoad implements AutoCloseable {
 
   /** Waits for the load's end. Fails if any promise broke, or if one of these got no case. */
   void check(Operator operator, String... promises) throws IOException, InterruptedException {
+    assertThat(load.waitFor()).isZero();
+    Path faults = dir.resolve("faults.json");
+    JsonMapper.shared().writeValue(faults, operator.faults());
     Path report = dir.resolve("report.json");
-    System.out.println(operator.run(checkCommand(operator, report)));
+    System.out.println(
+        operator.run("drill", "--check", history(), "--faults", faults, "--report", report));
     JsonNode checked = JsonMapper.shared().readTree(report).get("checked");
     for (String promise : promises) {
       assertThat(checked.path(promise).asLong()).as(promise).isPositive();
     }
-  }
-
-  /** Waits for the load's end, and gives the checker's report whatever its verdict. */
-  JsonNode report(Operator operator) throws IOException, InterruptedException {
-    Path report = dir.resolve("report.json");
-    System.out.println(Launcher.run(dir, checkCommand(operator, report)).output());
-    return JsonMapper.shared().readTree(report);
-  }
-
-  private Object[] checkCommand(Operator operator, Path report) throws InterruptedException {
-    assertThat(load.waitFor()).isZero();
-    Path faults = dir.resolve("faults.json");
-    JsonMapper.shared().writeValue(faults, operator.faults());
-    return new Object[] {"drill", "--check", history(), "--faults", faults, "--report", report};
   }
 
   @Override

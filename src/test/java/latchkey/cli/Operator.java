@@ -87,6 +87,7 @@ final class Operator {
     List<String> ids = lab.file().regions().stream().map(it -> it.directory().id()).toList();
     double begin = now();
     lab.kill(ids, true);
+    double down = now();
     ids.forEach(id -> Folders.delete(dir.resolve(id)));
     Path config = dir.resolve("west-server-0").resolve("config.yaml");
     String report = run("restore", backup, "--config", config, "--out", out);
@@ -94,9 +95,11 @@ final class Operator {
     for (String id : ids) {
       Files.move(out.resolve(id).resolve("data"), dir.resolve(id).resolve("data"));
     }
+    double launched = now();
     lab.start(ids);
     run("status", "--lab", dir, "--wait", 120, "--key-file", out.resolve("admin.key"));
-    bringBack("wipe", ids, begin, _ -> {});
+    start(ids, _ -> {});
+    note("wipe", ids, begin, down, launched);
     return report;
   }
 
@@ -122,6 +125,10 @@ final class Operator {
       throws IOException, InterruptedException {
     double down = now();
     start(ids, starter);
+    note(fault, ids, begin, down, down);
+  }
+
+  private void note(String fault, List<String> ids, double begin, double down, double launched) {
     double up = now();
     for (String id : ids) {
       int region = Lab.REGIONS.indexOf(id.substring(0, id.indexOf('-')));
@@ -138,7 +145,7 @@ final class Operator {
               "applied",
               down,
               "undo",
-              down,
+              launched,
               "undone",
               up));
     }

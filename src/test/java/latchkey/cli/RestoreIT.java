@@ -20,7 +20,6 @@ import latchkey.simulation.world.Population;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
 /** All three directory disks are destroyed under load, and an operator follows the runbook. */
 class RestoreIT {
@@ -48,7 +47,6 @@ class RestoreIT {
       String spent = fleet.mint("job-0", router);
       assertThat(fleet.logIn("job-0", router, "before", spent)).isEqualTo("yes");
 
-      JsonNode checked;
       try (var load = new CheckedLoad(dir, WORKLOAD, LabFile.in(dir))) {
         operator.run("apply", removal, "--lab", dir);
         operator.run("lock", "suspect", "--lab", dir);
@@ -56,14 +54,11 @@ class RestoreIT {
             .contains("witness of east: index", "Unknown: the period from");
         assertThat(fleet.logIn("job-0", router, "again", spent))
             .isIn("no (already_used)", "no (unknown_token)");
-        checked = load.report(operator);
+        boolean allUnderLoad = load.isRunning();
+        load.check(operator, "P1", "P2", "P3", "P5", "P6", "wrong_permit", "wrong_denial");
+        assertThat(allUnderLoad).as("the load lasted as long as the restore").isTrue();
       }
 
-      // The checker knows of no restore, which ends every older login. So only a yes is judged.
-      for (String promise : List.of("P1", "P2", "P3", "P5", "P6", "wrong_permit")) {
-        assertThat(checked.at("/checked/" + promise).asLong()).as(promise).isPositive();
-        assertThat(checked.at("/violations/" + promise).asLong()).as(promise).isZero();
-      }
       assertThat(fleet.run("job-0", router, "before", "show clock")).isEqualTo("no (revoked)");
       for (String region : Lab.REGIONS) {
         assertThat(tryToken("leaver", region)).contains("key is wrong");

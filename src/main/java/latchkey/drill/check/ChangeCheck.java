@@ -28,7 +28,9 @@ record ChangeCheck(Cluster cluster, Credentials credentials, Judge judge) {
   /** A job logs out with its own sign-in, which another mark or an earlier try may have killed. */
   private Duty dutyOf(Change change, Request request) {
     if (change.marks().size() != 1 || change.marks().getFirst().kind() != Mark.Kind.LOGOUT) {
-      return new Duty.Permit();
+      return cluster.restores.mayHaveBegun(request.when())
+          ? new Duty.Either(Cause.MARK)
+          : new Duty.Permit();
     }
     String signIn = change.marks().getFirst().name();
     boolean mayBeDone =

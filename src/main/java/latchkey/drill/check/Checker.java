@@ -66,6 +66,9 @@ public final class Checker {
 
   private Outcome judge(long shares) {
     var cluster = new Cluster(history.run(), faults);
+    if (!cluster.restores.isEmpty()) {
+      forEachSession(cluster.restores::learn);
+    }
     var credentials = new Credentials(cluster, marks, signIns);
     var lines = new Lines(cluster, marks);
     var findings = new Findings();

@@ -19,6 +19,7 @@ final class Cluster {
   final Servers servers;
   final PowerLosses powerLosses;
   final HangUps hangUps;
+  final Restores restores;
   private final List<Region> regions;
   private final long[] directoryFaultsUs;
 
@@ -28,6 +29,7 @@ final class Cluster {
     servers = new Servers(faults);
     powerLosses = new PowerLosses(faults);
     hangUps = new HangUps(faults, servers);
+    restores = new Restores(faults);
     regions =
         IntStream.range(0, run.regions().size())
             .mapToObj(region -> new Region(region, faults))
@@ -106,6 +108,9 @@ final class Cluster {
   /** Whether a fault can have left this request with neither a yes nor a no. */
   boolean explainsSilence(Request request) {
     var when = Span.of(request.timed());
+    if (request.answer() == Answer.NOT_SENT) {
+      return servers.mayBeOut(request.timed().server(), when.fromUs());
+    }
     if (servers.mayBeAway(request.timed().server(), when)
         || powerLosses.explain(request)
         || hangUps.explain(request)) {

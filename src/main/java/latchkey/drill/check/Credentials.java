@@ -52,7 +52,7 @@ final class Credentials {
     var principal = cluster.run.principals().get(issued.principal());
     var own = marks.onId(Revocation.NONE, Mark.Subject.SIGN_IN, signIn);
     return marks.onOwner(
-        own,
+        cluster.restores.onSignIn(own, signIn, issued.when()),
         Mark.Subject.PRINCIPAL,
         principal.name(),
         issued.when(),

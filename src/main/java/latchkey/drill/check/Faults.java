@@ -52,6 +52,29 @@ record Faults(Run run, List<FaultSpan> all) {
             .map(fault -> new Span(fault.beginUs(), fault.appliedUs() + lengthUs)));
   }
 
+  /** From the launch to the return of each directory that had lost all of its disks at once. */
+  Stream<Span> directoryRestores() {
+    var losses = all.stream().filter(it -> emptiesDisk(it) && Region.hitsDirectory(it)).toList();
+    return new Faults(run, losses)
+            .surely(
+                damage ->
+                    damage.faults().stream().flatMap(Damage::groupsHit).count()
+                        == run.regions().size())
+            .stream()
+            .map(
+                lost ->
+                    new Span(
+                        lost.toUs(),
+                        losses.stream()
+                            .filter(it -> new Span(it.appliedUs(), it.undoUs()).overlaps(lost))
+                            .mapToLong(FaultSpan::undoneUs)
+                            .reduce(lost.toUs(), Math::max)));
+  }
+
+  private static boolean emptiesDisk(FaultSpan fault) {
+    return fault.action() == Fault.Action.WIPE || fault.action() == Fault.Action.DESTROY;
+  }
+
   /** The faults whose effects may reach into this time, as text. */
   String near(Span when) {
     return all.stream()
@@ -87,10 +110,7 @@ record Faults(Run run, List<FaultSpan> all) {
 
   /** A member that may have forgotten something can need both of its peers to come back. */
   private boolean waitsFor(FaultSpan fault, FaultSpan other) {
-    boolean lostDisk =
-        fault.action() == Fault.Action.WIPE
-            || fault.action() == Fault.Action.ROLLBACK
-            || fault.action() == Fault.Action.DESTROY;
+    boolean lostDisk = emptiesDisk(fault) || fault.action() == Fault.Action.ROLLBACK;
     return Damage.groupsHit(fault)
         .anyMatch(
             group -> {

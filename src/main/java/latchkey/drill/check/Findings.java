@@ -68,7 +68,9 @@ public final class Findings {
     return requests.of(operation);
   }
 
-  /** How many of those got neither yes nor no, with no fault to explain it. */
+  /**
+   * How many tries, those of the set-up too, got neither yes nor no, with no fault to explain it.
+   */
   public long unexplained(Operation operation) {
     return unexplained.of(operation);
   }

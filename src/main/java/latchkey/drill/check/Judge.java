@@ -143,27 +143,43 @@ record Judge(
 
   /** P12: a mint or a redemption has its answer in time, whatever one member does. */
   private void testHoldUp(Request request) {
-    if (cluster.mayMeetBadMember(request)
-        && !excusesSilence(request)
-        && !overloads.excusesDelay(request)) {
+    if (cluster.mayMeetBadMember(request) && !excusesSilence(request)) {
       boolean held =
           request.timed().tookUs() <= Times.HOLD_UP
-              && (Answers.decided(request.timed()) || cluster.mayMeetHandOver(request));
+              && (Answers.decided(request.timed())
+                  || cluster.mayMeetHandOver(request)
+                  || overloads.isRefusalWhileCold(request));
       test(Check.P12, request, held, "one bad member held a login up for over 2 s");
     }
   }
 
   private boolean excusesSilence(Request request) {
-    return request.timed().dueUs() < 0
-        || cluster.explainsSilence(request)
-        || mayUseNewerSignIn(request);
+    return cluster.explainsSilence(request) || mayUseNewerSignIn(request);
+  }
+
+  /** P14 lets a full region refuse new work, but not where another promise says that it serves. */
+  private boolean excusesRefusal(Request request) {
+    return overloads.isRefusalWhileCold(request)
+        || (overloads.isRefusalWhileFull(request) && !isServicePromised(request));
+  }
+
+  private boolean isServicePromised(Request request) {
+    var home = cluster.region(request.home());
+    var when = request.when();
+    return (request.need().isLogin() && cluster.mayMeetBadMember(request))
+        || (isRegional(request)
+            && (home.surelyCut.overlap(when)
+                || home.reopened.overlap(when)
+                || reconciling.get(request.home()).overlap(when)));
+  }
+
+  private static boolean isRegional(Request request) {
+    return !request.forwarded() && request.need() != Need.DIRECTORY;
   }
 
   /** Returns whether a fault excuses it. */
   private boolean weighSilence(Request request) {
-    if (excusesSilence(request)
-        || overloads.excusesRefusal(request)
-        || cluster.mayMeetHandOver(request)) {
+    if (excusesSilence(request) || excusesRefusal(request) || cluster.mayMeetHandOver(request)) {
       return true;
     }
     var what = "no fault explains it";
@@ -188,7 +204,7 @@ record Judge(
 
   /** P7, P10 and P12 promise service, so silence breaks them as a denial does. */
   private void testService(Request request, boolean served, String what) {
-    if (request.forwarded() || request.need() == Need.DIRECTORY) {
+    if (!isRegional(request)) {
       return;
     }
     var region = cluster.region(request.home());

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import latchkey.drill.history.Session;
 
 /** The lines of some of a history's devices. */
@@ -60,10 +61,11 @@ final class Lines {
       return List.of();
     }
     var shardHasUs = shardHasUs(pair.device());
-    return marks
-        .onAnyLoginOf(
-            cluster.run.principals().get(pair.principal()).name(),
-            cluster.run.devices().get(pair.device()).name())
+    return Stream.concat(
+            cluster.restores.stream(),
+            marks.onAnyLoginOf(
+                cluster.run.principals().get(pair.principal()).name(),
+                cluster.run.devices().get(pair.device()).name()))
         .map(
             change ->
                 new Bar(

@@ -1,6 +1,7 @@
 package latchkey.drill.check;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Call;
@@ -31,24 +32,22 @@ final class OverloadCheck {
             .toList();
   }
 
-  /**
-   * Whether this is a mint or a sign-in that an overloaded region refused, or took no connection
-   * for. A lack of CPU is no reason to answer {@code throttled}.
-   */
-  boolean excusesRefusal(Request request) {
+  /** Whether this is new work that a region with a cold server turned away. */
+  boolean isRefusalWhileCold(Request request) {
+    return isRefusal(request) && inEitherRegion(request, this::hasColdServer);
+  }
+
+  /** Whether this is new work that a region with no CPU to spare turned away. */
+  boolean isRefusalWhileFull(Request request) {
+    return isRefusal(request) && inEitherRegion(request, this::isFull);
+  }
+
+  /** A lack of CPU is no reason to answer {@code throttled}, or to refuse a change. */
+  private static boolean isRefusal(Request request) {
     return request.timed() instanceof Call call
         && !(request.owner() instanceof Change)
         && (call.answer() == Answer.UNREACHED
-            || (call.answer() == Answer.UNAVAILABLE && call.reason().equals("overloaded")))
-        && isUnderOverload(request);
-  }
-
-  /** Only full CPUs excuse a refusal that comes late. A cold server must refuse in time. */
-  boolean excusesDelay(Request request) {
-    return excusesRefusal(request)
-        && (request.timed().tookUs() <= Times.HOLD_UP
-            || full.get(request.region()).overlap(request.when())
-            || full.get(request.home()).overlap(request.when()));
+            || (call.answer() == Answer.UNAVAILABLE && call.reason().equals("overloaded")));
   }
 
   /** Whether this good request is a command that had to be permitted in time despite overload. */
@@ -68,17 +67,25 @@ final class OverloadCheck {
   }
 
   private boolean isUnderOverload(Request request) {
-    return isOverloaded(request.region(), request.when())
-        || (request.forwarded() && isOverloaded(request.home(), request.when()));
+    return inEitherRegion(request, this::hasColdServer) || inEitherRegion(request, this::isFull);
+  }
+
+  private static boolean inEitherRegion(Request request, BiPredicate<Integer, Span> holds) {
+    return holds.test(request.region(), request.when())
+        || (request.forwarded() && holds.test(request.home(), request.when()));
   }
 
   /** A server that has just started is an overloaded one, and its region feels that. */
-  private boolean isOverloaded(int region, Span when) {
+  private boolean hasColdServer(int region, Span when) {
     for (int server : serversByRegion.get(region)) {
       if (cluster.servers.mayBeCold(server, when)) {
         return true;
       }
     }
+    return false;
+  }
+
+  private boolean isFull(int region, Span when) {
     return full.get(region).overlap(when);
   }
 

@@ -24,14 +24,10 @@ final class Servers {
     }
 
     boolean leftNoTime(Span when) {
-      return excused().overlaps(when)
-          && switch (fault.action()) {
-            case STARVE -> when.toUs() - when.fromUs() >= Times.SHORTEST_HOLD;
-            case PAUSE ->
-                wokeJustBefore(Times.LEAST_PATIENCE, when)
-                    || wokeJustBefore(Times.USUAL_PATIENCE, when);
-            default -> false;
-          };
+      return fault.action() == Fault.Action.PAUSE
+          && fault.beginUs() <= when.toUs()
+          && (wokeJustBefore(Times.LEAST_PATIENCE, when)
+              || wokeJustBefore(Times.USUAL_PATIENCE, when));
     }
 
     private boolean wokeJustBefore(long patienceUs, Span when) {
@@ -102,6 +98,12 @@ final class Servers {
     return false;
   }
 
+  /** Whether it may have been away at this very moment, and not merely catching up. */
+  boolean mayBeOut(int server, long us) {
+    return absences.get(server).stream()
+        .anyMatch(absence -> absence.fault.beginUs() <= us && us <= absence.backUs());
+  }
+
   /** Whether it was launched and not held up, so that a port which took a request was open. */
   boolean surelyRuns(int server, Span when) {
     return absences.get(server).stream()
@@ -134,8 +136,8 @@ final class Servers {
   }
 
   /**
-   * Whether it had to answer before it could judge: it was starved through a whole hold, or came
-   * out of a pause just before the device might have run the command.
+   * Whether it had to answer before it could judge, because it came out of a pause just before the
+   * device might have run the command.
    */
   boolean mayHaveHadNoTime(int server, Span when) {
     return absences.get(server).stream().anyMatch(absence -> absence.leftNoTime(when));

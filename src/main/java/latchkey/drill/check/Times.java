@@ -34,9 +34,6 @@ final class Times {
   /** A server that wakes this long before such an end has time to judge. */
   static final long TO_WAKE = 700_000;
 
-  /** A server waits at least this long for a lease or a shard before it denies. */
-  static final long SHORTEST_HOLD = 1_400_000;
-
   /** P14: how long after an overload new work may still be refused. */
   static final long TO_RECOVER = 2 * SECOND;
 

@@ -29,9 +29,6 @@ public record Verdict(Result result, List<String> failures) {
     }
   }
 
-  /** A client may be asked to try again now and then, but not once in a hundred. */
-  private static final int UNEXPLAINED_ONE_IN = 100;
-
   /** A server has 2 s and a device waits 3, so a load this late can take an answer for silence. */
   private static final long DOUBTFUL_STALL_US = Clock.SECOND;
 
@@ -98,8 +95,7 @@ public record Verdict(Result result, List<String> failures) {
           findings.unansweredCommands() + " commands got no yes or no, and no fault explains it");
     }
     for (var operation : Operation.values()) {
-      if (operation != Operation.AUTHORIZE
-          && findings.unexplained(operation) * UNEXPLAINED_ONE_IN > findings.requests(operation)) {
+      if (operation != Operation.AUTHORIZE && findings.unexplained(operation) > 0) {
         failures.add(
             "%s: %d of %d requests got no yes or no, and no fault explains it"
                 .formatted(

@@ -94,7 +94,7 @@ class FaultsTest {
     "PAUSE, 9, 4.01, false",
     "PAUSE, 9, 4.8, false",
     "PAUSE, 9.7, 4.8, true",
-    "STARVE, 9, 1.5, true",
+    "STARVE, 9, 1.5, false",
     "STARVE, 9, 0.2, false"
   })
   void aServerThatStoodStillMayDenyOnlyWhenItsTimeIsUp(

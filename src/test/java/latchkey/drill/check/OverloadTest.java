@@ -14,9 +14,15 @@ import static latchkey.drill.history.Answer.UNREACHED;
 import static latchkey.drill.history.Answer.YES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Call;
 import latchkey.drill.history.Exchange;
+import latchkey.drill.history.SignIn;
 import latchkey.drill.workload.Fault;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadTest {
   private final Script drill = new Script();
@@ -84,7 +90,38 @@ class OverloadTest {
     assertThat(drill.violations()).containsExactly(P12);
 
     drill.overload(WEST, 24, 26);
+    assertThat(drill.violations()).containsExactly(P12);
+  }
+
+  @Test
+  void fullCpusExcuseNoRefusalInACutInAFloodOrBesideABadMember() {
+    drill.overload(WEST, 0, 100);
+    drill.cut(WEST, 10, 20);
+    drill.flood(40);
+    drill.hit(Fault.Action.PAUSE, "west-store-0-1", 60, 70);
+    drill.refusedMint(5, "overloaded");
     assertThat(drill.violations()).isEmpty();
+
+    drill.refusedMint(15, "overloaded");
+    drill.refusedMint(45, "overloaded");
+    drill.refusedMint(65, "overloaded");
+    assertThat(drill.violations()).containsExactly(Check.P7, Check.P10, P12);
+    assertThat(drill.findings().unexplained(Operation.MINT)).isEqualTo(3);
+  }
+
+  @Test
+  void theSetUpExcusesNothing() {
+    drill.refusedMint(-5, "overloaded");
+    assertThat(drill.findings().unexplained(Operation.MINT)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"18, 1", "20.5, 0", "29.9, 0", "31, 1"})
+  void anUnsentRequestIsExplainedOnlyIfItsServerWasAwayWhenItsWaitBegan(double at, int left) {
+    drill.hit(Fault.Action.PAUSE, "west-server-0", 20, 30);
+    var unsent = new Call(WEST_0, us(at), 0, (int) us(3), Answer.NOT_SENT, 0, "", "", 0);
+    drill.add(new SignIn(Script.BACKUP, 0, false, List.of(unsent)));
+    assertThat(drill.findings().unexplained(Operation.SIGN_IN)).isEqualTo(left);
   }
 
   private static Exchange permit(double at, double tookS) {

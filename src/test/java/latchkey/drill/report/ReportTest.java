@@ -103,6 +103,14 @@ class ReportTest {
   }
 
   @Test
+  void oneRefusalWithNoCauseFailsTheRun() {
+    IntStream.range(0, 500).forEach(i -> drill.token(IOS, 1 + i / 10.0));
+    drill.refusedMint(60, "overloaded");
+
+    assertThat(json().get("failures").toString()).contains("mint: 1 of 501 requests");
+  }
+
+  @Test
   void theWorstWindowShowsAStallThatTheOverallP99Hides() {
     var shell = drill.logIn(IOS, 1);
     IntStream.range(0, 900).forEach(i -> shell.command(10 + i / 10.0, YES));
