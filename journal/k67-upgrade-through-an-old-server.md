@@ -31,3 +31,11 @@ At first only followers asked. A model tester of that fix showed a restarted mem
 
 A server is still unknown if no leader of this release ever saw it, or if all three members restart together (`andForOneThatWasDownWhileAllThreeRestartedTogether`, a known issue).
 Release 0.3.0 stores no list and gives its own only to servers. Its audit files name servers, but do not tell an idle one that died a minute ago from one that was retired last week.
+
+## Third pass
+
+Asking a peer before the commit [broke the freeze of level 3](n-level-three-was-not-quite-frozen.md), so it now waits for level 4. The upgrade to that level therefore forgets a server that was down through an election,
+and the script and the first test above are known issues. `UpgradesTest.itDoesOnceLevelFourIsCommitted` holds it for later upgrades.
+
+The topology cannot stand in. No process's configuration names a server, 0.3.0 refuses a key that it does not know, and a topology keeps the entries of retired servers.
+Refusing until a witness has an hour of memory would only delay the same answer. A dry run now says that it speaks of the processes that the regions have heard from.

@@ -40,7 +40,7 @@ final class UpgradeCommand implements Callable<Integer> {
     }
     return level.committed() == level.supported()
         ? "Feature level %d is committed.".formatted(level.committed())
-        : "Every process supports feature level %d. This was a dry run, so the cluster stays at %d."
+        : "Every process supports feature level %d, of those that the regions have heard from. This was a dry run, so the cluster stays at %d."
             .formatted(level.supported(), level.committed());
   }
 }

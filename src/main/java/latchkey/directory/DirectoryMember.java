@@ -28,6 +28,7 @@ import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 
 /** One of the directory's three members. Everything here runs on the loop. */
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
@@ -255,7 +256,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   /** A shard holds nothing until it is added, and until then its members may be thrown away. */
   private DirectoryRequest.ShardNote noteShard(DirectoryRequest.NoteShard note) {
     if (!layout.has(note.shard()) && state.mirror().view().growths().adding(note.shard()) == null) {
-      return new DirectoryRequest.ShardNote(DirectoryClient.NOT_ADDED);
+      return new DirectoryRequest.ShardNote(
+          Feature.CAUTIOUS_RESTORES.isOnAt(state.level())
+              ? DirectoryClient.NOT_ADDED
+              : note.entryMs());
     }
     return new DirectoryRequest.ShardNote(
         shardNotesMs.merge(

@@ -57,6 +57,7 @@ final class HandOvers implements Settlements.Paths {
   private final Map<Heir, Long> begunAtMs = new HashMap<>();
   private @Nullable Lineages looked;
   private long lookedInReign;
+  private int lookedAtLevel;
   private boolean anyFailed;
   private boolean devicesDue;
   private long warnedAtMs = Long.MIN_VALUE / 2;
@@ -85,7 +86,9 @@ final class HandOvers implements Settlements.Paths {
       anyFailed |= !devicesDue; // Those that have just moved here may inherit.
     }
     if (replica.isLeader()
-        && (!estate().lineages().equals(looked) || lookedInReign != replica.reign())) {
+        && (!estate().lineages().equals(looked)
+            || lookedInReign != replica.reign()
+            || lookedAtLevel != state.level())) {
       look();
     }
   }
@@ -127,6 +130,7 @@ final class HandOvers implements Settlements.Paths {
   private void look() {
     looked = estate().lineages();
     lookedInReign = replica.reign();
+    lookedAtLevel = state.level();
     anyFailed = false;
     due.clear();
     looked
@@ -193,7 +197,7 @@ final class HandOvers implements Settlements.Paths {
 
   /** The shells of a removed record are listed under it until another inherits them. */
   private boolean isListedHere(Lineage removed) {
-    return !removed.succeeded() && Feature.HAND_OVER_BY_BOX.isOnAt(state.level());
+    return !removed.succeeded() && Feature.WHOLE_LISTINGS.isOnAt(state.level());
   }
 
   private Heir heirOf(String device) {

@@ -8,8 +8,7 @@ import latchkey.wire.Feature;
 
 /**
  * Has each member of a witness ask the others which servers they know of, so that restarts in turn
- * forget none that is down. An upgrade needs that, so it depends on no committed level. But release
- * 0.3.0 reports only to servers. Everything here runs on the loop.
+ * forget none that is down. Everything here runs on the loop.
  */
 final class PeersServers {
   private static final long PERIOD_MS = 5000;
@@ -37,7 +36,7 @@ final class PeersServers {
     long nowMs = around.loop().monotonicMs();
     if (!member.equals(around.self().id())
         && nowMs >= dueAtMs.getOrDefault(member, nowMs)
-        && Feature.INHERITED_SERVERS.isOnAt(around.link().levelOf(member))) {
+        && Feature.INHERITED_SERVERS.isOnAt(around.level().get())) {
       witness
           .reportOf(member)
           .thenAccept(

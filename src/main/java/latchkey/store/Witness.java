@@ -22,6 +22,7 @@ import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 
 /** What the first shard of a region does besides: it follows the directory, and renews leases. */
 final class Witness {
@@ -114,7 +115,12 @@ final class Witness {
             ? completedFuture(Done.DONE)
             : replica.barrier();
     return news.await(
-            () -> !replica.isLeader() || behind || eager || newsCount() != seen || lacksLocks(poll),
+            () ->
+                !replica.isLeader()
+                    || behind
+                    || eager
+                    || newsCount() != seen
+                    || lacksLocks(caller, poll),
             MAX_HOLD_MS)
         .thenCompose(_ -> complete)
         .thenCompose(_ -> backLease())
@@ -129,7 +135,7 @@ final class Witness {
                     replica.nowMs(),
                     backlogMs(),
                     strain.isOverShare(caller, loop.monotonicMs()),
-                    lacksLocks(poll)
+                    lacksLocks(caller, poll)
                         ? Optional.of(new LockList(state.localLocks().all()))
                         : Optional.empty()));
   }
@@ -156,8 +162,11 @@ final class Witness {
         : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
   }
 
-  private boolean lacksLocks(StoreRequest.Poll poll) {
-    return poll.locksHeard() != 0 && poll.locksHeard() != state.localLocks().fingerprint();
+  private boolean lacksLocks(Identity caller, StoreRequest.Poll poll) {
+    return (caller.kind() == Identity.Kind.SERVER
+            || Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(state.level()))
+        && poll.locksHeard() != 0
+        && poll.locksHeard() != state.localLocks().fingerprint();
   }
 
   long backlogMs() {

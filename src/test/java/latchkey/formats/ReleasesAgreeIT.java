@@ -53,6 +53,12 @@ class ReleasesAgreeIT {
     compare(new RandomRun(seed).runAtTheFirstLevel(), V0_1_0, V0_2_0, V0_3_0);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void bothAgreeOnWhatThisReleaseLogsAtTheThirdLevel(long seed) throws Exception {
+    compare(new RandomRun(seed).runAt(3), V0_3_0);
+  }
+
   /** Most of its runs begin at level 2, and some commit that level on the way. */
   @ParameterizedTest
   @MethodSource("seeds")

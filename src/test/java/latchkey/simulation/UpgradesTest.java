@@ -57,9 +57,19 @@ class UpgradesTest {
     assertThat(shell.run("show version")).isEqualTo(PERMITTED);
   }
 
+  /** Below level 4 a witness's members may not tell each other of their servers. */
+  @KnownIssue
   @InWorlds
   void aLevelWaitsForAServerThatWasDownThroughARestartOfEachMember(long seed) {
-    World world = atTheFirstLevel(seed);
+    assertWaitsThroughRestarts(atTheFirstLevel(seed));
+  }
+
+  @InWorlds
+  void itDoesOnceLevelFourIsCommitted(long seed) {
+    assertWaitsThroughRestarts(World.threeRegions(seed));
+  }
+
+  private static void assertWaitsThroughRestarts(World world) {
     world.servers(EAST).getLast().kill();
     world.leaderOf(world.witness(EAST)).restart();
     world.runFor(ofSeconds(15));
@@ -75,7 +85,7 @@ class UpgradesTest {
     assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
   }
 
-  /** As when no member that it polled had this release. Such a server looks like a retired one. */
+  /** Such a server looks like a retired one. */
   @Test
   @KnownIssue
   void andForOneThatWasDownWhileAllThreeRestartedTogether() {

@@ -181,6 +181,16 @@ public final class RandomRun {
     return world;
   }
 
+  /** The same for a later level, with local locks, moves and growth. */
+  public World runAt(int level) {
+    var settings = new TreeMap<String, String>(chance.oneIn(2) ? SHORT_LIVES : Map.of());
+    world = new World(chance, Settings.parse(settings), tally, _ -> grows ? 1 : 0);
+    world.foundAt(level);
+    world.boot();
+    play(new Stage(world, 2 * FAULTS_MS, story), new Checker(world), false);
+    return world;
+  }
+
   private List<Terminals> play(Stage stage, Checker checker, boolean stalls) {
     List<Terminals> boxes = Terminals.some(stage, hasJunos);
     var operators = new Operators(stage, checker);
