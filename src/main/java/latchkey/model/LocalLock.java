@@ -12,7 +12,7 @@ import latchkey.wire.Since;
  * @param number the same for each copy of its request, and above every index and time
  * @param by its author, whom the directory judges again
  * @param atMs in the witness's time
- * @param index the witness's mark index when it was taken
+ * @param index the witness's mark index when it was taken, or that at which its device inherited it
  * @param boxes present if its device is a network, and it is on only these of its boxes
  */
 public record LocalLock(

@@ -29,14 +29,12 @@ public final class LockHeirs {
   private final Map<String, List<LocalLock>> byDevice;
   private final Estate estate;
   private final Marks marks;
-  private final long index;
   private final long oldest;
 
   /** For the estate and the marks at this index. */
   public LockHeirs(List<LocalLock> locks, Estate estate, Marks marks, long index) {
     this.estate = estate;
     this.marks = marks;
-    this.index = index;
     byDevice =
         locks.stream()
             .filter(lock -> lock.subject().kind() == Subject.Kind.DEVICE)
@@ -67,7 +65,8 @@ public final class LockHeirs {
         heir.addresses().stream()
             .filter(address -> now == null || !now.addresses().contains(address))
             .flatMap(address -> Stream.ofNullable(estate.lineages().vacated().get(address)))
-            .map(Lineage.Origin::from);
+            .map(Lineage.Origin::from)
+            .filter(left -> estate.deviceAt(left.place().prefix()) == null);
     return Stream.concat(Stream.ofNullable(estate.lineages().of(heir.name())), byAddress)
         .map(Lineage::place)
         .filter(old -> estate.devices().get(old.name()) == null);
@@ -76,7 +75,7 @@ public final class LockHeirs {
   /** Of this region's locks, those whose boxes have left it, by the region that has them now. */
   public static Map<String, List<LocalLock>> goneFrom(
       String region, List<LocalLock> locks, Estate estate) {
-    // A lock that was passed on is newer than the move, but its author's first one is not.
+    // A lock that was passed on is no older than the move, but its author's first one is.
     var firstIndexes = new HashMap<SignIn, Long>();
     locks.forEach(
         lock -> firstIndexes.merge(lock.by(), Math.min(since(lock), lock.by().epoch()), Math::min));
@@ -98,7 +97,10 @@ public final class LockHeirs {
     return gone;
   }
 
-  /** New locks for the records that have changed since these lineages, in a fixed order. */
+  /**
+   * New locks for the records that have changed since these lineages, in a fixed order. The locks
+   * have been passed on as far as those go.
+   */
   public List<LocalLock> after(Lineages earlier) {
     if (byDevice.isEmpty()) {
       return List.of();
@@ -107,17 +109,24 @@ public final class LockHeirs {
         .lineages()
         .byName()
         .values()
-        .filter(heir -> estate.devices().get(heir.place().name()) != null)
-        .filter(heir -> !heir.equals(earlier.of(heir.place().name())))
-        .flatMap(heir -> locksOf(heir).stream())
+        .filter(heir -> !heir.succeeded() && !hasHadItsLocks(heir, earlier))
+        .flatMap(heir -> locksOf(heir, earlier).stream())
         .sorted(Comparator.comparingLong(LocalLock::number))
         .toList();
   }
 
-  private List<LocalLock> locksOf(Lineage heir) {
+  /** If so, its own locks say what is left of its origins': an admin may have lifted them. */
+  private static boolean hasHadItsLocks(Lineage record, Lineages earlier) {
+    Lineage known = earlier.of(record.place().name());
+    return known != null && !known.succeeded() && known.generation() == record.generation();
+  }
+
+  private List<LocalLock> locksOf(Lineage heir, Lineages earlier) {
     var locks = new ArrayList<LocalLock>();
     var seen = new HashSet<Step>();
     var steps = new ArrayDeque<>(List.of(new Step(heir, Prefix.EVERYWHERE, Prefix.EVERYWHERE)));
+    // A lock is dated from then, so that it also follows the heir's removal in the same page.
+    long inheritedAt = heir.origins().stream().mapToLong(Lineage.Origin::leftAt).max().orElse(0);
     boolean single = heir.place().prefix().isHost();
     while (!steps.isEmpty()) {
       Step step = steps.remove();
@@ -130,10 +139,10 @@ public final class LockHeirs {
           Prefix locked = common(back.boxes(), lock.boxes().orElse(Prefix.EVERYWHERE));
           if (locked != null && stoodAt(lock, origin.leftAt()) && !covers(lock, heir)) {
             Prefix narrowest = back.heirs().contains(locked) && !single ? locked : back.heirs();
-            locks.add(lock.passedTo(heir, narrowest, index));
+            locks.add(lock.passedTo(heir, narrowest, inheritedAt));
           }
         }
-        if (seen.add(back)) {
+        if (!hasHadItsLocks(back.from(), earlier) && seen.add(back)) {
           steps.add(back);
         }
       }

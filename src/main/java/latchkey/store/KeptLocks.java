@@ -57,7 +57,8 @@ final class KeptLocks {
 
   /** Call it whenever the mirror has moved. */
   void follow(View before) {
-    passOn(locks.all(), before.estate().lineages());
+    boolean passedSoFar = Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(before.level());
+    passOn(locks.all(), passedSoFar ? before.estate().lineages() : Lineages.NONE);
     locks = locks.unsettledBy(mirror.view().marks());
   }
 

@@ -16,6 +16,7 @@ import latchkey.model.LocalLock;
 import latchkey.model.LoginName;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +96,48 @@ class LockedBoxesTest {
   }
 
   @Test
+  void norDoesItReturnFromAnEarlierNameOfItsBox() {
+    shard.put("first", "192.0.2.1", EOS);
+    take(lockOn(Subject.device("first")));
+    shard.put("second", "192.0.2.1", EOS, new Edit.RemoveDevice("first"));
+    shard.take(new Delta.Marked(List.of(shard.state.localLocks().all().getLast().asLifted())));
+
+    shard.put("second", "192.0.2.2", EOS);
+    shard.put("third", "192.0.2.2", EOS, new Edit.RemoveDevice("second"));
+    shard.edit(new Edit.RemoveDevice("third"));
+    shard.put("fourth", "192.0.2.2", EOS);
+
+    assertThat(lockedDevices()).containsExactly("first");
+  }
+
+  @Test
+  void aLockWaitsUnderANameThatCameAndWentBeforeItsCommit() {
+    shard.put("first", "192.0.2.1", EOS);
+    LocalLock lock = lockOn(Subject.device("first"));
+    shard.put("second", "192.0.2.1", EOS, new Edit.RemoveDevice("first"));
+    shard.edit(new Edit.RemoveDevice("second"));
+    take(lock);
+
+    shard.put("third", "192.0.2.1", EOS);
+
+    assertThat(lockedDevices()).contains("third");
+  }
+
+  @Test
+  void aLockFollowsAnEarlierRenameOnceTheLevelIsCommitted() {
+    var old = new Shard(Feature.LOCAL_LOCKS.level());
+    old.put("first", "192.0.2.1", EOS);
+    var lock = LocalLock.of("request", Subject.device("first"), old.signIn("bob"), old.nowMs);
+    old.state.apply(new StoreCommand.TakeLocks(List.of(lock)));
+    old.put("second", "192.0.2.1", EOS, new Edit.RemoveDevice("first"));
+    assertThat(old.state.localLocks().all()).containsExactly(lock);
+
+    old.take(new Delta.Raised(Level.NEWEST));
+
+    assertThat(old.state.localLocks().against("alice", "second")).isEqualTo(DEVICE_LOCKED);
+  }
+
+  @Test
   void aBoxThatFallsIntoANetworkStaysLockedAlone() {
     shard.put("net", "198.51.100.0/24", EOS);
     shard.put("box", "198.51.100.1", EOS);
@@ -110,6 +153,18 @@ class LockedBoxesTest {
     assertThat(locks.against("alice", "neighbour")).isNull();
     shard.put("again", "198.51.100.1", EOS);
     assertThat(shard.state.localLocks().against("alice", "again")).isEqualTo(DEVICE_LOCKED);
+  }
+
+  @Test
+  void aBoxThatLeftItsNetworkBeforeTheLockDoesNotLeaveAgainWhenThatIsRenamed() {
+    shard.put("net", "198.51.100.0/24", EOS);
+    shard.put("box", "198.51.100.1", EOS);
+    long index = shard.state.mirror.index();
+
+    shard.put("renamed", "198.51.100.0/24", EOS, new Edit.RemoveDevice("net"));
+
+    var lineages = shard.state.mirror.view().estate().lineages();
+    assertThat(lineages.placesLeftSince(lineages.of("box"), index)).isEmpty();
   }
 
   @Test
