@@ -28,3 +28,8 @@ inside a cut. That buys nothing, since no mark can arrive in a cut, and it would
 A log entry that says "going on without the keeper" is rolled back with the rest. The asking server always knows, but nobody can list the servers that may have asked.
 So the loss of tokens stays, and the manual has [the proof](../docs/members.md#why-a-restore-and-a-loss-of-power-cost-the-same) for it and for the two known issues of `RestoresTest`.
 The excuse `Blackouts.mayKeepRights` covered a whole region for good. It now covers the home shard, and ends when the line's logins expire.
+
+**Two members of three.** We asked whether tokens could be kept when the third member ran throughout. They cannot: the other two can spend one without it, and it sees the same silence either way (`RestoresTest.norThoughOneMemberRanThroughout`).
+
+**The runbook** told an operator to restore a lost region's disks and start everything, which inside a cut is the known issue. It now starts the shards on empty disks
+(`theRunbooksStepsLoseNoMarkAndReviveNoShellAroundACut`, and `revocation-region-is-rebuilt-in-a-cut.py`). A file's time of birth would show a restore that copies files, but not one of a volume, and was not tried.

@@ -85,6 +85,14 @@ final class Ceiling {
         : toldInReign == replica.reign() && toldOfDivergence;
   }
 
+  /** Whether this leader has every mark that was saved by this time of its group's. */
+  boolean isConfirmedSince(long timeMs) {
+    return ofWitness
+        ? state.confirmedAtMs() >= timeMs
+        : toldInReign == replica.reign()
+            && loop.monotonicMs() - confirmedAtMs <= replica.nowMs() - timeMs;
+  }
+
   private boolean isPassed() {
     return ofWitness
         ? replica.nowMs() - state.confirmedAtMs() >= ceilingMs

@@ -42,6 +42,9 @@ final class Outages {
 
   private boolean inDoubt;
 
+  /** The same, at a level that keeps no doubt. No snapshot holds it, and no entry reads it. */
+  private Optional<Outage> earlyRestart = Optional.empty();
+
   /** The time of the newest entry, or 0. */
   long lastEntryMs() {
     return lastEntryMs;
@@ -71,6 +74,18 @@ final class Outages {
     long markIndex = doubt().orElse(latest).markIndex();
     restart = Optional.of(new Outage(latest.fromMs(), latest.toMs(), markIndex));
     inDoubt = true;
+  }
+
+  void noteEarlyRestart() {
+    earlyRestart = Optional.of(latest);
+  }
+
+  Optional<Outage> earlyRestart() {
+    return earlyRestart;
+  }
+
+  void forgetEarlyRestart() {
+    earlyRestart = Optional.empty();
   }
 
   /** The outage that may hide lost entries, until somebody has said whether it does. */

@@ -35,6 +35,7 @@ final class RestoreWatch {
   private final Layout.Shard shard;
   private final Replica<StoreCommand> replica;
   private final StoreState state;
+  private final Ceiling ceiling;
   private final DirectoryClient directory;
 
   /** By directory member, the time that it last gave and that this log accounts for. */
@@ -50,11 +51,16 @@ final class RestoreWatch {
   private long patientUntilMs = Long.MAX_VALUE;
 
   RestoreWatch(
-      Surroundings around, Layout.Shard shard, Replica<StoreCommand> replica, StoreState state) {
+      Surroundings around,
+      Layout.Shard shard,
+      Replica<StoreCommand> replica,
+      StoreState state,
+      Ceiling ceiling) {
     loop = around.loop();
     this.shard = shard;
     this.replica = replica;
     this.state = state;
+    this.ceiling = ceiling;
     directory = new DirectoryClient(around);
     loop.every(PERIOD_MS, this::ask);
   }
@@ -67,6 +73,22 @@ final class RestoreWatch {
       notAdded.clear();
       patientUntilMs = Long.MAX_VALUE;
       ask();
+    }
+    state.outages.earlyRestart().ifPresent(this::judge);
+  }
+
+  /**
+   * A level is committed only while every member answers. So a shard that finds a new one in its
+   * first catch-up after an outage has come from backups that are older than the commit.
+   */
+  private void judge(Outages.Outage restart) {
+    boolean raised = Feature.CAUTIOUS_RESTORES.isOnAt(state.level());
+    if (raised && replica.isLeader()) {
+      LOG.warn("This shard was restored from backups that are older than the last upgrade");
+      var _ = replica.submit(new StoreCommand.Lost(restart.fromMs() + 1));
+    }
+    if (raised || ceiling.isConfirmedSince(restart.toMs())) {
+      state.outages.forgetEarlyRestart();
     }
   }
 
@@ -81,15 +103,17 @@ final class RestoreWatch {
 
   private void ask() {
     if (replica.isLeader() && Feature.RESTORE_DETECTION.isOnAt(state.level())) {
-      // The next leader must find the same notes, so none moves on during a doubt.
-      long newestMs = state.outages.doubt().isEmpty() ? state.outages.lastEntryMs() : 0;
-      for (String member : directory.members()) {
-        directory
-            .noteShard(member, shard, checkedMs.getOrDefault(member, 0L), newestMs)
-            .thenAccept(entryMs -> check(member, entryMs));
-      }
+      directory.members().forEach(this::tell);
       state.outages.doubt().ifPresent(this::giveUpIfDue);
     }
+  }
+
+  private void tell(String member) {
+    // The next leader must find the same notes, so none moves on during a doubt.
+    long newestMs = state.outages.doubt().isEmpty() ? state.outages.lastEntryMs() : 0;
+    directory
+        .noteShard(member, shard, checkedMs.getOrDefault(member, 0L), newestMs)
+        .thenAccept(entryMs -> check(member, entryMs));
   }
 
   /** Inside a cut there is no hurry, since no mark can come that would hit a lost shell. */
@@ -118,7 +142,9 @@ final class RestoreWatch {
                       member));
     } else if (entryMs <= state.outages.lastEntryMs()) {
       checkedMs.put(member, entryMs);
-      agreed.add(member);
+      if (agreed.add(member) && replica.isLeader()) {
+        tell(member); // A new leader's first word only reads the note, which an election has aged.
+      }
       if (entryMs == DirectoryClient.NOT_ADDED) {
         notAdded.add(member);
       }

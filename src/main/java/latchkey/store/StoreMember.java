@@ -110,11 +110,13 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           .start();
     }
     handOvers.start();
-    restoreWatch = new RestoreWatch(around, shard, replica, state);
+    restoreWatch = new RestoreWatch(around, shard, replica, state, ceiling);
     replica.start(this::progressed);
   }
 
   private void progressed() {
+    // First, so that a loss which it finds is in the log ahead of the requests that wait.
+    requireNonNull(restoreWatch).progressed();
     if (indexSeen != markIndex()) {
       indexSeen = markIndex();
       progress.recheck();
@@ -122,7 +124,6 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     importer.progressed();
     handOvers.progressed();
     ceiling.progressed();
-    requireNonNull(restoreWatch).progressed();
     if (witness != null) {
       witness.progressed();
       requireNonNull(courier).progressed();

@@ -213,6 +213,8 @@ final class StoreState implements StateMachine<StoreCommand> {
     if (Feature.CAUTIOUS_RESTORES.isOnAt(level())) {
       tokens.dropUnspent();
       outages.beginDoubt();
+    } else if (Feature.RESTORE_DETECTION.isOnAt(level())) {
+      outages.noteEarlyRestart();
     }
   }
 

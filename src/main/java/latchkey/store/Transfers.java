@@ -77,7 +77,10 @@ final class Transfers {
 
   private long behindToMs;
 
-  /** The sender's mark index when the last step that has arrived here left it. */
+  /**
+   * The sender's mark index when the last step that has arrived here left it. 0 if that was below
+   * level 4.
+   */
   private long arrivedAtIndex;
 
   /** Every loss of any sender that this shard has allowed for. */
@@ -159,9 +162,15 @@ final class Transfers {
    * them again, and it drops what it learnt of them when it catches up.
    */
   boolean mayHaveServedAgain(Loss senders) {
-    return senders.block() != 0
-        && senders.markIndex() < arrivedAtIndex
-        && !allowedFor.contains(senders);
+    if (senders.block() == 0
+        || allowedFor.contains(senders)
+        || !Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      return false;
+    }
+    // With no note of the last arrival, any loss counts that is newer than those shared here.
+    return arrivedAtIndex == 0
+        ? senders.block() > shells.get().relocation().loss().block()
+        : senders.markIndex() < arrivedAtIndex;
   }
 
   /**

@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -27,9 +28,11 @@ import latchkey.model.Growth;
 import latchkey.model.Growths;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.machine.Machine;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Member;
@@ -39,6 +42,8 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
+import latchkey.wire.Level;
 
 /** Shards that are added to a running region, and the devices that move to them. */
 class GrowthTest {
@@ -290,7 +295,21 @@ class GrowthTest {
 
   @InWorlds
   void shellsThatARestoredSenderOpenedOnDevicesThatHadLeftAreNotRevived(long seed) {
-    var world = World.withSpareShards(seed, 2);
+    assertRestoredSenderRevivesNothing(World.withSpareShards(seed, 2));
+  }
+
+  @InWorlds
+  void norAreTheyIfTheGrowthWasAtTheEarlierLevel(long seed) {
+    var world =
+        new World(
+            new Scheduler(seed), Settings.parse(Map.of()), new Tally(), it -> it == WEST ? 2 : 0);
+    world.foundAt(Feature.GROWTH.level());
+    world.boot();
+    world.runFor(ofSeconds(10));
+    assertRestoredSenderRevivesNothing(world);
+  }
+
+  private static void assertRestoredSenderRevivesNothing(World world) {
     var west = world.region(WEST);
     List<Device> devices = addDevices(world);
     List<Member> sender = world.witness(WEST);
@@ -300,6 +319,10 @@ class GrowthTest {
     List<Device> left =
         moved(world, devices).stream().filter(it -> world.layout().homeOf(it).isWitness()).toList();
     assertThat(left).isNotEmpty();
+    if (world.firstLevel() < Level.NEWEST) {
+      west.server().upgradeIfAllAnswer(Population.adminSignIn()).awaitYes();
+      world.runFor(ofSeconds(2));
+    }
     world.cutOff(WEST);
     world.directory().get(WEST.number()).kill();
     world.servers(WEST).forEach(Node::kill);

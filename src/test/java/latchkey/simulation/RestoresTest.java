@@ -24,10 +24,13 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
+import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.simulation.machine.Machine;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
@@ -36,6 +39,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.testing.KnownIssue;
+import latchkey.wire.Feature;
 
 /** A whole region that comes back from backups, and one that only lost power (P3, P5, P11). */
 class RestoresTest {
@@ -207,6 +211,31 @@ class RestoresTest {
     assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN);
   }
 
+  /** To the third member, this is a loss of power in the other two. */
+  @InWorlds
+  void norThoughOneMemberRanThroughout(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var shell = west.connect(west.signIn(BACKUP), ROUTER);
+    Member third = world.leaderOf(world.homeOf(ROUTER));
+    List<Member> two = world.homeOf(ROUTER).stream().filter(it -> !it.equals(third)).toList();
+    world.runFor(ofSeconds(1));
+    two.forEach(Member::backUp);
+    third.machine().isolate(_ -> true, true, true);
+    world.runFor(ofSeconds(3));
+    assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+
+    two.forEach(Member::cutPower);
+    two.forEach(Member::rollBack);
+    two.forEach(Member::giveUpLaterEntries);
+    world.runFor(ofSeconds(21));
+    third.machine().rejoin();
+    two.forEach(Node::start);
+    world.runFor(ofSeconds(10));
+
+    assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN);
+  }
+
   @InWorlds
   void afterAFalseWordARegionWhoseMarksHaveDivergedRefuses(long seed) {
     var world = World.threeRegions(seed);
@@ -270,6 +299,30 @@ class RestoresTest {
   }
 
   @InWorlds
+  void norIsOneIfTheBackupIsAlsoFromBeforeTheUpgrade(long seed) {
+    World world = atTheThirdLevel(seed);
+    var west = world.region(WEST);
+    var job = west.signIn(DEPLOY);
+    List<Shell> shells =
+        Population.PLATFORMS.stream()
+            .map(it -> west.connect(job, Population.device(WEST, it)))
+            .toList();
+    backUp(world, WEST);
+    upgrade(world);
+    shells.forEach(shell -> assertThat(shell.redeem()).isEqualTo(ACCEPTED));
+
+    assertForgottenShellStaysDead(
+        world,
+        () -> {
+          restore(world, WEST);
+          WEST.others().forEach(other -> directoryMemberOf(world, other).restart());
+          world.nodes(WEST).forEach(Node::start);
+          world.runFor(ofSeconds(15));
+        });
+    shells.forEach(shell -> assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN));
+  }
+
+  @InWorlds
   void norIsOneIfTheBackupAndTheShellWereBothInsideACut(long seed) {
     var world = World.threeRegions(seed);
     world.cutOff(WEST);
@@ -307,6 +360,29 @@ class RestoresTest {
     world.runFor(ofSeconds(15));
 
     assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
+  }
+
+  /** As the runbook says: the shards start on empty disks, whatever backups there are. */
+  @InWorlds
+  void theRunbooksStepsLoseNoMarkAndReviveNoShellAroundACut(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var revoked = west.logIn(DEPLOY, ROUTER);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(4));
+    var forgotten = west.logIn(BACKUP, SWITCH);
+    assertThat(world.region(EAST).revoke(BACKUP)).isEqualTo(SAVED);
+
+    rebuildFromNothing(world, WEST);
+
+    assertThat(revoked.run("show version")).isNotEqualTo(PERMITTED);
+    world.heal();
+    world.runFor(ofSeconds(15));
+    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
+    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+    assertThat(revoked.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
   }
 
   @InWorlds
@@ -382,6 +458,58 @@ class RestoresTest {
 
     assertThat(east.logIn(BACKUP, moved).run("show version")).isEqualTo(PERMITTED);
     assertThat(east.run(forgotten, "show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+  }
+
+  @InWorlds
+  void aLossOfPowerBeforeTheUpgradeCostsNothingAtIt(long seed) {
+    World world = atTheThirdLevel(seed);
+    var west = world.region(WEST);
+    cutPower(world, WEST);
+    world.runFor(ofSeconds(3));
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(10));
+    world.leaderOf(world.homeOf(ROUTER)).restart();
+    world.runFor(ofSeconds(5));
+    var unspent = west.connect(west.signIn(BACKUP), ROUTER);
+
+    upgrade(world);
+
+    assertThat(unspent.redeem()).isEqualTo(ACCEPTED);
+  }
+
+  @InWorlds
+  void norDoesOneJustAfterAnElectionCountAsARestore(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var good = west.logIn(BACKUP, SWITCH);
+    List<Member> shard = world.homeOf(SWITCH);
+    Member first = world.leaderOf(shard);
+    world.scheduler().runFor(world.scheduler().between(0, 500));
+    first.process().pause();
+    world.runUntil(() -> shard.stream().anyMatch(it -> !it.equals(first) && it.leads()));
+    world.scheduler().runFor(300);
+    cutPower(world, WEST);
+    world.runFor(ofSeconds(3));
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+
+    assertThat(west.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  private static World atTheThirdLevel(long seed) {
+    var world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    world.foundAt(Feature.BACKUPS.level());
+    world.boot();
+    world.runFor(ofSeconds(10));
+    return world;
+  }
+
+  private static void upgrade(World world) {
+    world.region(EAST).server().upgradeIfAllAnswer(Population.adminSignIn()).awaitYes();
+    world.runFor(ofSeconds(2));
   }
 
   private static void assertShellFromACutStaysDead(World world) {
