@@ -69,7 +69,10 @@ public final class GroupClient<Q> {
     return leader.showsLife();
   }
 
-  /** Whether the leader, or else a majority, has answered in the last seconds. */
+  /**
+   * Whether the leader, or else a majority that waits for nothing, has answered in the last
+   * seconds.
+   */
   public boolean hasLatelyAnswered() {
     return leader.hasLatelyAnswered();
   }

@@ -71,6 +71,9 @@ final class LeaderSearch {
   private final Map<Route, Long> quickestMs = new HashMap<>();
   private final Map<String, Long> answeredAtMs = new HashMap<>();
 
+  /** The same, for answers of members that wait for nothing. */
+  private final Map<String, Long> readyAtMs = new HashMap<>();
+
   private @Nullable Route route;
   private long term;
   private long heardAtMs;
@@ -104,17 +107,17 @@ final class LeaderSearch {
 
   boolean showsLife() {
     long sinceMs = loop.monotonicMs() - LATELY_MS;
-    return heardAtMs > sinceMs || aMajorityAnsweredAfter(sinceMs);
+    return heardAtMs > sinceMs || isAMajorityAfter(answeredAtMs, sinceMs);
   }
 
   /** Unlike {@link #showsLife}, it counts no time in which nothing was asked. */
   boolean hasLatelyAnswered() {
     long sinceMs = loop.monotonicMs() - SLOWEST_ANSWERS_MS;
-    return (route != null && heardAtMs > sinceMs) || aMajorityAnsweredAfter(sinceMs);
+    return (route != null && heardAtMs > sinceMs) || isAMajorityAfter(readyAtMs, sinceMs);
   }
 
-  private boolean aMajorityAnsweredAfter(long sinceMs) {
-    return answeredAtMs.values().stream().filter(atMs -> atMs > sinceMs).count() >= 2;
+  private static boolean isAMajorityAfter(Map<String, Long> timesMs, long sinceMs) {
+    return timesMs.values().stream().filter(atMs -> atMs > sinceMs).count() >= 2;
   }
 
   /** The leader has answered, or nothing has been asked of it. */
@@ -179,6 +182,9 @@ final class LeaderSearch {
   private void answered(Route asked, MemberStatus status, long askedAtMs) {
     long nowMs = loop.monotonicMs();
     answeredAtMs.put(asked.member(), nowMs);
+    if (status.waitingFor().isEmpty()) {
+      readyAtMs.put(asked.member(), nowMs);
+    }
     if (!status.leader()) {
       Question direct = directQuestion();
       long waitingSinceMs = Math.min(firstSearchAtMs, direct == null ? NEVER : direct.askedAtMs);

@@ -83,7 +83,7 @@ final class Unlocking {
             ? failure
             : new Refused(
                 Refusal.CONFLICT,
-                "Nothing was unlocked. There is no answer from %s, which may have a local lock on %s. Unlock again once there is."
+                "Nothing was unlocked. There is no answer from %s, which may have a local lock on %s. Once there is, unlock again in a new request."
                     .formatted(
                         String.join(" and ", silent),
                         inDoubt.stream().map(Subject::id).collect(joining(", ")))));

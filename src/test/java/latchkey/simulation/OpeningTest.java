@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
@@ -40,6 +41,20 @@ class OpeningTest {
 
     assertThat(server.broker().whenOpen()).isDone();
     assertThat(server.broker().whenItKnowsItsDevices()).isDone();
+  }
+
+  @InWorlds
+  void andIfItsMembersAnswerButCannotElectALeader(long seed) {
+    var world = World.threeRegions(seed);
+    Server server = world.servers(WEST).getFirst();
+    world.witness(WEST).forEach(Member::cutPower);
+    world.witness(WEST).subList(0, 2).forEach(Node::start);
+    world.runFor(ofSeconds(1));
+
+    server.restart();
+    world.runFor(ofSeconds(6));
+
+    assertThat(server.broker().whenOpen()).isDone();
   }
 
   @InWorlds

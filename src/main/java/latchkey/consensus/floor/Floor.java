@@ -179,7 +179,7 @@ public final class Floor {
 
   /** What stands between this member and answering, or null once nothing does. */
   public @Nullable String waitingFor() {
-    if (caughtUp) {
+    if (caughtUp && !keeper.isSuperseded()) {
       return null;
     }
     Position current = floor;

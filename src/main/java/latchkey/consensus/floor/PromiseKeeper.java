@@ -4,6 +4,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class PromiseKeeper {
   private boolean latestSent;
   private boolean writing;
   private volatile @Nullable String trouble;
+  private volatile boolean superseded;
 
   PromiseKeeper(Loop loop, PromiseRecord record) {
     this.loop = loop;
@@ -54,6 +57,11 @@ final class PromiseKeeper {
   /** Why the last call to the record failed, or null if it did not. */
   @Nullable String trouble() {
     return trouble;
+  }
+
+  /** Whether the last call failed because another process has the record. */
+  boolean isSuperseded() {
+    return superseded;
   }
 
   private void begin(CompletableFuture<Optional<Promise>> begun) {
@@ -91,6 +99,7 @@ final class PromiseKeeper {
   }
 
   private boolean succeeded(@Nullable Throwable failure, Runnable retry) {
+    superseded = failure != null && Refused.reasonOf(failure) == Refusal.CONFLICT;
     if (failure == null) {
       trouble = null;
       return true;

@@ -19,6 +19,8 @@ import latchkey.consensus.Promise;
 import latchkey.consensus.PromiseRecord;
 import latchkey.feed.Eras;
 import latchkey.model.LocalLock;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.runtime.Loop;
 import org.junit.jupiter.api.Test;
 
@@ -200,6 +202,21 @@ class FloorTest {
   }
 
   @Test
+  void aMemberThatWasSupersededNoLongerAnswersForItsGroup() {
+    a.holds(1, 5).recorded().start();
+    a.floor.applied(at(1, 5));
+    a.recordDown = true;
+    a.holds(1, 6).floor.synced();
+    assertThat(a.floor.waitingFor()).isNull();
+
+    a.recordDown = false;
+    a.superseded = true;
+    loop.run(1000);
+
+    assertThat(a.floor.waitingFor()).startsWith("its promise record");
+  }
+
+  @Test
   void aNewEraIsAtLeastTheMinutesSince2025() {
     long wallMs = Instant.parse("2025-01-02T00:00:30Z").toEpochMilli();
     assertThat(at(FloorRules.newEra(7, wallMs), 0).era()).isEqualTo(1440);
@@ -294,6 +311,7 @@ class FloorTest {
     Position position = Position.START;
     Promise promised;
     boolean recordDown;
+    boolean superseded;
     FloorOverride override;
     Floor floor;
     CompletableFuture<Void> found;
@@ -350,6 +368,9 @@ class FloorTest {
     public CompletableFuture<Void> write(Promise promise) {
       if (recordDown) {
         return failedFuture(new IllegalStateException("down"));
+      }
+      if (superseded) {
+        return failedFuture(new Refused(Refusal.CONFLICT));
       }
       promised = promise;
       return completedFuture(null);
