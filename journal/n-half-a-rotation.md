@@ -14,3 +14,6 @@ That also finds one which missed `use` once the others have run `drop`.
 **Test.** `KeyFitTest.onlyAServerThatIsTwoStepsOfARotationFromMostOthersDoesNotFit`, and the script.
 
 **What we considered.** Opening every secret would cost each start about 45,000 decryptions, and would still not say whose fault a failure is.
+
+**What a tester of this fix found.** A model tester of the operator's tools brought most servers back with keyrings from before a rotation, with `denial-servers-with-an-old-keyring-outvote-the-good.py`.
+They opened no secret, and yet outvoted the sound ones, so no server was ready. A server that opens no secret now names no keys (`KeyFitTest`, and the script).

@@ -34,7 +34,11 @@ public final class Arrival {
 
   /** Ask this after reading the state that the request is to act on, and never before. */
   public boolean isLate() {
-    return keptWaiting || heldUp.getAsBoolean() || loop.monotonicMs() - atMs > PATIENCE_MS;
+    return keptWaiting || heldUp.getAsBoolean() || ageMs() > PATIENCE_MS;
+  }
+
+  long ageMs() {
+    return loop.monotonicMs() - atMs;
   }
 
   /** The newest index that the request may act on, given one that was just read. */

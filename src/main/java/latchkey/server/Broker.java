@@ -60,6 +60,7 @@ public final class Broker {
   private final Logins logins;
   private final Authorizer authorizer;
   private final Changes changes;
+  private final PlanTurns planTurns;
   private final LocalLocking localLocking;
   private final Enrolments enrolments;
   private final Roster roster;
@@ -90,6 +91,7 @@ public final class Broker {
     authorizer = new Authorizer(core, cache);
     localLocking = new LocalLocking(core, signIns);
     changes = new Changes(core, localLocking, lastAdmin);
+    planTurns = new PlanTurns(core);
     backups = new Backups(core, changes);
     enrolments = new Enrolments(core, signIns, changes, keyFit);
     roster = new Roster(core, signIns, cache);
@@ -147,6 +149,10 @@ public final class Broker {
 
   public Arrivals arrivals() {
     return arrivals;
+  }
+
+  public PlanTurns planTurns() {
+    return planTurns;
   }
 
   public Changes changes() {
@@ -292,13 +298,12 @@ public final class Broker {
 
   /** From now on, keeps the witness told of this server. */
   public void report(Supplier<ServerNote> note) {
-    long[] keyIds = core.keyring.ids();
     core.loop.execute(() -> new KeyPoll(core, keyFit).start());
     core.loop.every(
         NOTE_PERIOD_MS,
         () -> {
           if (Feature.SELF_REPORTS.isOnAt(core.mirror.level())) {
-            core.witness.tell(note.get().withKeys(keyIds));
+            core.witness.tell(note.get().withKeys(keyFit.vote()));
           }
         });
   }
@@ -401,7 +406,9 @@ public final class Broker {
 
     @Override
     public CompletableFuture<?> accept(Page page) {
+      View before = core.view();
       core.mirror.accept(page);
+      planTurns.movedFrom(before);
       core.enforce(core.localLocks().unsettledBy(core.view().marks()));
       startDepositors();
       arrivals.reached(core.mirror.index());

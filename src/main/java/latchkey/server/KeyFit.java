@@ -35,15 +35,24 @@ public final class KeyFit {
     this.estates = estates;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   boolean fits() {
+    return opensSecrets() && !outvoted;
+  }
+
+  /** The {@link Keyring#ids} to show the others. A server that opens no secret has no vote. */
+  long[] vote() {
+    return opensSecrets() ? keyring.ids() : new long[0];
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean opensSecrets() {
     Estate estate = estates.get();
     Finding found = last;
     if (found.estate().devices() != estate.devices()) {
       found = new Finding(estate, opensAny(estate));
       last = found;
     }
-    return found.fits() && !outvoted;
+    return found.fits();
   }
 
   /** Whether a device that has changed since the last call is seen not to open. For one thread. */

@@ -120,9 +120,11 @@ public enum Feature {
   LASTING_DIVERGENCE(4),
   /** Servers compare their keyrings, and one that has missed a step of a rotation says so. */
   COMPARED_KEYS(4),
-  /**
-   * A witness's member that supports this level, committed or not, tells its peers of its servers.
-   */
+
+  /** A large change beside others takes a turn, for which other changes wait. */
+  PLAN_TURNS(4),
+
+  /** A witness's member tells its peers of its servers. */
   INHERITED_SERVERS(4);
 
   private final int level;

@@ -28,6 +28,8 @@ class KeyFitTest {
 
     assertThat(right.fits()).isTrue();
     assertThat(old.fits()).isFalse();
+    assertThat(right.vote()).isEqualTo(Sample.KEYRING.ids());
+    assertThat(old.vote()).isEmpty();
     assertThatThrownBy(old::require).hasMessageContaining("keyring does not open");
   }
 
