@@ -44,3 +44,8 @@ Hiding wrong-code locks from `unlock` altogether was weighed. An unlock that nam
 - `unlock` and `read` can still confirm the guessed password of an engineer with no admin right, and `unlock` can go on guessing that engineer's codes at the throttle's pace.
 - `read` finds `code_locked` in the audit log, for admins too.
 - An enrolment from before level 4 has no inviter.
+
+## An edit of a grant
+
+A model tester of clients and connectors found that a grant which the engineer had already could be edited into one beyond the help desk's reach (`security-edited-grant-promotes-a-help-desks-engineer.py`).
+Only the grant's name was compared. Another role, or a further device group, now counts as a gain. Taking groups away does not, so that no restriction is refused. `GuardedChangesTest.norThroughAnEditOfAGrantThatItHad` shows it.

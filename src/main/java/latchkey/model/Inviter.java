@@ -47,11 +47,18 @@ public record Inviter(String name, List<String> groups) {
     Account desk = after.accounts().get(name);
     for (Grant grant : grants) {
       Grant old = before.policy().grants().get(grant.name());
-      boolean gained = grant.covers(is) && (old == null || !old.covers(was));
+      boolean gained =
+          grant.covers(is) && (old == null || !old.covers(was) || givesMore(grant, old));
       if (gained && !reaches(grant) && (desk == null || !of(desk.principal()).reaches(grant))) {
         throw refusal(is, "the grant " + grant.name() + ", which is beyond its invite_groups");
       }
     }
+  }
+
+  private static boolean givesMore(Grant grant, Grant old) {
+    return !grant.role().equals(old.role())
+        || !(old.deviceGroups().contains(Names.EVERYTHING)
+            || old.deviceGroups().containsAll(grant.deviceGroups()));
   }
 
   private Refused refusal(Principal engineer, String gain) {

@@ -21,6 +21,7 @@ import latchkey.model.Invitation;
 import latchkey.model.Passwords;
 import latchkey.model.Platform;
 import latchkey.model.Principal;
+import latchkey.model.Role;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Desk;
@@ -92,6 +93,24 @@ class GuardedChangesTest {
 
     enrol(Invitee.invite(west.server(), ALICE).awaitYes(), 1);
     assertThat(west.apply(engineer(true, "core"))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void norThroughAnEditOfAGrantThatItHad() {
+    var shared = new Grant("g", List.of("noc", "core"), List.of("a", "b"), "operator");
+    west.apply(helpDesk("noc"), new Edit.PutGrant(shared), engineer(false, "core"));
+    west.apply(new Edit.PutRole(new Role("other", 15, List.of())));
+    world.runFor(ofSeconds(2));
+    enrol(Invitee.invite(west.server(), west.signIn(DEPLOY).credential(), ALICE).awaitYes(), 0);
+
+    assertThat(west.apply(coreAlone("other", "a"))).isEqualTo(CONFLICT);
+    assertThat(west.apply(coreAlone("operator", "a"))).isEqualTo(SAVED);
+    assertThat(west.apply(coreAlone("operator", "*"))).isEqualTo(CONFLICT);
+    assertThat(west.apply(coreAlone("other", "a"))).isEqualTo(CONFLICT);
+  }
+
+  private static Edit coreAlone(String role, String devices) {
+    return new Edit.PutGrant(new Grant("g", List.of("core"), List.of(devices), role));
   }
 
   private void enrol(Invitation invitation, int number) {
