@@ -28,3 +28,11 @@ One more small request to each member from each server every 5 s. While a server
 
 In `SureCopiesTest`: `aDiskThatHangsForReadsIsReportedAndItsRecordsAreExportedFromMembers`, `theBacklogIsUnknownUntilTheFilesAreRead` and `aMemberThatDoesNotReportOnItsCopiesIsFoundOut`.
 `ExporterTest.theLagIsUnknownUntilTheFilesAreReadAndThenTrueThoughTheSinkCannotBeOpened`.
+
+## A disk that reads, and takes no writes
+
+A model tester of the operator's tools found that such a member showed as well, with `report-member-whose-audit-disk-takes-no-writes-is-well.py`. Only its log knew.
+It now gives no description of its copies, as one with unreadable files does, and still answers searches. Going by the last write would have left it unwell for good, since servers avoid it, so it writes a small file on trial.
+`ShelfTest.aDiskThatTakesNoWritesSaysSoUntilItDoesThoughNothingMoreIsSent` shows it.
+
+A server whose disk gives errors at once was also suspected of stopping its export. `report-failed-audit-disk-stops-the-export.py` tries two such disks, and the export went on with both.

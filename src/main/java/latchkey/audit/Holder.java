@@ -37,4 +37,9 @@ public interface Holder {
 
   /** A few MiB at most of a segment or a parcel, if there is more of it here than the tail has. */
   CompletableFuture<Optional<Piece>> after(Tail tail);
+
+  /** Whether its disk fails writes, though it has room. */
+  default boolean takesNoWrites() {
+    return false;
+  }
 }

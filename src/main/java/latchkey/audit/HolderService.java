@@ -56,6 +56,9 @@ public final class HolderService implements Service {
     if (own.hasUnreadableFiles() && needsEveryFile(request)) {
       return failedFuture(new IOException("some audit files cannot be read"));
     }
+    if (own.takesNoWrites() && request instanceof AuditRequest.Describe) {
+      return failedFuture(new IOException("the audit disk takes no writes"));
+    }
     return switch (request) {
       case AuditRequest.Keep(Batch batch, boolean vital) ->
           own.keep(batch, vital).thenApply(_ -> took(caller, batch.ranges()));

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import latchkey.linux.DurableFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets writes through while the disk has room, and logs when they start and stop failing. */
 final class Room {
   private static final Logger LOG = LoggerFactory.getLogger(Room.class);
+  private static final String TRIAL = ".trial";
 
   /** Makes sure that the folder is there to be measured. */
   interface Opener {
@@ -19,6 +21,7 @@ final class Room {
   private final Path folder;
   private final Space.Gauge gauge;
   private final AtomicBoolean failing = new AtomicBoolean();
+  private volatile boolean takesNoWrites;
 
   Room(Path folder, Space.Gauge gauge) {
     this.folder = folder;
@@ -45,6 +48,24 @@ final class Room {
         throw e;
       }
     };
+  }
+
+  /** Whether a write has failed though there is room, and each trial since has too. */
+  boolean takesNoWrites() {
+    return takesNoWrites;
+  }
+
+  /** Senders avoid a disk that has failed, so only a trial shows whether it still does. */
+  void tryIfFailing() {
+    try {
+      if (failing.get() && gauge.of(folder).takes(false)) {
+        DurableFile.replace(folder.resolve(TRIAL), TRIAL);
+        report("");
+      }
+      takesNoWrites = false;
+    } catch (IOException _) {
+      takesNoWrites = true;
+    }
   }
 
   private void report(String trouble) {

@@ -54,6 +54,7 @@ public final class Shelf implements Holder, Closeable {
   private final Catalogue catalogue;
   private final RotatingFile file;
   private final Space.Gauge gauge;
+  private final Room room;
   private final Appender appender;
   private final Inflow inflow;
   private final Parcels parcels;
@@ -78,7 +79,7 @@ public final class Shelf implements Holder, Closeable {
     catalogue = new Catalogue(folder);
     file = new RotatingFile(catalogue, maxFileBytes);
     this.maxFileBytes = maxFileBytes;
-    var room = new Room(folder, gauge);
+    room = new Room(folder, gauge);
     appender = new Appender(catalogue, file, room, writer);
     inflow = new Inflow(catalogue, room, segmentWriters);
     parcels = new Parcels(catalogue);
@@ -95,6 +96,7 @@ public final class Shelf implements Holder, Closeable {
     var started = new Tidying(catalogue, file, writer, inflow, compression, retention);
     tidying = started;
     tidier.scheduleWithFixedDelay(started, 0, TIDY_GAP_MS, MILLISECONDS);
+    tidier.scheduleWithFixedDelay(room::tryIfFailing, 0, TIDY_GAP_MS, MILLISECONDS);
   }
 
   @Override
@@ -148,6 +150,11 @@ public final class Shelf implements Holder, Closeable {
   @Override
   public boolean hasUnreadableFiles() {
     return catalogue.hasUnreadableFiles();
+  }
+
+  @Override
+  public boolean takesNoWrites() {
+    return room.takesNoWrites();
   }
 
   @Override

@@ -194,6 +194,20 @@ class ShelfTest {
     }
   }
 
+  @Test
+  void aDiskThatTakesNoWritesSaysSoUntilItDoesThoughNothingMoreIsSent() throws IOException {
+    Path folder = dir.resolve("audit");
+    try (Shelf shelf = shelf(folder, 1 << 20)) {
+      Files.createFile(folder);
+      shelf.start(KEEP_ALL);
+      assertThat(shelf.keep(batch(1), false).handle((_, failure) -> failure).join()).isNotNull();
+      await(shelf::takesNoWrites);
+
+      Files.delete(folder);
+      await(() -> !shelf.takesNoWrites());
+    }
+  }
+
   private void flip(String name, int place) throws IOException {
     byte[] bytes = Files.readAllBytes(dir.resolve(name));
     bytes[place] ^= 1;
