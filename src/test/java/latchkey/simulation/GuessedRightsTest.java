@@ -1,5 +1,8 @@
 package latchkey.simulation;
 
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Client;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Population.BACKUP;
@@ -16,9 +19,10 @@ import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.testing.KnownIssue;
 
-/** Good shells that are denied, because their records are also those of a line that has ended. */
+/** Lines whose records fit both a good shell that is open and one that has ended. */
 class GuessedRightsTest {
   private static final Device HOST = Population.device(WEST, Platform.LINUX);
+  private static final Habits NO_STARTS_OR_TIMES = new Habits(false, true, true, false, false);
 
   @InWorlds
   @KnownIssue
@@ -55,13 +59,10 @@ class GuessedRightsTest {
   void theLateStopOfAnExpiredShellWithNoStartEndsNoNeighboursRights(long seed) {
     var world = World.threeRegions(seed, Map.of("login_lifetime", "60s"));
     var west = world.region(WEST);
-    world.history().box(SWITCH).setHabits(new Habits(false, true, true, false, false));
-    Shell ended = west.connect(west.signIn(BACKUP), SWITCH);
-    ended.redeem();
-    ended.open();
+    world.history().box(SWITCH).setHabits(NO_STARTS_OR_TIMES);
+    Shell ended = openWithNoStart(west);
     world.runFor(ofSeconds(30));
-    Shell good = west.connect(west.signIn(BACKUP), SWITCH);
-    good.redeem();
+    Shell good = openWithNoStart(west);
     ended.close();
 
     world.runFor(ofSeconds(31));
@@ -69,6 +70,43 @@ class GuessedRightsTest {
     world.runFor(ofSeconds(6));
 
     assertThat(good.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void theLateStopOfAShortShellThatWasClosedEndsNoNewerOnesRights(long seed) {
+    assertThat(commandAfterAStopThatFitsBoth(seed, true)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  @KnownIssue
+  void theSameRecordEndsThemIfItIsTheNewerOnes(long seed) {
+    assertThat(commandAfterAStopThatFitsBoth(seed, false)).isEqualTo(NO_LOGIN);
+  }
+
+  /** Either stop comes at the same moment, and says that its shell ran for 2 s. */
+  private static Outcome commandAfterAStopThatFitsBoth(long seed, boolean isTheClosedOnes) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    world.history().box(SWITCH).setHabits(NO_STARTS_OR_TIMES);
+    Shell closed = openWithNoStart(west);
+    world.runFor(ofSeconds(2));
+    closed.close();
+    west.closeLineOf(closed);
+    world.runFor(ofSeconds(30));
+    Shell newer = openWithNoStart(west);
+    world.runFor(ofSeconds(2));
+
+    (isTheClosedOnes ? closed : newer).stop();
+    world.runFor(ofSeconds(6));
+
+    return newer.run("show version");
+  }
+
+  private static Shell openWithNoStart(Client client) {
+    Shell shell = client.connect(client.signIn(BACKUP), SWITCH);
+    shell.redeemAt(client.server()).awaitYes();
+    shell.open();
+    return shell;
   }
 
   private static Shell furtherSession(Shell first) {
