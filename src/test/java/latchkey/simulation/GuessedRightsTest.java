@@ -1,9 +1,7 @@
 package latchkey.simulation;
 
-import static latchkey.simulation.world.Outcome.NO_LOGIN;
-import latchkey.simulation.world.Outcome;
-import latchkey.simulation.world.Client;
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.SWITCH;
@@ -13,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import latchkey.model.Device;
 import latchkey.model.Platform;
+import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Habits;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;

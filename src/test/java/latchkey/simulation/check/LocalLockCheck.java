@@ -8,6 +8,7 @@ import static latchkey.simulation.Invariant.P15_ITS_AUTHOR_IS_JUDGED_AGAIN;
 import static latchkey.simulation.Invariant.P15_THE_LOCALLY_LOCKED_ARE_DENIED;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -221,7 +222,7 @@ final class LocalLockCheck {
             .mapToLong(Change::firstSentMs)
             .min()
             .orElse(Shell.NEVER);
-    requestsUnder(lock.subject)
+    requestsUnder(lock)
         .filter(
             attempt -> attempt.server().region() == lock.region && attempt.outcome().isDecided())
         .filter(
@@ -230,13 +231,18 @@ final class LocalLockCheck {
         .forEach(attempt -> judge.denied(P15_THE_LOCALLY_LOCKED_ARE_DENIED, attempt, lock));
   }
 
-  private Stream<Attempt<?>> requestsUnder(Subject subject) {
+  private Stream<Attempt<?>> requestsUnder(LockHere lock) {
+    Subject subject = lock.subject;
     var requests = new ArrayList<Attempt<?>>();
     history.keySignIns.stream()
         .filter(it -> it.job().equals(subject.principal()))
         .forEach(it -> requests.add(it.attempt()));
+    // Once a mark has settled the lock, a retry gets its first sign-in, which that mark has killed.
+    var codes = new HashSet<History.Code>();
     history.codeSignIns.stream()
+        .sorted(Comparator.comparingLong(it -> it.attempt().beganMs()))
         .filter(it -> it.code().engineer().equals(subject.principal()))
+        .filter(it -> codes.add(it.code()) || !lock.isSettledUpTo(it.attempt().endIndex()))
         .forEach(it -> requests.add(it.attempt()));
     history.mints.stream()
         .filter(mint -> hits(subject, mint))

@@ -15,6 +15,7 @@ public final class Attempt<T> {
   private long beganMs;
   private long endedMs = Long.MAX_VALUE;
   private long markIndex = -1;
+  private long endIndex = -1;
   private Outcome outcome = Outcome.NO_ANSWER;
   private T value;
 
@@ -45,6 +46,11 @@ public final class Attempt<T> {
   /** The server's, when it took the request up. */
   public long markIndex() {
     return markIndex;
+  }
+
+  /** The server's, when it answered. */
+  public long endIndex() {
+    return endIndex;
   }
 
   /** False if the server was down, or died first. */
@@ -92,6 +98,7 @@ public final class Attempt<T> {
 
   void end(Outcome outcome, T value) {
     endedMs = scheduler.nowMs();
+    endIndex = wasTakenUp() ? server.view().index() : -1;
     this.outcome = outcome;
     this.value = value;
     waiting.forEach(next -> scheduler.after(0, () -> release(next)));
