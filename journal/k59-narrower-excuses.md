@@ -20,6 +20,7 @@ Random runs also gained a Junos box, requests from a box's second address, and a
 - We first allowed a loss to bar only shared lines. Seed 240 denied a shell on a port of its own, and rightly: a lost login may have replaced it there, and been revoked.
 - We first asked that a move give the locked name to the other region. A box that falls into a network's record also takes a lock on that network home (810001071 and 810001080 of `--moving`).
   That is more than following the box needs, but the lock is on the very device that its author named.
+- We first demanded a retry's refusal by the index that its server had at the start. In seed 810006238 a stalled server caught up meanwhile, and so had an ordinary lock, under which a retry gets its dead sign-in.
 
 **A fault in a check.** Seed 810000147 of `--moving` denied a shell whose line an admin had closed. The check took the kind of line from the record that the user knew, which was a platform behind. It now takes it from the listing.
 
@@ -27,5 +28,10 @@ Random runs also gained a Junos box, requests from a box's second address, and a
 
 - A further Linux session whose start is lost, or looks like a copy, has no rights once the first has stopped. Giving a look-up rights would let anybody keep an ended line alive.
 - With no starts, the late stop of an expired shell ends the rights of the newer login to which its `elapsed_time` points.
+
+**Fresh seeds.** Seed 810007075 of `--moving` met the [second address that came back](k56-good-shells-after-an-edit.md), and has passed since that was fixed. Seed 77130014 of `--moving` passed at each of six commits from f6d95aa to a1cbb11, so we never saw its failure.
+
+Seed 810004045 still fails. A shell on a box with no starts ran for 2 s, lost its stop, and was closed. A newer shell's stop, also of 2 s, was taken for the late one of the first, and the line kept its rights until they expired.
+`GuessedRightsTest` plays both histories with the same records. The other answer would deny a good shell, so it stays a known issue, with no excuse.
 
 **The starved process that wakes early** (81e7329) was looked at again, and stands. The fault had ended, and a real process runs as soon as it has a CPU.
