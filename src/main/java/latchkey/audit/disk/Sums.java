@@ -39,8 +39,9 @@ final class Sums implements AutoCloseable {
   private long offset;
   private int length;
 
+  /** Whatever reads each {@code .jsonl} file, as a restore does, must not meet this one. */
   static Path beside(Path plain) {
-    return plain.resolveSibling(".sums-" + plain.getFileName());
+    return plain.resolveSibling("." + plain.getFileName() + ".sums");
   }
 
   /** Whether it has any for the start of this file. Throws if one shows damage. */

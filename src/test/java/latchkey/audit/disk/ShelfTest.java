@@ -171,7 +171,7 @@ class ShelfTest {
 
     try (Shelf shelf = start(1, KEEP_ALL)) {
       assertThat(shelf.stock().join().held()).isEqualTo(batch(2).ranges().plus(batch(3).ranges()));
-      await(() -> Files.notExists(dir.resolve(".sums-audit-000000002.jsonl")));
+      await(() -> Files.notExists(dir.resolve(".audit-000000002.jsonl.sums")));
     }
   }
 
