@@ -7,6 +7,7 @@ import gc
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -15,11 +16,15 @@ from pathlib import Path
 
 from claims import Claims
 from load import World, now, sleep
+from sleepers import Sleepers
 from stories import Stories
 
 
 LONG = {"ceiling": 14400, "token": 60, "login": 28800, "sign_in": 43200}
 SHORT = {"ceiling": 15, "token": 15, "login": 30, "sign_in": 50}
+
+# The checkout of an earlier release, with its build. It then founds the lab.
+EARLIER = os.environ.get("EARLIER") and str(Path(os.environ["EARLIER"]).resolve())
 
 
 def read_tree(folder):
@@ -471,7 +476,7 @@ class Nemesis:
         it = next(r for r in facts if r["name"] == region)
         return [p["id"] for p in [it["directory"], *it["stores"], *it["servers"]]]
 
-    async def restore(n, blind=None, before=None):
+    async def restore(n, blind=None, before=None, fresh=True):
         """Loses all three directory disks, and follows the runbook. With `blind`, one region is cut off
         first, and the restore runs `outside` it or `inside` it."""
         w, region = n.w, n.R.choice(n.w.regions)
@@ -483,7 +488,8 @@ class Nemesis:
         while n.busy & {"wan", "directory"}:
             await sleep(0.1)
         n.busy |= {"directory", "wan"}
-        await n.cli("backup", backup, "--lab", w.lab)
+        if fresh:
+            await n.cli("backup", backup, "--lab", w.lab)
 
         async def lose(_=None):
             await sleep(n.R.uniform(4, 10))
@@ -602,6 +608,93 @@ class Nemesis:
         n.w.log("grew", t0, region=region, shards=shards)
         print(f"{now() - n.start:6.1f} grown {region}", flush=True)
 
+    def link_to(n, name, checkout):
+        """The process's next start runs that checkout's build. Says whether that is a change."""
+        file = n.w.lab / "control" / "plan.json"
+        plan = json.loads(file.read_text())
+        launch, wanted = plan["processes"][name], f"{checkout}/target/latchkey"
+        before = launch["command"]
+        linked = lambda words: [re.sub(r"/.*/target/latchkey", wanted, word) for word in words]
+        launch["command"] = linked(before)
+        added = next(key for key in plan if key.lower().replace("_", "") == "memberjava")
+        plan[added] = linked(plan[added])
+        file.with_suffix(".new").write_text(json.dumps(plan))
+        file.with_suffix(".new").replace(file)
+        return launch["command"] != before
+
+    async def roll(n, checkout, share=1.0):
+        """Restarts that share of the processes with that build, two at a time, and never two of one group."""
+        names = n.w.mixed([p for r in n.w.regions for p in n.processes(r)])
+        names = names[: round(len(names) * share)]
+        group = lambda p: "directory" if "directory" in p else "".join(p.split("-")[:2])
+
+        async def stop(name):
+            if n.R.random() < 0.5:
+                n.signal(name, signal.SIGTERM)
+                await sleep(1)
+            await n.lab("kill", name)
+
+        async def worker():
+            while names:
+                name = next((p for p in names if group(p) not in n.busy), None)
+                if not name:
+                    await sleep(0.2)
+                    continue
+                names.remove(name)
+                if n.link_to(name, checkout):
+                    n.busy.add(group(name))
+                    how = "back" if checkout == EARLIER else "forward"
+                    await n.fault(
+                        "kill", [name], lambda: stop(name), lambda: n.lab("start", name), 0, how=how
+                    )
+                    n.busy.discard(group(name))
+
+        await asyncio.gather(worker(), worker())
+
+    async def commit(n, then=None):
+        for _ in range(20):
+            t0 = now()
+            if not await n.cli("upgrade", "--lab", n.w.lab):
+                n.w.log("commit", t0)
+                return await (then() if then else sleep(0))
+            await sleep(2)
+        n.w.log("bug", now(), what="the level was never committed")
+
+    async def upgrade(n):
+        """Mixed releases with a cut, all new, back again, all new, the commit, and faults after it."""
+        await n.roll(Path.cwd(), 0.5)
+        await n.cut(12, n.storm)
+        await n.roll(Path.cwd())
+        await n.roll(EARLIER, float(os.environ.get("BACK", 1)))
+        await sleep(5)
+        await n.roll(Path.cwd())
+        await n.commit(lambda: n.cut(15, n.storm))
+        await n.loop(now() + 25, n.member, (1, 3))
+
+    async def upgrade_in_a_move(n):
+        """The level is committed while devices move, and their leaders are killed."""
+        await n.roll(Path.cwd())
+        await n.cli("backup", n.w.lab / "backup", "--lab", n.w.lab)
+        region = n.R.choice(n.w.regions)
+        growing = asyncio.ensure_future(n.grow_one(region))
+        while not growing.done():
+            server = n.R.choice(n.w.by[region])
+            _, reply = await server.http("/v1/cluster", None, await n.w.admin(server), 4)
+            if any(r.get("growth", {}).get("steps_done") for r in reply.get("regions", [])):
+                break
+            await sleep(0.3)
+        await n.commit(lambda: n.member(region, "store", ("kill",)))
+        while not growing.done():
+            await n.member(region, "store", ("kill", "pause", "wipe"))
+        await n.cut(15, n.storm, region)
+
+    async def restore_across_the_commit(n):
+        """The backup is from before the commit and the growth."""
+        await n.upgrade_in_a_move()
+        await sleep(15)
+        await n.restore("outside", fresh=False)
+        await sleep(20)
+
     async def loop(n, until, step, rest):
         while now() < until:
             await step()
@@ -643,6 +736,17 @@ class Nemesis:
                         lambda: n.member() if R.random() < 0.75 else n.cut(R.uniform(4, 12)),
                         (1, 4),
                     ),
+                ],
+                "upgrade": lambda: [n.upgrade()],
+                "upgrow": lambda: [n.upgrade_in_a_move()],
+                "uprestore": lambda: [n.restore_across_the_commit()],
+                "growrestore": lambda: [
+                    n.in_turn(
+                        lambda: n.grow_under_fire(n.w.regions[0]),
+                        lambda: n.cut(15, n.storm, n.w.regions[0]),
+                        lambda: n.restore("outside"),
+                        lambda: n.loop(now() + 25, n.member, (1, 3)),
+                    )
                 ],
                 "flap": lambda: [n.loop(until, n.flap, (0, 6))],
                 "rewind": lambda: [n.loop(until, n.rewind, (10, 15))],
@@ -713,25 +817,43 @@ class Nemesis:
         await sleep(11)
 
 
+async def watch_cpus(w):
+    def read():
+        mine = {f"cpu{n}" for n in os.sched_getaffinity(0)}
+        rows = [x.split() for x in Path("/proc/stat").read_text().splitlines()]
+        rows = [[*map(int, row[1:9])] for row in rows if row[0] in mine]
+        return sum(map(sum, rows)), sum(row[3] + row[4] for row in rows)
+
+    while True:
+        t0, (total, idle) = now(), read()
+        await sleep(1)
+        after = read()
+        w.log("cpu", t0, busy=round(1 - (after[1] - idle) / max(1, after[0] - total), 2))
+
+
 async def play(lab, out, plan, seed, seconds, rate, settings):
     w = World(lab, out, seed, settings)
     await w.set_up()
     stories = Stories(w, out)
     await stories.set_up(int(os.environ.get("BOXES", 1500)))
-    if plan.startswith(("growfire", "growcut")):
+    if plan.startswith(("growfire", "growcut", "upgrow", "uprestore", "growrestore")):
         idle = ballast(w.regions)
         for at in range(0, len(idle), 3000):
             await w.write("/v1/changes", {"devices": idle[at : at + 3000]}, [], insist=True)
+    sleepers = Sleepers(w)
+    await sleepers.set_up(int(os.environ.get("SLEEPERS", 200)))
     claims = Claims(w)
     await claims.set_up()
     await sleep(2)
     gc.collect(), gc.freeze(), gc.set_threshold(50000, 50, 1000)
     w.log("begin", now(), plan=plan, seed=seed)
     w.begin(rate)
+    w.go(watch_cpus(w))
+    sleepers.begin()
     stories.begin(int(os.environ.get("STORIES", 40)))
     claims.begin("QUIET" in os.environ)
     await Nemesis(w, seed).run(plan, seconds)
-    await asyncio.gather(stories.end(), claims.end())
+    await asyncio.gather(stories.end(), claims.end(), sleepers.end())
     await w.end(out)
 
 
@@ -753,7 +875,7 @@ def main(out, plan, seed, seconds=180, rate=25):
     try:
         subprocess.run(
             [
-                "./latchkey",
+                f"{EARLIER or '.'}/latchkey",
                 "lab",
                 "up",
                 "--dir",

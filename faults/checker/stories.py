@@ -8,6 +8,7 @@ networks, restarts, closes, Junos and RADIUS. Every story is kept in stories.jso
 import asyncio
 import collections
 import json
+import os
 import random
 import struct
 import time
@@ -117,6 +118,8 @@ class Story:
             R.choice((0, 0, 0.3)),
             R.choice((0, 0.3)),
         )
+        if "LATE" in os.environ:
+            self.lost, self.late = 0, 0.35
         self.reuses = self.style == "full" and R.random() < 0.3
         self.servers = R.sample(self.w.by[box["region"]], 2)
         self.logins: list[Login] = []
@@ -311,10 +314,13 @@ class Story:
         cut = self.all.cut_at.get(self.box["region"], -99)
         return max(saved + 2, cut + 10.5 if cut > saved - 12 else 0)
 
+    def may_be_of_an_old_era(self, login: Login) -> bool:
+        return bool(self.w.era) and login.minted < max(self.all.cut_at.values()) + 12
+
     def may_be_barred(self, login: Login) -> bool:
         """A mark came too late for the mint, on this line or, after late records, on any."""
         vague = self.unsure or self.late or self.again
-        return any(
+        return self.may_be_of_an_old_era(login) or any(
             (vague or self.shares(login, other))
             and other.struck < now()
             and login.minted < self.due(other.revoked)
@@ -326,6 +332,8 @@ class Story:
             known = self.kind in ("linux", "nxos") and (self.lost_a_start or self.late)
             rule = "~late start: " * bool(known) + "P6 a revoked shell is denied"
             self.case(rule, got[0] != "PASS", f"{what} of {self.name(login)}")
+        elif self.may_be_of_an_old_era(login):
+            return
         elif login.struck > now() and login.out > now() and got[0] in ("PASS", "FAIL"):
             if now() - login.opened > self.w.settings["login"] - 2 or got[1] in UNDECIDED:
                 return
@@ -384,7 +392,9 @@ class Story:
         else:
             login.struck = min(login.struck, now())
         for _ in range(4):
-            server = self.R.choice([s for s in self.w.all if s.region not in self.w.cut])
+            server = self.R.choice(
+                [s for s in self.w.all if s.region not in self.w.cut] or self.w.all
+            )
             bearer = login.who["credential"] if how == "logout" else await self.w.admin(server)
             status, _ = await server.http("/v1/marks", body, bearer, 5)
             if status in (200, 401):
