@@ -64,7 +64,6 @@ public final class Changes {
   private final Core core;
   private final LocalLocking localLocking;
   private final LastAdmin lastAdmin;
-  private final OwnMarks ownMarks = new OwnMarks();
 
   /** Requests that may have been saved. A retry that cannot get through leaves them unknown. */
   private final Set<Digest> inDoubt = new LinkedHashSet<>();
@@ -448,7 +447,7 @@ public final class Changes {
     core.localLocks().checkClear(by.principal(), "");
     if (!isDead && !authority.meets(Need.REVOKE)) {
       long own = marks.stream().filter(it -> it.subject().kind().isCredential()).count();
-      ownMarks.take(by.principal(), (int) own, core.loop.monotonicMs());
+      core.ownMarks.take(by.principal(), (int) own, core.loop.monotonicMs());
     }
     return completedFuture(Done.DONE);
   }

@@ -70,6 +70,7 @@ final class Core {
 
   final Turns turns;
   final Pressure pressure;
+  final OwnMarks ownMarks;
 
   Core(
       Surroundings around, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
@@ -88,6 +89,7 @@ final class Core {
     turns = new Turns(loop);
     pressure = new Pressure(loop, portsOpen);
     pressure.watch(turns::backlogMs);
+    ownMarks = new OwnMarks();
     directory = new DirectoryClient(around);
     shards = new ConcurrentHashMap<>();
     depositors = new ConcurrentHashMap<>();
@@ -108,6 +110,7 @@ final class Core {
     progress = other.progress;
     turns = other.turns;
     pressure = other.pressure;
+    ownMarks = other.ownMarks;
     directory = other.directory;
     shards = other.shards;
     depositors = other.depositors;
