@@ -22,10 +22,10 @@ def scenario(lab: Lab) -> None:
         cases.append((late, t, old, session))
     time.sleep(610)
     for late, t, old, session in cases:
-        t.log_in()
-        newer = t.start(t.session())
         if late:
             t.stop(session)
+        t.log_in()
+        newer = t.start(t.session())
         t.revoke(old)
         what = "a stop 10 minutes after the close" if late else "control, a stop at once"
         check(f"{what}: the newer shell", t.ask("show version"), "PASS")

@@ -64,3 +64,4 @@ where both histories fit. The cost is 0.3.0's denial there, which is in `DeniedS
 A model tester named this as a lead, and `denial-stop-long-after-a-close.py` shows it. A count keeps a closed shell for 10 minutes. A good shell that outlived that could no longer be ended by its stop, so its user's next logout barred the line
 until another close. **The fix caused this.** `ClosedLogins` now keeps the starts of the shells that it is owed, and hands them back for a stop that fits nothing else, a restart or a mark. They count toward the budget.
 The test is `ClosesTest.alsoHoursAfterTheClose`.
+The script had sent that stop after the newer login. The line then never empties, so the mark bars it with or without a close. It now sends the stop first, as its control does.

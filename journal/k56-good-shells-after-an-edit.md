@@ -26,6 +26,10 @@ We had called that undecidable, since the old box may have stayed behind with it
 From level 4 a line that was copied notes each such stop among the recent records, and a copy that comes back leaves those shells out. It costs one of those ids for each.
 `OtherAddressesTest.norAfterItsFirstAddressHasChanged` and the two tests after it show that. A shell that a restart, a close or a stop with no such time has ended still comes back (`DeniedShellsTest`).
 
+A model tester of that fix found three gaps (`denial-old-address-still-brings-back-an-ended-shell.py`). Any login that awaited its start prevented the note; now only one from the shell's own first 2 s does, or an earlier one.
+The notes from another region came after the lines that they were about; now they come first, unless the hand-over takes several entries. `OtherAddressesTest.norIfItsStopWentToAnotherRegion` and the test after it show those.
+The third is open, so the script still fails: a shell whose start came after the edit has no task in the copy, and that start may have been another box's.
+
 ## The third script could not set itself up
 
 We had counted `denial-closed-shell-is-lost-to-own-ports.py` as fixed, but a rerun exited 2: the user got a numbered name. A change of platform also revokes the device's logins. Once the sweep had written that mark down, it had

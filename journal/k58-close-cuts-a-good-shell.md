@@ -17,3 +17,8 @@ would have found nothing and reported success. One whose commands are denied unt
 `ListingTest.itsOwnLoginsStayListedWhileItIsRenumbered`, the test after it and `report-renumbered-devices-login-is-not-listed.py` show it.
 
 **Tests.** `ShellsInDoubtTest.aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt` checks the row, and `ClosesTest.aCloseCancelsNoHandOver` the refusal.
+
+## What a tester of the listing found
+
+A model tester showed that **the fix let a Disconnect-Request end a good shell** (`denial-disconnect-at-a-former-address-ends-a-good-shell.py`). The earlier incarnation's line was judged alone, so it seemed to have no good login,
+while one had opened on the same port at the new address. An unasked line is now judged with its logins under every listed incarnation (`ListingTest.aGoodLoginOnItsLineCountsUnderEitherAddress`).

@@ -21,3 +21,8 @@
 **Cost.** A line keeps up to 64 such stops while it lacks a start.
 
 **Test.** `StopsWithNoTaskTest` sends the records of two to four shells in random orders.
+
+## A further session whose start is lost
+
+A model tester of the record showed the opposite fault with `report-junos-stop-of-a-further-session-hides-the-first.py`, which is expected to fail. Such a session's stop has no task, and takes the first shell's start. That shell is then not listed.
+We have not tried a fix. Counting each `junos-exec` request would cure it, but one that is resent would keep the line listed. Over RADIUS a lost first start does the same (`report-radius-lost-start-hides-a-session.py`), and there the shard gets just the records of one session.

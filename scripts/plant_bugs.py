@@ -163,8 +163,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-stop-never-lifts-a-bar": [
         (
             "store/shells/LineState",
-            "ShellCount left = count.stop(",
-            "ShellCount left = isBarred() ? count : count.stop(",
+            "ShellCount left = before.count.stop(",
+            "ShellCount left = isBarred() ? count : before.count.stop(",
         )
     ],
     "a-late-stop-closes-the-ports-next-shell": [

@@ -170,6 +170,7 @@ final class CountedLines implements Lines {
     Lineage heir = inherit.heir().map(lineages::whole).orElseGet(() -> presentHeir(inherit));
     Inheritance inheritance = shells.inheritance();
     if (!inheritance.isSettled(heir)) {
+      inheritance.takeNotes(heir, inherit.pages());
       if (inherit.heir().isPresent()) {
         inheritance.copyOwn(heir, newestMint);
       }

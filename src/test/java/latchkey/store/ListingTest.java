@@ -24,6 +24,7 @@ import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No edit of the inventory hides a shell from a listing. */
 class ListingTest {
@@ -80,6 +81,22 @@ class ListingTest {
     assertThatThrownBy(shard::close).hasMessageContaining("yet to hand its shells over");
     shard.handOverTo(moved);
     assertThat(rows(LoginQuery.UNSTOPPABLE, 1)).containsExactly("alice on new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGoodLoginOnItsLineCountsUnderEitherAddress(boolean earlierIsRevoked) {
+    shard.put("old", "192.0.2.1", JUNOS);
+    Device renamed = shard.put("new", "192.0.2.1", JUNOS, new Edit.RemoveDevice("old"));
+    var earlier = shard.logIn("alice", renamed);
+    var later = shard.mint("alice", shard.put("new", "192.0.2.2", JUNOS));
+    later.redeem(earlier.given, Shard.JUMP_HOST);
+
+    shard.revoke((earlierIsRevoked ? earlier : later).token());
+
+    assertThat(shard.page(LoginQuery.UNSTOPPABLE, 0, 9).logins())
+        .singleElement()
+        .matches(it -> it.lineRefusal().isEmpty() && it.newestGoodMint() > 0);
   }
 
   @ParameterizedTest

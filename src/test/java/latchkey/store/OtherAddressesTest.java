@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
@@ -131,6 +132,45 @@ class OtherAddressesTest {
     shard.handOverTo(shard.put("leaf", "192.0.2.1", Platform.EOS));
 
     assertThat(good.command()).isEmpty();
+  }
+
+  @Test
+  void norIfItsStopWentToAnotherRegion() {
+    var west = new Shard(Level.NEWEST);
+    var east = new Shard(Level.NEWEST);
+    Device home = device("a", "west", HOSTS.subList(0, 1));
+    Device away = device("a", "east", HOSTS.subList(1, 2));
+    Consumer<Device> put =
+        record -> List.of(west, east).forEach(it -> it.edit(new Edit.PutDevice(record)));
+    put.accept(home);
+    west.logIn("alice", home).start();
+    put.accept(away);
+    east.handOverTo(away, west);
+    Shard.Session same = east.mint("alice", away); // It has the other's serial, and so its task.
+    same.line = same.lineUnder(0, Shard.JUMP_HOST);
+    same.stop();
+
+    put.accept(home);
+    west.handOverTo(home, east);
+
+    assertThat(west.page(new LoginQuery("", "", false), 0, 9).logins()).isEmpty();
+  }
+
+  @Test
+  void norIfALaterLoginAwaitedItsStart() {
+    var shard = new Shard(Level.NEWEST);
+    Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
+    Shard.Session ended = shard.logIn("alice", leaf).start();
+    Device moved = shard.put("leaf", "192.0.4.1", Platform.EOS);
+    shard.runFor(5000);
+    Shard.Session other = shard.logIn("alice", moved);
+    ended.movedTo(moved).stop();
+    other.start().stop();
+    shard.revoke(ended.token());
+
+    shard.handOverTo(shard.put("leaf", "192.0.2.1", Platform.EOS));
+
+    assertThat(shard.mint("alice", leaf).given).isZero();
   }
 
   @Test

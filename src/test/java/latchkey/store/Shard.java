@@ -228,11 +228,15 @@ final class Shard {
 
   /** Fetches what the device inherits from its direct origins, as the leader would. */
   void handOverTo(Device device) {
+    handOverTo(device, this);
+  }
+
+  void handOverTo(Device device, Shard from) {
     Lineage heir = requireNonNull(state.mirror.view().estate().lineages().of(device.name()));
     var pages = new ArrayList<Inherited>();
     for (Lineage.Origin origin : heir.origins()) {
       for (long after = 0; !heir.continues(origin.from()); ) {
-        Bequest page = requireNonNull(state.inheritance()).bequest(origin, after);
+        Bequest page = requireNonNull(from.state.inheritance()).bequest(origin, after);
         pages.add(new Inherited(origin.from().place(), page, Optional.of(origin.boxes())));
         after = page.next();
         if (after == 0) {

@@ -120,6 +120,22 @@ public final class Inheritance {
         Optional.of(starts));
   }
 
+  /**
+   * Comes before any lines are added, since the ids from the record's former home may show that
+   * shells have ended.
+   */
+  public void takeNotes(Lineage heir, List<Inherited> pages) {
+    if (table.has(Feature.SHELLS_IN_DOUBT)) {
+      pages.stream()
+          .filter(it -> it.from().name().equals(heir.place().name()))
+          .forEach(it -> addRecords(heir, it.page()));
+    }
+  }
+
+  private void addRecords(Lineage heir, Bequest page) {
+    Arrays.stream(page.records()).forEach(id -> records.add(heir.place().name(), id));
+  }
+
   /** Adds pages to the heir's lines. Doing it twice changes nothing more. */
   public void receive(Lineage heir, List<Inherited> pages, long newestMint, long nowMs) {
     pages.forEach(page -> receive(heir, page, newestMint, nowMs));
@@ -219,7 +235,7 @@ public final class Inheritance {
         allowForGoneShells(device, held, nowMs);
       }
     }
-    Arrays.stream(page.records()).forEach(id -> records.add(heir.place().name(), id));
+    addRecords(heir, page);
     if (table.has(Feature.SHELLS_IN_DOUBT)) {
       page.starts().ifPresent(it -> it.passTo(device, heir.place(), records.generation()));
     }

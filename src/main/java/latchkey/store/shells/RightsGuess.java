@@ -22,7 +22,7 @@ record RightsGuess(List<Shell> shells) {
   private static final long ROUNDING_MS = 1000;
 
   /** Also longer than a server takes to answer an exec. */
-  private static final long USUAL_DELAY_MS = 2000;
+  static final long USUAL_DELAY_MS = 2000;
 
   /**
    * The place that a start takes, given the oldest that awaits one. A start brings the newest

@@ -326,10 +326,13 @@ public record ShellCount(
    */
   @Nullable Shell namedBy(Report stop) {
     List<Shell> fitting = Lists.keeping(shells, it -> it.mayEndBy(stop));
-    if (fitting.size() != 1 || stop.task().isEmpty() || countsOneWithNoStart()) {
+    if (fitting.size() != 1 || stop.task().isEmpty()) {
       return null;
     }
     Shell shell = fitting.getFirst();
+    if (countsOneWithNoStart(shell.openedAtMs() + RightsGuess.USUAL_DELAY_MS)) {
+      return null;
+    }
     return shell.startedAtTheTimeOf(stop) || RightsGuess.pointsTo(shell, stop) ? shell : null;
   }
 
@@ -348,11 +351,13 @@ public record ShellCount(
 
   /** Whether a stop can only be that of a shell which has left the count. */
   boolean hasNoPlaceFor(Report stop) {
-    return !hasAShellFor(stop) && !countsOneWithNoStart();
+    return !hasAShellFor(stop) && !countsOneWithNoStart(Long.MAX_VALUE);
   }
 
-  private boolean countsOneWithNoStart() {
-    return find(it -> it.counts() && !it.started() && !it.isALookUp()) != NOWHERE;
+  private boolean countsOneWithNoStart(long openedByMs) {
+    return find(
+            it -> it.counts() && !it.started() && !it.isALookUp() && it.openedAtMs() <= openedByMs)
+        != NOWHERE;
   }
 
   RightsGuess guess() {

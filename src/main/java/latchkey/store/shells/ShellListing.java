@@ -168,6 +168,10 @@ public final class ShellListing {
       }
       List<LineLogins.Named> logins = state.logins().named();
       var where = Whereabouts.of(table, tracked);
+      LineState whole = state;
+      for (TrackedLine part : locked ? List.<TrackedLine>of() : otherPartsOf(tracked)) {
+        whole = whole.sharingLoginsOf(table.stateOf(part));
+      }
       int at = tracked.number() == first ? (int) (cursor % (1 << LINE_PLACE_BITS)) : 0;
       for (; at <= logins.size() && state.hasShells(); at++) {
         boolean fits =
@@ -177,7 +181,7 @@ public final class ShellListing {
                     || (rows() < limit
                         && named.add(
                             new NamedRow(
-                                line, logins.get(at), asJudged(tracked, state), seen, where)));
+                                line, logins.get(at), asJudged(tracked, whole), seen, where)));
         if (!fits) {
           return tracked.number() << LINE_PLACE_BITS | at;
         }
@@ -207,6 +211,18 @@ public final class ShellListing {
         .flatMap(it -> table.linesOf(it, principal, 0, Long.MAX_VALUE).stream());
   }
 
+  /** The shells of an unasked line under its record's other incarnations. A disconnect ends all. */
+  private List<TrackedLine> otherPartsOf(TrackedLine tracked) {
+    Line line = tracked.line();
+    if (line.kind() != LineKind.UNASKED || numbering.yetToBeCopied(line.device()).isEmpty()) {
+      return List.of();
+    }
+    return linesOf(line.device(), line.user())
+        .filter(it -> it.incarnation() != tracked.incarnation() && it.state().hasShells())
+        .filter(it -> it.line().onBox("").equals(line.onBox("")))
+        .toList();
+  }
+
   /** Those whose lines are listed. */
   private Stream<DeviceLines> incarnationsOf(String name) {
     return Stream.concat(Stream.of(table.device(name)), numbering.yetToBeCopied(name).stream());
@@ -227,7 +243,8 @@ public final class ShellListing {
     LineLogins logins = state.logins();
     boolean unasked = line.kind() == LineKind.UNASKED;
     boolean revoked = unasked ? logins.unnamedRevoked() : state.isBarred();
-    boolean hit = revoked && (locked || isEveryShellHit(tracked, state));
+    boolean hit =
+        revoked && (locked || (otherPartsOf(tracked).isEmpty() && isEveryShellHit(tracked, state)));
     List<String> tasks = revoked && !hit ? hitTasks(state) : List.of();
     return (logins.hasUnnamed() || logins.named().isEmpty())
             && (!filter.onlyUnstoppable() || revoked)
