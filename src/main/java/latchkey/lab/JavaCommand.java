@@ -72,14 +72,24 @@ public final class JavaCommand {
   private static List<String> classes(Cache cache) {
     Path jar = jar();
     if (Files.isRegularFile(jar)) {
-      Cache present = Files.exists(cache.path()) ? cache : Cache.GENERAL;
-      return List.of("-XX:AOTCache=" + present.path(), "-cp", jar.toString());
+      return classes(jar, cache);
     }
     return List.of(
         "-cp",
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator)));
+  }
+
+  /** The JVM would take the classes of a cache that is older than the jar, and run the old code. */
+  static List<String> classes(Path jar, Cache cache) {
+    Stream<String> fresh =
+        Stream.of(cache, Cache.GENERAL)
+            .map(each -> jar.resolveSibling(each.file).toFile())
+            .filter(file -> file.isFile() && file.lastModified() >= jar.toFile().lastModified())
+            .limit(1)
+            .map(file -> "-XX:AOTCache=" + file);
+    return Stream.concat(fresh, Stream.of("-cp", jar.toString())).toList();
   }
 
   /**
