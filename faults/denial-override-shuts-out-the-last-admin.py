@@ -13,6 +13,7 @@ from operator_tools import (
     cut_off_east,
     directories,
     install,
+    log_of,
     lose,
     restore,
     say,
@@ -42,6 +43,9 @@ def scenario(lab):
     check(
         f"some admin signs in (the old key gets {old}, the new one {new})", 200 in (old, new), True
     )
+    if 200 not in (old, new):
+        logs = "".join(log_of(lab, each) for each in directories(lab))
+        need("a log names the way out", "No admin can sign in" in logs, True)
     lab.do("kill", *directories(lab))
     status, report = restore(lab)
     need(f"the way out in members.md: a restore ({report})", status, 0)

@@ -18,6 +18,6 @@ until it is gone or their request is 7 s old. At 10 s a request would be late, a
 
 We first took the turn only after a plan had been overtaken. Imports of 10,000 devices then passed in one run and failed in the next, on a loaded machine. A request that has become late is not planned again, which is the likely reason.
 
-**Cost.** Such a change takes about 0.7 s longer, and others wait for up to 7 s. If its server dies, they do so for two minutes.
+**Cost.** Such a change takes about 0.7 s longer, and others wait for up to 7 s. At first a dead server's turn made each of them wait so for two minutes, until its chunk was dropped. A model that reviewed the change objected, and a turn now lapses 7 s after a server first sees it.
 
-**What is left.** A change that needs over 7 s is still overtaken: `denial-small-changes-starve-a-very-large-one.py`. The first script now exits 0, and is the only test.
+**What is left.** A change that needs over 7 s is still overtaken: `denial-small-changes-starve-a-very-large-one.py`. The first script now exits 0, and `PlanTurnsTest` holds the waits.

@@ -29,6 +29,7 @@ import latchkey.model.Subject;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
 import latchkey.wire.Feature;
+import org.slf4j.LoggerFactory;
 
 /** One of the directory's three members. Everything here runs on the loop. */
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
@@ -248,6 +249,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               var taken = (LastRestore.Taken) result;
               if (!taken.lines().isEmpty()) {
                 audit.accept(caller.id(), taken.lines());
+                if (!ChangeRules.hasAnAdmin(state.mirror().view())) {
+                  LoggerFactory.getLogger(DirectoryMember.class)
+                      .error(
+                          "No admin can sign in any more. Stop all three directory members, and run 'latchkey restore', which adds one. See 'Restore the directory' in the runbook");
+                }
               }
               return appliedByAPeer(new Saved(taken.index()));
             });

@@ -134,7 +134,7 @@ public final class Restoring implements AutoCloseable {
     Map<String, Long> live = node.loop.call(new Survivors(around)::directoryMembers).join();
     if (!live.isEmpty()) {
       throw new IllegalStateException(
-          "the directory is not lost: its data is still on %s. If the other members' disks are gone, use the override (see 'Lost disks' in the runbook)"
+          "the directory is not lost: its data is still on %s. If the other members' disks are gone, use the override (see 'Lost disks' in the runbook). If an override has left no admin, stop all three members and restore again"
               .formatted(String.join(", ", live.keySet())));
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
@@ -20,16 +21,23 @@ import latchkey.wire.Feature;
  * back for a while. That is only a courtesy, so the directory checks each plan all the same.
  */
 public final class PlanTurns {
-  /** Leaves a request that has waited the time to be planned before it is late. */
-  private static final long OLDEST_WAITER_MS = 7000;
+  /**
+   * A turn lapses after this, since its server may have died. Nor does a request that is older
+   * wait, which leaves it the time to be planned before it is late.
+   */
+  private static final long LONGEST_MS = 7000;
 
   /** For plans that were made before the turn, and are on their way to the directory. */
   private static final long DRAIN_MS = 500;
 
   private static final long LATELY_MS = 10_000;
+  private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Core core;
-  private volatile long editedAtMs = Long.MIN_VALUE / 2;
+  private volatile long editedAtMs = NEVER;
+
+  /** When this server first saw the newest turn, while any is taken. */
+  private volatile long takenAtMs = NEVER;
 
   PlanTurns(Core core) {
     this.core = core;
@@ -41,6 +49,11 @@ public final class PlanTurns {
     if (before.estate() != core.view().estate()) {
       editedAtMs = core.loop.monotonicMs();
     }
+    if (turnsIn(core.view()).anyMatch(bulk -> !before.staged().containsKey(bulk))) {
+      takenAtMs = core.loop.monotonicMs();
+    } else if (turnsIn(core.view()).findAny().isEmpty()) {
+      takenAtMs = NEVER;
+    }
   }
 
   /** Whether a large change would do well to take a turn, since others have been made lately. */
@@ -49,16 +62,14 @@ public final class PlanTurns {
         && core.loop.monotonicMs() - editedAtMs < LATELY_MS;
   }
 
-  /** Whether a request should wait before it is planned on this view. */
-  public boolean holdBack(View view, Arrival arrival) {
-    return isTakenIn(view) && arrival.ageMs() < OLDEST_WAITER_MS && !arrival.isLate();
+  /** Whether a request should wait before it is planned. */
+  public boolean holdBack(Arrival arrival) {
+    return waitMs(arrival) > 0 && !arrival.isLate();
   }
 
   /** Completes once no turn is taken, or the request may wait no longer. */
   public CompletableFuture<?> await(Arrival arrival) {
-    return core.loop.call(
-        () ->
-            core.progress.await(() -> !isTakenIn(core.view()), OLDEST_WAITER_MS - arrival.ageMs()));
+    return core.loop.call(() -> core.progress.await(() -> takenAtMs == NEVER, waitMs(arrival)));
   }
 
   /** Does the work in a turn, or without one if none can be had. */
@@ -88,7 +99,12 @@ public final class PlanTurns {
     var _ = core.directory.propose(new Proposal.SwitchOnPlan(0, switchOn), Saved.class);
   }
 
-  private static boolean isTakenIn(View view) {
-    return view.staged().containsValue(List.of(List.of()));
+  private long waitMs(Arrival arrival) {
+    return LONGEST_MS - Math.max(arrival.ageMs(), core.loop.monotonicMs() - takenAtMs);
+  }
+
+  private static Stream<Long> turnsIn(View view) {
+    return view.staged().keySet().stream()
+        .filter(bulk -> view.chunksOf(bulk).equals(List.of(List.of())));
   }
 }

@@ -248,7 +248,7 @@ final class ChangeEndpoints implements AutoCloseable {
         .latest(arrival)
         .thenCompose(
             basis ->
-                givesWay && turns.holdBack(basis.view(), arrival)
+                givesWay && turns.holdBack(arrival)
                     ? turns.await(arrival).thenCompose(_ -> broker.changes().latest(arrival))
                     : completedFuture(basis));
   }
