@@ -35,3 +35,20 @@ Seed 810004045 still fails. A shell on a box with no starts ran for 2 s, lost it
 `GuessedRightsTest` plays both histories with the same records. The other answer would deny a good shell, so it stays a known issue, with no excuse.
 
 **The starved process that wakes early** (81e7329) was looked at again, and stands. The fault had ended, and a real process runs as soon as it has a CPU.
+
+## Sweeps
+
+The checks and the product changed between these, so they are no single sweep of 4,500.
+
+| First seed | Kind | Seeds | At about | Failures |
+|---|---|---|---|---|
+| 810000000 | `--moving` | About 150, then stopped | a1cbb11 | 5, all faults of the checks |
+| 810001000 | `--moving` | 500 | a1cbb11 | 3, all faults of the new checks. One listed a Junos box by its old name |
+| 810002000 | Plain | 500 | a1cbb11 | None |
+| 810003000 | `--moving` | 500 | de65df3 | None |
+| 810004000 | Plain | 500 | a48b576 | 810004045 |
+| 810005000 | `--moving` | 500 | a48b576 | None |
+| 810006000 | Plain | 500 | 6390fab | 810006238, a fault of a new check |
+| 810007000 | `--moving` | 500 | 6390fab | 810007075 |
+| 810008000 | Plain | 500 | c449033 | None |
+| 810009000 | `--moving` | 500 | c449033 | None |
