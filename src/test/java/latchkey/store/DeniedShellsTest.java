@@ -67,6 +67,18 @@ class DeniedShellsTest {
 
   @Test
   @KnownIssue
+  void aFurtherSessionWithNoExecWorksThoughItsStartIsLate() {
+    leaf = shard.put("nexus", "192.0.2.2", Platform.NXOS);
+    Session first = shard.logIn("alice", leaf).start();
+    Session further = shard.mint("alice", leaf);
+
+    first.stop();
+
+    assertThat(further.command()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue
   void aNetworksCoarseShellBarsNoHostThatTakesAnotherOfItsAddresses() {
     shard.budget = 1;
     Device ring = shard.put("ring", "198.51.100.0/24", Platform.EOS);
