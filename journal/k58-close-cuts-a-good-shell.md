@@ -22,3 +22,7 @@ would have found nothing and reported success. One whose commands are denied unt
 
 A model tester showed that **the fix let a Disconnect-Request end a good shell** (`denial-disconnect-at-a-former-address-ends-a-good-shell.py`). The earlier incarnation's line was judged alone, so it seemed to have no good login,
 while one had opened on the same port at the new address. An unasked line is now judged with its logins under every listed incarnation (`ListingTest.aGoodLoginOnItsLineCountsUnderEitherAddress`).
+
+One case is open (`denial-held-stop-lets-a-disconnect-end-a-good-shell.py`). A stop is held back for the hand-over, so its login still seems to have a shell, and a mark on it sends a request that ends a good shell on that port.
+0.3.0 does so for a job that keeps to its plain name. The listing extends it to a renumbered box that repeats no Class. We kept the listing, since without it a revoked shell there gets no request at all.
+We have not tried to withhold that request while a stop is held.
