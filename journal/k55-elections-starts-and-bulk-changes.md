@@ -11,13 +11,10 @@
 Two fixes for the last were weighed, and neither was built. Holding small changes while a bulk one is planned again would delay the removal of a principal by up to a minute.
 Letting a plan pass changes that touch none of its records needs the records that it read, which the directory never sees. And each passing change restarts the mirrors' drafts, so the switch would do all its work at once and cost leases.
 
-## Turns for large changes
+## Turns for large changes, tried and undone
 
-The first of those was built after all, with a bound. From level 4 a change of 1,000 records or more, amid other changes, first stages one empty chunk. Servers see that in their views, and hold new plans back
-until it is gone or their request is 7 s old. At 10 s a request would be late, and the large change would then have it refused. The directory's rules are unchanged, and marks never wait.
+The first of those was then built, with a bound. A change of 1,000 records or more staged one empty chunk as its turn, and servers held new plans back for up to 7 s while they saw it. At 10 s a request would be late.
+The script passed, and an import of 100,000 devices still failed.
 
-We first took the turn only after a plan had been overtaken. Imports of 10,000 devices then passed in one run and failed in the next, on a loaded machine. A request that has become late is not planned again, which is the likely reason.
-
-**Cost.** Such a change takes about 0.7 s longer, and others wait for up to 7 s. At first a dead server's turn made each of them wait so for two minutes, until its chunk was dropped. A model that reviewed the change objected, and a turn now lapses 7 s after a server first sees it.
-
-**What is left.** A change that needs over 7 s is still overtaken: `denial-small-changes-starve-a-very-large-one.py`. The first script now exits 0, and `PlanTurnsTest` holds the waits.
+A model tester of that fix found that a dead server's turn delayed every change for two minutes, which was mended. It also found that the held changes were let go together and overtook each other, so up to 5 in 20 got `conflict`.
+Those may be removals, which is worse than an import that must be run again, so the turns were taken out. Another attempt needs an order among the changes that wait.

@@ -34,11 +34,7 @@ public final class Arrival {
 
   /** Ask this after reading the state that the request is to act on, and never before. */
   public boolean isLate() {
-    return keptWaiting || heldUp.getAsBoolean() || ageMs() > PATIENCE_MS;
-  }
-
-  long ageMs() {
-    return loop.monotonicMs() - atMs;
+    return keptWaiting || heldUp.getAsBoolean() || loop.monotonicMs() - atMs > PATIENCE_MS;
   }
 
   /** The newest index that the request may act on, given one that was just read. */

@@ -60,7 +60,6 @@ public final class Broker {
   private final Logins logins;
   private final Authorizer authorizer;
   private final Changes changes;
-  private final PlanTurns planTurns;
   private final LocalLocking localLocking;
   private final Enrolments enrolments;
   private final Roster roster;
@@ -91,7 +90,6 @@ public final class Broker {
     authorizer = new Authorizer(core, cache);
     localLocking = new LocalLocking(core, signIns);
     changes = new Changes(core, localLocking, lastAdmin);
-    planTurns = new PlanTurns(core);
     backups = new Backups(core, changes);
     enrolments = new Enrolments(core, signIns, changes, keyFit);
     roster = new Roster(core, signIns, cache);
@@ -149,10 +147,6 @@ public final class Broker {
 
   public Arrivals arrivals() {
     return arrivals;
-  }
-
-  public PlanTurns planTurns() {
-    return planTurns;
   }
 
   public Changes changes() {
@@ -406,9 +400,7 @@ public final class Broker {
 
     @Override
     public CompletableFuture<?> accept(Page page) {
-      View before = core.view();
       core.mirror.accept(page);
-      planTurns.movedFrom(before);
       core.enforce(core.localLocks().unsettledBy(core.view().marks()));
       startDepositors();
       arrivals.reached(core.mirror.index());

@@ -121,9 +121,6 @@ public enum Feature {
   /** Servers compare their keyrings, and one that has missed a step of a rotation says so. */
   COMPARED_KEYS(4),
 
-  /** A large change beside others takes a turn, for which other changes wait. */
-  PLAN_TURNS(4),
-
   /** A witness's member tells its peers of its servers. */
   INHERITED_SERVERS(4);
 

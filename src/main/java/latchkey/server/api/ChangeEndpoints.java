@@ -47,7 +47,6 @@ import latchkey.server.Arrival;
 import latchkey.server.Broker;
 import latchkey.server.Changes;
 import latchkey.server.LocalLocking;
-import latchkey.server.PlanTurns;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Rejection;
@@ -64,15 +63,11 @@ final class ChangeEndpoints implements AutoCloseable {
   private static final long CHANGES_TOKENS = 32_000_000;
   private static final int MAX_PLANS = 5;
 
-  /** A plan of this many records takes so long that smaller ones would overtake it each time. */
-  private static final int RECORDS_FOR_A_TURN = 1000;
-
   private record Editing(
       Need need,
       String requestId,
       Digest content,
       boolean dryRun,
-      boolean takesATurn,
       Function<View, Planned> planner) {}
 
   /** What a change is planned on, and who may make it. */
@@ -171,7 +166,6 @@ final class ChangeEndpoints implements AutoCloseable {
             requestId,
             content,
             request.dryRun(),
-            !request.dryRun() && isLarge(request) && broker.planTurns().areNeeded(),
             view -> {
               var plan =
                   new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC));
@@ -189,13 +183,6 @@ final class ChangeEndpoints implements AutoCloseable {
                       : plan.diffWithoutPolicy(view.marks());
               return new Planned(plan.edits(), diff, plan.auditRecords());
             }));
-  }
-
-  private static boolean isLarge(ChangesRequest request) {
-    return Stream.of(request.principals(), request.devices(), request.roles(), request.grants())
-            .mapToInt(list -> list == null ? 0 : list.size())
-            .sum()
-        >= RECORDS_FOR_A_TURN;
   }
 
   /** A retry is planned against an estate that has the change already. */
@@ -216,7 +203,6 @@ final class ChangeEndpoints implements AutoCloseable {
             Specs.requestId(request.requestId()),
             Digest.of("reseal"),
             request.dryRun(),
-            false,
             view -> {
               var plan = Resealing.of(view.estate(), broker.keyring());
               return new Planned(
@@ -228,39 +214,20 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private CompletableFuture<ChangeReply> edit(Call call, Editing editing) {
     Arrival arrival = Bodies.arrival(call, broker);
-    Supplier<CompletableFuture<ChangeReply>> work =
-        () ->
-            ground(call, arrival, editing)
-                .thenComposeAsync(
-                    ground -> edit(call, arrival, editing, ground, MAX_PLANS), changeWorker);
-    return editing.takesATurn()
-        ? latest(arrival, true)
-            .thenCompose(
-                _ -> broker.signIns().judge(call.bearer(), editing.need(), "change", call.source()))
-            .thenCompose(by -> broker.planTurns().inATurn(by, work))
-        : work.get();
+    return ground(call, arrival, editing.need())
+        .thenComposeAsync(ground -> edit(call, arrival, editing, ground, MAX_PLANS), changeWorker);
   }
 
-  private CompletableFuture<Changes.Basis> latest(Arrival arrival, boolean givesWay) {
-    PlanTurns turns = broker.planTurns();
+  /** A plan's diff and its errors show the estate, so its admin is judged before it is made. */
+  private CompletableFuture<Ground> ground(Call call, Arrival arrival, Need need) {
     return broker
         .changes()
         .latest(arrival)
         .thenCompose(
             basis ->
-                givesWay && turns.holdBack(arrival)
-                    ? turns.await(arrival).thenCompose(_ -> broker.changes().latest(arrival))
-                    : completedFuture(basis));
-  }
-
-  /** A plan's diff and its errors show the estate, so its admin is judged before it is made. */
-  private CompletableFuture<Ground> ground(Call call, Arrival arrival, Editing editing) {
-    return latest(arrival, !editing.dryRun() && !editing.takesATurn())
-        .thenCompose(
-            basis ->
                 broker
                     .signIns()
-                    .judge(call.bearer(), editing.need(), "change", call.source())
+                    .judge(call.bearer(), need, "change", call.source())
                     .thenCompose(by -> ground(basis, by)));
   }
 
@@ -354,7 +321,7 @@ final class ChangeEndpoints implements AutoCloseable {
                   || basis.isLate()) {
                 return failedFuture(failure);
               }
-              return ground(call, arrival, editing)
+              return ground(call, arrival, editing.need())
                   .thenComposeAsync(
                       now ->
                           now.basis().view().estate() == view.estate()
