@@ -17,12 +17,14 @@ def acknowledged_records_outlive_a_kill(scene):
     calls = at_once(lambda login: scene.devices.account(server, login, "start"), logins)
     expect(passed(calls) == calls, "every record to be acknowledged", *calls)
     scene.lab.kill(server)
-    audit = b"".join(disks.copy(server.audit_dir).values()).decode()
-    logs = b"".join(disks.copy(scene.lab.folder / "logs").values()).decode()
+    audit = b"".join(disks.copy(server.audit_dir).values())
+    logs = b"".join(disks.copy(scene.lab.folder / "logs").values())
     scene.lab.start(server)
-    expect(all(login.request in audit for login in logins), "every record in the audit log")
+    kept = all(login.request.encode() in audit for login in logins)
+    expect(kept, "every record in the audit log")
     secrets = [sign_in.credential, scene.fleet.jobs[0].key, mistyped.password]
     secrets += [login.token.password for login in logins]
     written = (audit + logs).lower()
-    expect(not any(secret.lower() in written for secret in secrets), "no secret in any log")
+    leaked = any(secret.lower().encode() in written for secret in secrets)
+    expect(not leaked, "no secret in any log")
     return f"{RECORDS} records on disk; none of {len(secrets)} secrets in a log"
