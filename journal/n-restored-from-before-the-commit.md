@@ -9,6 +9,7 @@
 **Fix.** Each member remembers such a restart in memory. A leader forgets it at its first confirmation since. If it meets level 4 first, it commits the loss: `upgrade` needs every member's answer, so the commit cannot have fallen in a mere outage.
 
 **Cost, and what is left.** A loss of power within moments of the commit can count as a restore. The restore is missed if the leader dies between the page that raises the level and its next entry.
+It is also missed by a leader that has started from a snapshot made between the restart and the catch-up, since level 3 can store no such note. No entry reads the note, so [members cannot diverge](n-state-outside-snapshots.md) over it.
 Inside a cut the shard is still at level 3, and behaves as 0.3.0 does. The runbook's empty disks avoid both.
 
 **Tests.** `RestoresTest.norIsOneIfTheBackupIsAlsoFromBeforeTheUpgrade`, and `aLossOfPowerBeforeTheUpgradeCostsNothingAtIt` for the opposite case.

@@ -24,11 +24,12 @@ final class Replay {
   private final List<Object> results = new ArrayList<>();
 
   Replay(Release release, String group) throws ReflectiveOperationException {
+    this(release, group, machineOf(release, group));
+  }
+
+  Replay(Release release, String group, Object machine) throws ReflectiveOperationException {
     this.release = release;
-    Predicate<Object> keepsEveryDevice = _ -> true;
-    String state = group + "State";
-    boolean needsHome = release.type(state).getDeclaredConstructors()[0].getParameterCount() > 0;
-    machine = needsHome ? release.make(state, keepsEveryDevice) : release.make(state);
+    this.machine = machine;
     replica =
         release.make(
             "consensus.Replica",
@@ -38,6 +39,14 @@ final class Replay {
             field(release.type(group + "Command"), "CODEC"),
             null,
             new Random(1));
+  }
+
+  private static Object machineOf(Release release, String group)
+      throws ReflectiveOperationException {
+    Predicate<Object> keepsEveryDevice = _ -> true;
+    String state = group + "State";
+    boolean needsHome = release.type(state).getDeclaredConstructors()[0].getParameterCount() > 0;
+    return needsHome ? release.make(state, keepsEveryDevice) : release.make(state);
   }
 
   /** Returns what each of the entry's commands is answered, as a peer at this level is told it. */

@@ -19,14 +19,14 @@ import latchkey.wire.Codec;
  * Compares two snapshots. Whole records that come from a hash table may be in any order. Those are
  * the view's tables and the directory's ledgers of codes. All else must match byte for byte.
  */
-final class SameState {
+public final class SameState {
   private static final int HEADER_BYTES = Integer.BYTES + 3 * Long.BYTES;
   private static final Set<String> FROM_TABLES =
       Set.of("Edits", "Standings", "Inheritors", "Vacated", "Former");
 
   private SameState() {}
 
-  static boolean is(byte[] one, byte[] other, boolean directory) {
+  public static boolean is(byte[] one, byte[] other, boolean directory) {
     try {
       return Arrays.equals(one, other) || read(one, directory).equals(read(other, directory));
     } catch (IOException | ReflectiveOperationException e) {

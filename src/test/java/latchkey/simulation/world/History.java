@@ -67,8 +67,7 @@ public final class History {
   }
 
   public Attempt<SignedIn> signIn(Server server, String job) {
-    String key = Population.keyOf(job).text();
-    var attempt = server.ask(broker -> broker.signIns().withKey(key, "job"), _ -> SIGNED_IN);
+    var attempt = server.signIn(Population.keyOf(job));
     keySignIns.add(new KeySignIn(job, attempt));
     return attempt;
   }

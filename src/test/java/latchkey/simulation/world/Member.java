@@ -14,15 +14,21 @@ import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Standing;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.DirectoryMember;
+import latchkey.directory.Proposal;
 import latchkey.directory.RestoredLog;
+import latchkey.directory.Saved;
 import latchkey.link.Identity;
 import latchkey.link.Link;
+import latchkey.model.Digest;
 import latchkey.model.Layout;
+import latchkey.model.Mark;
+import latchkey.model.SignIn;
 import latchkey.simulation.log.Group;
 import latchkey.simulation.log.MemberDisk;
 import latchkey.simulation.log.RaftModel;
 import latchkey.store.PromiseInWitness;
 import latchkey.store.StoreMember;
+import latchkey.wire.Level;
 
 /** A real directory or store member, on the model of a log. */
 public final class Member extends Node {
@@ -64,7 +70,8 @@ public final class Member extends Node {
                 (_, lines) -> lateDenials.addAll(lines))
             : StoreMember.start(around, shard, log, heapBytes);
     process().serve(service);
-    Link direct = (_, _, request, _) -> service.handle(around.self(), request);
+    var asServer = new Identity("probe", Identity.Kind.SERVER, region().label(), Level.NEWEST);
+    Link direct = (_, _, request, _) -> service.handle(asServer, request);
     probe =
         new DirectoryClient(
             new Surroundings(
@@ -95,6 +102,13 @@ public final class Member extends Node {
     return new PromiseInWitness(around());
   }
 
+  /** As if a server's request had just reached it. */
+  public void propose(SignIn by, Mark mark) {
+    Digest id = Digest.of("request-" + world.history().nextNumber());
+    var marks = new Proposal.WriteMarks(new Proposal.Origin(by, id, id), List.of(mark));
+    process().execute(() -> probe.propose(marks, Saved.class));
+  }
+
   /** From its next start. */
   public void setHeapBytes(long bytes) {
     heapBytes = bytes;
@@ -102,6 +116,11 @@ public final class Member extends Node {
 
   public long snapshotIndex() {
     return disk.snapshotIndex();
+  }
+
+  /** Null in the directory. */
+  public Layout.Shard shard() {
+    return shard;
   }
 
   public Group group() {

@@ -23,6 +23,7 @@ import latchkey.feed.View;
 import latchkey.link.Identity;
 import latchkey.model.Device;
 import latchkey.model.Growth;
+import latchkey.model.JobKey;
 import latchkey.model.Line;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
@@ -227,6 +228,10 @@ public final class Server extends Node {
           return request.apply(broker, broker.arrivals().of(waitedMs, () -> waitedMs > STALL_MS));
         },
         outcomeOf);
+  }
+
+  public Attempt<SignedIn> signIn(JobKey key) {
+    return ask(broker -> broker.signIns().withKey(key.text(), "job"), _ -> Outcome.SIGNED_IN);
   }
 
   /**
