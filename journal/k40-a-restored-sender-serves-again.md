@@ -10,7 +10,7 @@ new shard knew nothing of them, so a login there revived a revoked shell.
 **Fix.** From level 4 an added shard's leader asks each older shard once a second, for good. It allows for any loss that reaches back to before its last step arrived.
 
 **Cost, and what is left.** One small entry a second in each older shard, for each added one. A shard that is rebuilt from empty disks now also costs the added shards their unspent tokens and plain names. The shell can be revived
-for the few seconds after the heal until the sender has found out. Steps that arrived at level 3 left no note of their index, and at first were never watched. Such a shard now allows for every loss of a sender that is newer than those it has shared
+for the few seconds after the heal until the sender has found out. Steps that arrived at level 3 left no note of their index, and at first were never watched. Such a shard now takes the index of the commit for it, and counts only [losses since](n-the-commit-counts-an-old-loss.md)
 (`GrowthTest.norAreTheyIfTheGrowthWasAtTheEarlierLevel`).
 
 **Tests.** `GrowthTest.shellsThatARestoredSenderOpenedOnDevicesThatHadLeftAreNotRevived`.

@@ -297,7 +297,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     }
     localLocks.follow(before);
     migrateIfDue();
-    transfers.follow(nowMs);
+    transfers.follow(before.level(), nowMs);
   }
 
   private void migrateIfDue() {

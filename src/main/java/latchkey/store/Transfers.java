@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transfers {
   private static final int TOKENS_PER_PARCEL = 2000;
+
+  /** How much later than a sender this shard may learn of a commit, as it does after a cut. */
+  private static final long COMMIT_LAG_MS = 5000;
+
   private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
   private static final Codec<Facts> FACTS = Codec.of(Facts.class);
 
@@ -47,7 +51,8 @@ final class Transfers {
       long behindFromMs,
       long behindToMs,
       @Since(4) long arrivedAtIndex,
-      @Since(4) List<Loss> allowedFor) {}
+      @Since(4) List<Loss> allowedFor,
+      @Since(4) long watchedFromMs) {}
 
   private final Mirror mirror;
   private final Tokens tokens;
@@ -78,10 +83,13 @@ final class Transfers {
   private long behindToMs;
 
   /**
-   * The sender's mark index when the last step that has arrived here left it. 0 if that was below
-   * level 4.
+   * The sender's mark index when the last step that has arrived here left it, or a later one if
+   * that was below level 4. 0 if this shard has lost its steps.
    */
   private long arrivedAtIndex;
+
+  /** A loss that a sender found before this time was settled by the rules of level 3. */
+  private long watchedFromMs;
 
   /** Every loss of any sender that this shard has allowed for. */
   private final Set<Loss> allowedFor = new LinkedHashSet<>();
@@ -163,6 +171,7 @@ final class Transfers {
    */
   boolean mayHaveServedAgain(Loss senders) {
     if (senders.block() == 0
+        || senders.atMs() < watchedFromMs
         || allowedFor.contains(senders)
         || !Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
       return false;
@@ -187,8 +196,14 @@ final class Transfers {
     return outgoing.get(number);
   }
 
-  /** Call it whenever the mirror has moved. */
-  void follow(long nowMs) {
+  /** Call it whenever the mirror has moved on from a view at this level. */
+  void follow(int levelBefore, long nowMs) {
+    if (received > 0
+        && !Feature.CAUTIOUS_RESTORES.isOnAt(levelBefore)
+        && Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      arrivedAtIndex = mirror.index();
+      watchedFromMs = nowMs - COMMIT_LAG_MS;
+    }
     Growth latest = growths().latestIn(shard.region());
     if (latest == null) {
       return;
@@ -274,7 +289,8 @@ final class Transfers {
             behindFromMs,
             behindToMs,
             arrivedAtIndex,
-            List.copyOf(allowedFor));
+            List.copyOf(allowedFor),
+            watchedFromMs);
     return FrozenPart.all(FrozenPart.of(FACTS, List.of(facts)), FrozenPart.of(PARCELS, outgoing));
   }
 
@@ -288,6 +304,7 @@ final class Transfers {
     behindFromMs = facts.behindFromMs();
     behindToMs = facts.behindToMs();
     arrivedAtIndex = facts.arrivedAtIndex();
+    watchedFromMs = facts.watchedFromMs();
     allowedFor.clear();
     allowedFor.addAll(facts.allowedFor());
     outgoing = PARCELS.readAll(in);

@@ -21,6 +21,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -300,13 +301,72 @@ class GrowthTest {
 
   @InWorlds
   void norAreTheyIfTheGrowthWasAtTheEarlierLevel(long seed) {
+    assertRestoredSenderRevivesNothing(atTheThirdLevel(seed));
+  }
+
+  @InWorlds
+  void aSendersLossBeforeTheUpgradeCostsTheNewShardNothingAtIt(long seed) {
+    assertNewShardsLoseNothing(
+        atTheThirdLevel(seed),
+        world -> {
+          List<Member> sender = world.witness(WEST);
+          sender.forEach(Member::cutPower);
+          sender.forEach(Member::wipe);
+          sender.getFirst().startWithOverride();
+          sender.forEach(Node::start);
+          world.runFor(ofSeconds(30));
+        },
+        GrowthTest::upgrade);
+  }
+
+  @InWorlds
+  void norDoesItsRestoreFromBackupsThatAreNewerThanTheUpgrade(long seed) {
+    assertNewShardsLoseNothing(
+        atTheThirdLevel(seed),
+        GrowthTest::upgrade,
+        world -> {
+          List<Member> sender = world.witness(WEST);
+          sender.forEach(Member::backUp);
+          world.runFor(ofSeconds(3));
+          restore(world, sender);
+          sender.forEach(Node::start);
+        });
+  }
+
+  /** Tokens are minted and shells opened between the two events, which follow a growth. */
+  private static void assertNewShardsLoseNothing(
+      World world, Consumer<World> first, Consumer<World> second) {
+    var west = world.region(WEST);
+    List<Device> devices = addDevices(world);
+    beginOneStep(world);
+    awaitTheEnd(world);
+    List<Device> moved = moved(world, devices);
+    first.accept(world);
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    var job = west.signIn(BACKUP);
+    List<Shell> shells = moved.stream().map(it -> west.logIn(job, it)).toList();
+    List<Shell> unspent = moved.stream().map(it -> west.connect(job, it)).toList();
+
+    second.accept(world);
+    world.runFor(ofSeconds(15));
+
+    assertThat(unspent.stream().map(Shell::redeem)).containsOnly(ACCEPTED);
+    assertThat(runAtOnce(world, shells)).containsOnly(PERMITTED);
+  }
+
+  private static void upgrade(World world) {
+    world.region(WEST).server().upgradeIfAllAnswer(Population.adminSignIn()).awaitYes();
+    world.runFor(ofSeconds(2));
+  }
+
+  private static World atTheThirdLevel(long seed) {
     var world =
         new World(
             new Scheduler(seed), Settings.parse(Map.of()), new Tally(), it -> it == WEST ? 2 : 0);
     world.foundAt(Feature.GROWTH.level());
     world.boot();
     world.runFor(ofSeconds(10));
-    assertRestoredSenderRevivesNothing(world);
+    return world;
   }
 
   private static void assertRestoredSenderRevivesNothing(World world) {
@@ -320,8 +380,7 @@ class GrowthTest {
         moved(world, devices).stream().filter(it -> world.layout().homeOf(it).isWitness()).toList();
     assertThat(left).isNotEmpty();
     if (world.firstLevel() < Level.NEWEST) {
-      west.server().upgradeIfAllAnswer(Population.adminSignIn()).awaitYes();
-      world.runFor(ofSeconds(2));
+      upgrade(world);
     }
     world.cutOff(WEST);
     world.directory().get(WEST.number()).kill();
