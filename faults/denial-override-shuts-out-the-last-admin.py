@@ -13,7 +13,6 @@ from operator_tools import (
     cut_off_east,
     directories,
     install,
-    log_of,
     lose,
     restore,
     say,
@@ -40,12 +39,8 @@ def scenario(lab):
     time.sleep(3)
     old, new = (key_status(lab, west, key) for key in (lab.facts["admin_key"], new_key))
     say(restore(lab)[1])
-    check(
-        f"some admin signs in (the old key gets {old}, the new one {new})", 200 in (old, new), True
-    )
-    if 200 not in (old, new):
-        logs = "".join(log_of(lab, each) for each in directories(lab))
-        need("a log names the way out", "No admin can sign in" in logs, True)
+    check("the new key signs in", new, 200)
+    check("the old key does not", old, 401)
     lab.do("kill", *directories(lab))
     status, report = restore(lab)
     need(f"the way out in members.md: a restore ({report})", status, 0)

@@ -1,8 +1,17 @@
-# An override can leave no admin
+# An override could leave no admin
 
 **Found by** a model tester of the operator's tools, with `denial-override-shuts-out-the-last-admin.py`.
 
 **How it showed.** The only admin's key was replaced while a region was cut off, and the other two directory disks were lost. After the override the witnesses handed over the old key's revocation, and the new key was gone.
 
-**Not fixed.** Dropping that revocation would revive a key that may have leaked, as 0.3.0 did. Letting a witness add the new key would let one region's store make an admin.
-A restore has the witnesses' whole state and adds an admin, so [the manual](../docs/members.md#the-override) now names it as the way out, as do the leader's log and the refusal of `restore`. The script is a known issue, and also checks that way.
+**Cause.** A witness handed over only the half of a change that denies.
+
+**Fix.** From level 4 a witness also sends its admins. Where its denials would leave none, the directory first takes those that nobody has changed, locked or removed since the override. No mark is lifted.
+The directory remembers what it took, since a witness that comes later compares only with what was restored, and would not notice that such an admin was removed again.
+
+**Cost, and what is left.** An admin that was taken may have been ended by a still later change that no witness has, like any other lost revocation.
+A lost unlock is not taken, nor is an admin whom an earlier witness has locked while another remained. Those can still leave none, and [a restore](../docs/members.md#the-override) is then the way out.
+
+**Tests.** `LateAdminsTest`, and `LostDirectoryTest.anOverrideThatLosesTheLastAdminsNewKeyTakesItFromAWitness`.
+
+**A wrong guess.** This was first left open, because it would let one region's store make an admin. The [threat model](../docs/threat-model.md) already gives a member's keys that power.

@@ -8,6 +8,7 @@ import latchkey.model.Authority;
 import latchkey.model.Estate;
 import latchkey.model.JobKey;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -97,7 +98,13 @@ public final class ChangeRules {
     return view.estate().accounts().values().anyMatch(account -> isUsableAdmin(account, view));
   }
 
-  private static boolean isUsableAdmin(Account account, View view) {
+  static boolean hasAnAdminAfter(List<Mark> marks, View view) {
+    long index = view.index() + 1;
+    Marks after = view.marks().with(marks, index);
+    return hasAnAdmin(new View(index, view.level(), view.estate(), after, view.staged()));
+  }
+
+  static boolean isUsableAdmin(Account account, View view) {
     if (!account.principal().admin()) {
       return false;
     }

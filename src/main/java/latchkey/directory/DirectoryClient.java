@@ -183,6 +183,7 @@ public final class DirectoryClient {
             found ->
                 found
                     .restore()
+                    .filter(restore -> !restore.hasPassed(earlier))
                     .map(restore -> deny(restore.denialsIn(earlier)))
                     .orElse(CompletableFuture.completedFuture(found.index())));
   }

@@ -31,4 +31,8 @@ sealed interface DirectoryCommand {
   /** An added shard says how far its growth has got. Gives {@link Saved}. */
   @Since(3)
   record Advance(Growth growth) implements DirectoryCommand {}
+
+  /** As {@link Raise}, for a level that was lost, and that a witness at this index has reached. */
+  @Since(4)
+  record Regain(int level, long index) implements DirectoryCommand {}
 }

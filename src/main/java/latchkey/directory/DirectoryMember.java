@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /** One of the directory's three members. Everything here runs on the loop. */
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
-  private static final Replica.Pace PACE = new Replica.Pace(16, 2, 500);
+  private static final Replica.Pace PACE = new Replica.Pace(Tail.ENTRIES_IN_FLIGHT, 2, 500);
   private static final long MAX_PATIENCE_MS = 3000;
   private static final long PEER_TIMEOUT_MS = 500;
   private static final long PROMPT_COMMIT_MS = 500;
@@ -126,15 +126,15 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER || isNear(caller);
       case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _ ->
           caller.kind() == Identity.Kind.STORE;
-      case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ ->
-          layout.members(layout.witnessOf(caller.region())).contains(caller.id());
+      case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ -> isWitness(caller);
+      case DirectoryRequest.CheckMajority _ ->
+          caller.kind() == Identity.Kind.SERVER || isWitness(caller);
       case DirectoryRequest.Advance(Growth growth) ->
           growth.added().stream().anyMatch(shard -> layout.members(shard).contains(caller.id()));
       case DirectoryRequest.NoteShard note ->
           Layout.POSSIBLE_SHARDS.contains(note.shard())
               && layout.members(note.shard()).contains(caller.id());
-      case DirectoryRequest.CheckMajority _,
-          DirectoryRequest.CheckReach _,
+      case DirectoryRequest.CheckReach _,
           DirectoryRequest.CommitMarks _,
           DirectoryRequest.ListCodeLocks _,
           DirectoryRequest.Propose _,
@@ -170,7 +170,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.ListCodeLocks(String after, int most) ->
           replica.barrier().thenApply(_ -> state.codeLocksAfter(after, most));
       case DirectoryRequest.FindRestore(long index, int level) ->
-          onceAtLevel(level)
+          onceAtLevel(level, index)
               .thenApply(
                   _ ->
                       new DirectoryRequest.FoundRestore(
@@ -202,6 +202,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     return state.isFounded() ? state.mirror().index() : 0;
   }
 
+  private boolean isWitness(Identity caller) {
+    return layout.members(layout.witnessOf(caller.region())).contains(caller.id());
+  }
+
   private boolean isNear(Identity caller) {
     return caller.region().equals(region);
   }
@@ -228,9 +232,9 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   /** A restore or an override may have lost the commit of a level that a witness has reached. */
-  private CompletableFuture<Object> onceAtLevel(int level) {
+  private CompletableFuture<Object> onceAtLevel(int level, long index) {
     return level > state.level() && state.isFounded()
-        ? replica.submit(new DirectoryCommand.Raise(level), level)
+        ? replica.submit(new DirectoryCommand.Regain(level, index), level)
         : replica.barrier();
   }
 

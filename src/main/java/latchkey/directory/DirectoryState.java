@@ -56,7 +56,12 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private final Deque<Dated> pastIndexes = new ArrayDeque<>();
   private final Map<Long, Dated> bulks = new TreeMap<>();
   private final LastRestore lastRestore = new LastRestore();
+  private final Tail tail = new Tail();
   private long nowMs;
+
+  DirectoryState() {
+    mirror.listen(tail);
+  }
 
   Mirror mirror() {
     return mirror;
@@ -89,6 +94,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   @Override
   public void advance(long nowMs) {
     this.nowMs = nowMs;
+    tail.noteEntry();
     changes.forgetOld(nowMs);
     signIns.forgetOld(nowMs);
     for (Dated bulk : List.copyOf(bulks.values())) {
@@ -105,6 +111,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Found(Account admin, int level) ->
           isFounded() ? Done.DONE : found(admin, level);
       case DirectoryCommand.Raise(int level) -> raise(level);
+      case DirectoryCommand.Regain(int level, long index) -> regain(level, index);
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
       // These hold even if they shut out the last admin, whom another restore can replace.
@@ -118,7 +125,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
    */
   @Override
   public void enterEra(long era) {
-    lastRestore.enterEra(era, view());
+    lastRestore.enterEra(era, view(), tail.chains());
     mirror.jumpTo(view().renumbered(Math.max(view().index() + 1, Eras.firstIndexOf(era))));
     bulks.clear();
     codes.spendAll(nowMs);
@@ -142,6 +149,18 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     }
     Saved saved = publish(new Delta.Raised(level));
     lastRestore.noteDevices(view());
+    return saved;
+  }
+
+  /** An override below level 4 left no note of its basis. An index that was seen is no higher. */
+  private Saved regain(int level, long witnessIndex) {
+    boolean unnoted = !Feature.CAUTIOUS_RESTORES.isOnAt(level());
+    Saved saved = raise(level);
+    if (unnoted) {
+      long seen =
+          Eras.newestBeside(witnessIndex, pastIndexes.stream().mapToLong(Dated::number).toArray());
+      lastRestore.noteOverride(Math.max(seen, Eras.firstIndexOf(Eras.of(witnessIndex))), view());
+    }
     return saved;
   }
 
@@ -472,7 +491,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         FrozenPart.of(DATED, pastIndexes),
         FrozenPart.of(DATED, bulks.values()),
         secrets.freeze(),
-        lastRestore.freeze());
+        lastRestore.freeze(),
+        tail.freeze());
   }
 
   @Override
@@ -488,5 +508,6 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     DATED.readAll(in).forEach(bulk -> bulks.put(bulk.number(), bulk));
     secrets.restore(in, version);
     lastRestore.restore(in, version);
+    tail.restore(in, version);
   }
 }

@@ -5,12 +5,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.model.Account;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Since;
 
 /**
  * The directory's newest restore or override, if any, and how far late witnesses have added to it.
@@ -20,28 +24,39 @@ final class LastRestore {
    * What one witness's denials changed.
    *
    * @param index the directory had them all by then
-   * @param lines one for each removal and mark, in words for the audit log
+   * @param lines one for each admin, removal and mark, in words for the audit log
    */
   record Taken(long index, List<String> lines) {}
 
   /**
    * The directory lacks nothing that a view denies which is below one of {@code heard}, in its era.
+   *
+   * @param admins see {@link LateAdmins}
    */
-  private record State(Optional<Restore> restore, long[] heard) {}
+  private record State(
+      Optional<Restore> restore, long[] heard, @Since(4) List<Restore.Known> admins) {}
 
   private static final Codec<State> STATES = Codec.of(State.class);
-  private static final State NONE = new State(Optional.empty(), new long[0]);
+  private static final State NONE = new State(Optional.empty(), new long[0], List.of());
 
   private State state = NONE;
 
   void begin(Restore restore) {
-    state = new State(Optional.of(restore), new long[] {restore.basis()});
+    state = new State(Optional.of(restore), new long[] {restore.basis()}, List.of());
   }
 
   /** An override loses changes as a restore does. A restored view has no index until now. */
-  void enterEra(long era, View before) {
+  void enterEra(long era, View before, long[] tail) {
     if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {
-      begin(Restore.of(era, before.index(), before));
+      begin(Restore.of(era, before.index() - tail.length, before).withTail(tail));
+    }
+  }
+
+  /** This view's era began below level 4, and so has a note only if it began with a restore. */
+  void noteOverride(long basis, View view) {
+    long era = Eras.of(view.index());
+    if (Eras.of(basis) < era && state.restore().filter(it -> it.era() == era).isEmpty()) {
+      begin(Restore.of(era, basis, view));
     }
   }
 
@@ -49,7 +64,8 @@ final class LastRestore {
    * A restore below level 4 noted no devices. Those of this view are the nearest that are known.
    */
   void noteDevices(View view) {
-    state = new State(state.restore().map(it -> it.withDevicesOf(view)), state.heard());
+    state =
+        new State(state.restore().map(it -> it.withDevicesOf(view)), state.heard(), state.admins());
   }
 
   /**
@@ -63,7 +79,7 @@ final class LastRestore {
     return state
         .restore()
         .filter(restore -> !isHeard && Eras.of(index) < restore.era())
-        .filter(_ -> kept == 0 || index > kept)
+        .filter(it -> kept == 0 || index > kept || Eras.of(index) == Eras.of(it.basis()))
         .map(it -> kept == 0 || Eras.of(index) == Eras.of(it.basis()) ? it : it.from(kept));
   }
 
@@ -72,15 +88,27 @@ final class LastRestore {
     if (lacking(late.index(), mirror.view()).isEmpty()) {
       return new Taken(mirror.index(), List.of());
     }
-    if (!late.more()) {
-      state =
-          new State(
-              state.restore(),
-              LongStream.concat(LongStream.of(state.heard()), LongStream.of(late.index()))
-                  .toArray());
-    }
-    List<String> lines = late.applyTo(mirror);
+    List<String> lines = late.more() ? late.applyTo(mirror) : takeLastPiece(late, mirror);
     return new Taken(mirror.index(), lines);
+  }
+
+  /** Below level 4 no denials bring admins. */
+  private List<String> takeLastPiece(LateDenials sent, Mirror mirror) {
+    var admins = new LateAdmins(state.admins());
+    LateDenials late = admins.correct(sent);
+    List<Account> needed = admins.neededFrom(late, state.restore().orElseThrow(), mirror.view());
+    if (!needed.isEmpty()) {
+      mirror.step(new Delta.Edited(needed.stream().flatMap(it -> it.edits().stream()).toList()));
+    }
+    state =
+        new State(
+            state.restore(),
+            LongStream.concat(LongStream.of(state.heard()), LongStream.of(late.index())).toArray(),
+            admins.with(needed).taken());
+    return Stream.concat(
+            needed.stream().map(it -> "take admin principal:" + it.principal().name()),
+            late.applyTo(mirror).stream())
+        .toList();
   }
 
   FrozenPart freeze() {

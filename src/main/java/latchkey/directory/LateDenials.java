@@ -9,6 +9,7 @@ import latchkey.directory.Restore.Known;
 import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.model.Account;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Mark;
@@ -19,9 +20,9 @@ import latchkey.wire.Feature;
 import latchkey.wire.Since;
 
 /**
- * What a witness knows that a {@link Restore} did not. It can only deny, so it needs no admin, and
- * gives back nothing that an admin has taken away since the restore. A record that an admin has
- * meanwhile made the same as the witness's is left alone.
+ * What a witness knows that a {@link Restore} did not. But for {@link LateAdmins} it can only deny,
+ * so it needs no admin, and gives back nothing that an admin has taken away since the restore. A
+ * record that an admin has meanwhile made the same as the witness's is left alone.
  *
  * @param index that of the witness, in the lost directory's numbering
  * @param marks locks, and revocations of keys
@@ -33,6 +34,7 @@ import latchkey.wire.Since;
  *     locked
  * @param movedBoxes the addresses of those that were removed, renamed or moved
  * @param more another piece follows
+ * @param admins every one that can sign in at the witness. Only the last piece has them
  */
 record LateDenials(
     long index,
@@ -43,7 +45,8 @@ record LateDenials(
     List<Known> grants,
     @Since(4) List<DevicePrints.Print> edited,
     @Since(4) List<Prefix> movedBoxes,
-    @Since(4) boolean more) {
+    @Since(4) boolean more,
+    @Since(4) List<Account> admins) {
   private static final int DEVICES_PER_PIECE = 10_000;
 
   LateDenials {
@@ -58,7 +61,8 @@ record LateDenials(
     for (var some : edited.stream().gather(Gatherers.windowFixed(DEVICES_PER_PIECE)).toList()) {
       pieces.add(
           new LateDenials(
-              index, List.of(), List.of(), List.of(), List.of(), List.of(), some, List.of(), true));
+              index, List.of(), List.of(), List.of(), List.of(), List.of(), some, List.of(), true,
+              List.of()));
     }
     pieces.add(
         new LateDenials(
@@ -70,8 +74,20 @@ record LateDenials(
             grants,
             List.of(),
             movedBoxes,
-            false));
+            false,
+            admins));
     return pieces;
+  }
+
+  LateDenials withAccounts(List<Known> others) {
+    return new LateDenials(
+        index, marks, others, removedAccounts, devices, grants, edited, movedBoxes, more, admins);
+  }
+
+  /** An account that is to be removed differs too, and so counts as locked. */
+  boolean leavesAnAdminIn(View view) {
+    Stream<Mark> locks = differingAccounts(view).map(LateDenials::lock);
+    return ChangeRules.hasAnAdminAfter(Stream.concat(marks.stream(), locks).toList(), view);
   }
 
   /** Gives one line for each removal and mark, in words for an operator. */
@@ -126,16 +142,24 @@ record LateDenials(
             .map(DevicePrints.Print::name);
     Stream<Mark> locks =
         Stream.concat(
-                accounts.stream()
-                    .filter(late -> !late.equals(Known.account(late.name(), view.estate())))
-                    .map(late -> Subject.principal(late.name())),
+                differingAccounts(view),
                 Stream.concat(devices.stream(), differing).map(Subject::device))
             .filter(subject -> view.estate().mayHave(subject))
-            .map(subject -> new Mark(Mark.Kind.LOCK, subject, 0));
+            .map(LateDenials::lock);
     return Stream.concat(marks.stream(), locks)
         .distinct()
         .filter(mark -> !view.marks().isRevokedForGood(mark.subject()))
         .filter(mark -> mark.kind() != Mark.Kind.LOCK || view.marks().lockOn(mark.subject()) == 0)
         .toList();
+  }
+
+  private Stream<Subject> differingAccounts(View view) {
+    return accounts.stream()
+        .filter(late -> !late.equals(Known.account(late.name(), view.estate())))
+        .map(late -> Subject.principal(late.name()));
+  }
+
+  private static Mark lock(Subject subject) {
+    return new Mark(Mark.Kind.LOCK, subject, 0);
   }
 }

@@ -7,7 +7,6 @@ import latchkey.feed.View;
 import latchkey.model.Authority;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
-import latchkey.model.Marks;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -47,10 +46,7 @@ public final class LocalLockRules {
   public static boolean leaveAnAdmin(List<LocalLock> locks, View view) {
     List<Mark> marks =
         locks.stream().filter(lock -> isOnAnAdmin(lock, view)).map(LocalLock::asSaved).toList();
-    long index = view.index() + 1;
-    Marks after = view.marks().with(marks, index);
-    return ChangeRules.hasAnAdmin(
-        new View(index, view.level(), view.estate(), after, view.staged()));
+    return ChangeRules.hasAnAdminAfter(marks, view);
   }
 
   static List<Mark> saving(List<LocalLock> locks, View view) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -32,22 +33,27 @@ import latchkey.wire.Since;
  * @param accounts those that it restored
  * @param grants those that it restored
  * @param devices the {@link DevicePrints} of those that it restored
+ * @param tail the chains of the further changes that it has, which may never have been committed
  */
 public record Restore(
     long era,
     long basis,
     List<Known> accounts,
     List<Known> grants,
-    @Since(4) Optional<long[]> devices) {
+    @Since(4) Optional<long[]> devices,
+    @Since(4) long[] tail) {
   /** An account or a grant, with a hash of all that it allows. One that is gone has none. */
   public record Known(String name, Optional<Digest> hash) {
     /** The hash leaves out keys, since one that is taken away leaves a mark for good. */
     static Known account(String name, Estate estate) {
       Account account = estate.accounts().get(name);
+      return account == null ? of(name, Optional.empty()) : of(account);
+    }
+
+    static Known of(Account account) {
+      Principal principal = account.principal();
       return of(
-          name,
-          Optional.ofNullable(account)
-              .map(it -> new OfAccount(it.principal(), it.enrolmentVersion())));
+          principal.name(), Optional.of(new OfAccount(principal, account.enrolmentVersion())));
     }
 
     static Known grant(String name, Estate estate) {
@@ -84,15 +90,20 @@ public record Restore(
             .sorted(Comparator.comparing(Known::name))
             .toList(),
         estate.policy().grants().keySet().stream().map(name -> Known.grant(name, estate)).toList(),
-        devicesOf(restored));
+        devicesOf(restored),
+        new long[0]);
   }
 
   Restore from(long otherBasis) {
-    return new Restore(era, otherBasis, accounts, grants, devices);
+    return new Restore(era, otherBasis, accounts, grants, devices, new long[0]);
+  }
+
+  Restore withTail(long[] chains) {
+    return new Restore(era, basis, accounts, grants, devices, chains);
   }
 
   Restore withDevicesOf(View view) {
-    return new Restore(era, basis, accounts, grants, devices.or(() -> devicesOf(view)));
+    return new Restore(era, basis, accounts, grants, devices.or(() -> devicesOf(view)), tail);
   }
 
   private static Optional<long[]> devicesOf(View view) {
@@ -117,9 +128,14 @@ public record Restore(
                     earlier.estate().accounts().get(known.name()) != null
                         || Math.max(marks.horizon(), marks.newestOnSignIns(known.name())) > since)
             .toList();
-    return new Restore(now.era, since, notAddedSince, now.grants, now.devices)
+    return new Restore(now.era, since, notAddedSince, now.grants, now.devices, now.tail)
         .denialsIn(earlier)
         .applyTo(mirror);
+  }
+
+  /** Whether a view from after the basis is one that the directory has had itself. */
+  boolean hasPassed(View late) {
+    return LongStream.of(tail).anyMatch(chain -> chain == late.chain());
   }
 
   /** What another view of the lost directory denies, and the restored one may allow. */
@@ -149,7 +165,13 @@ public record Restore(
             .toList(),
         devices.stream().flatMap(new DevicePrints(estate)::notAmong).toList(),
         moves.stream().map(Lineage.Origin::boxes).distinct().toList(),
-        false);
+        false,
+        estate
+            .accounts()
+            .values()
+            .filter(account -> ChangeRules.isUsableAdmin(account, late))
+            .sorted(Comparator.comparing(account -> account.principal().name()))
+            .toList());
   }
 
   /** Other revocations end only credentials, and the restore has ended all of those. */

@@ -80,7 +80,7 @@ public final class MemberNode {
   /** They are in force already, so a log that cannot keep them must not stop the member. */
   private static void recordLate(String witness, List<String> lines, MemberAudit audit) {
     LOG.warn(
-        "{} knew more than the restore did, and added {} locks and removals",
+        "{} knew more than the restore did, and made {} changes. See: latchkey audit --event restore",
         witness,
         lines.size());
     Thread.ofPlatform()

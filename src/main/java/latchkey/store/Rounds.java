@@ -118,6 +118,7 @@ final class Rounds {
   private final Map<String, Long> unbacked = new HashMap<>();
 
   private boolean watching;
+  private boolean anySilent;
   private @Nullable Round last;
 
   /** Whether a majority answered the last round by themselves. */
@@ -191,12 +192,30 @@ final class Rounds {
         .thenCompose(
             page ->
                 page instanceof Page.Part part
-                    ? agreement
-                        .await(
-                            () -> agreedIndex >= part.index() || misses >= MISSES_FOR_A_CUT,
-                            AGREEMENT_PATIENCE_MS)
+                    ? awaitAgreement(source, part.index())
                         .thenApply(agreed -> agreed ? page : refuseImageOf(source))
                     : completedFuture(page));
+  }
+
+  /**
+   * Where the link to the leader's region is cut, the local member lags for good. The leader can
+   * then be asked through the third, and speaks for two.
+   */
+  private CompletableFuture<Boolean> awaitAgreement(String source, long index) {
+    BooleanSupplier agreed = () -> agreedIndex >= index || misses >= MISSES_FOR_A_CUT;
+    if (anySilent && !agreed.getAsBoolean()) {
+      directory
+          .checkMajority()
+          .thenAccept(
+              majority -> {
+                agreedIndex = Math.max(agreedIndex, majority.index());
+                if (agreedIndex >= index) {
+                  unbacked.remove(source);
+                }
+                agreement.recheck();
+              });
+    }
+    return agreement.await(agreed, AGREEMENT_PATIENCE_MS);
   }
 
   private Page refuseImageOf(String source) {
@@ -240,7 +259,7 @@ final class Rounds {
 
   private void tick() {
     if (replica.isLeader()) {
-      boolean anySilent = last != null && last.directAnswers < directory.members().size();
+      anySilent = last != null && last.directAnswers < directory.members().size();
       last = new Round();
       last.send(anySilent || misses > 0);
       watch();

@@ -73,6 +73,25 @@ class ImagesTest {
         .isEqualTo(world.region(EAST).server().view().index());
   }
 
+  /** Its own directory member hears from no leader, so only the third has come as far. */
+  @InWorlds
+  void aWitnessThatCannotReachTheLeadersRegionTakesTheThirdsImage(long seed) {
+    var world = World.threeRegions(seed);
+    Region leading = world.leaderOf(world.directory()).region();
+    Region far = leading.others().getFirst();
+    world.network().cut(leading.number(), far.number());
+    world.network().cut(far.number(), leading.number());
+    world.witness(far).forEach(Member::kill);
+    outrunTheDeltas(world, leading);
+
+    world.witness(far).forEach(Member::start);
+    world.runFor(ofSeconds(10));
+
+    Server server = world.region(far).server();
+    assertThat(server.status().standing()).isEqualTo(Standing.CURRENT);
+    assertThat(server.view().index()).isEqualTo(world.region(leading).server().view().index());
+  }
+
   /** Saves more through this region than a source keeps as deltas, and leaves a small estate. */
   static void outrunTheDeltas(World world, Region region) {
     for (int edit = 0; edit < 45; edit++) {

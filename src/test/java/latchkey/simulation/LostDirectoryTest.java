@@ -38,6 +38,8 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
+import latchkey.model.JobKey;
+import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
@@ -314,20 +316,111 @@ class LostDirectoryTest {
   @InWorlds
   void anOverrideLosesNoDenialThatAWitnessHas(long seed) {
     var world = World.threeRegions(seed);
+
+    loseByAnOverride(
+        world,
+        () -> {
+          takeAway(world.region(WEST));
+          world.runFor(ofSeconds(2));
+          failIfEverLifted(world.servers());
+        });
+
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void norDoesOneOnADiskFromBeforeTheUpgrade(long seed) {
+    var world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    world.foundAt(Feature.BACKUPS.level());
+    world.boot();
+    world.runFor(ofSeconds(10));
+
+    loseByAnOverride(
+        world,
+        () -> {
+          world.region(WEST).server().upgrade().awaitYes();
+          takeAway(world.region(WEST));
+        });
+
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void norDoesOneOnADeposedLeaderWhoseLastChangesWereNeverCommitted(long seed) {
+    var world = World.threeRegions(seed);
+    var backup = at(world, EAST).backUp();
+    Member survivor = world.leaderOf(world.directory());
+    List<Member> others = world.directory().stream().filter(it -> !it.equals(survivor)).toList();
+    for (int change = 0; change < 6; change++) {
+      survivor.propose(Population.adminSignIn(), Mark.revoke(Subject.principal(BOB)));
+    }
+    world.cutOff(survivor.region());
+    world.leaderOf(others);
+    takeAway(world.region(others.getFirst().region()));
+    world.runFor(ofSeconds(2));
+    others.forEach(Member::wipe);
+    survivor.kill();
+    world.heal();
+
+    survivor.startWithOverride();
+    others.forEach(Node::start);
+    awaitNewEra(world, backup, Region.ALL);
+    world.runFor(ofSeconds(2));
+
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void aWitnessThatMissedTheLastChangesBeforeAnOverrideBringsNothingBack(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var backup = at(world, EAST).backUp();
+    long lock = west.lock(Subject.principal(DEPLOY));
+    world.runFor(ofSeconds(1));
+    world.witness(EAST).forEach(Node::kill);
+    assertThat(west.unlock(Subject.principal(DEPLOY), lock)).isEqualTo(SAVED);
+    assertThat(west.apply(regrouped(ROUTER))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+
+    world.directory().getFirst().kill();
+    world.directory().subList(1, 3).forEach(Member::wipe);
+    world.directory().getFirst().startWithOverride();
+    world.directory().forEach(Node::start);
+    awaitNewEra(world, backup, EAST.others());
+    world.witness(EAST).forEach(Node::start);
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(lateDenials(world)).isEmpty();
+  }
+
+  @InWorlds
+  void anOverrideThatLosesTheLastAdminsNewKeyTakesItFromAWitness(long seed) {
+    var world = World.threeRegions(seed);
+    JobKey old = Population.keyOf("admin");
+    JobKey key = JobKey.generate("admin", world.scheduler().random());
+
+    loseByAnOverride(
+        world, () -> world.region(WEST).apply(new Edit.PutKeys("admin", List.of(key.stored()))));
+
+    for (Server server : world.servers()) {
+      assertThat(server.signIn(key).await()).isEqualTo(SIGNED_IN);
+      assertThat(server.signIn(old).await()).isEqualTo(BAD_CREDENTIALS);
+      assertThat(server.view().marks().isRevokedForGood(old.subject())).isTrue();
+    }
+  }
+
+  /** The directory goes back to the one disk of the west, as it was before the changes. */
+  private static void loseByAnOverride(World world, Runnable changes) {
     var backup = at(world, EAST).backUp();
     Member survivor = world.directory().getFirst();
     survivor.backUp();
-    takeAway(world.region(WEST));
+    changes.run();
     world.runFor(ofSeconds(2));
-    failIfEverLifted(world.servers());
-
     survivor.rollBack();
     world.directory().subList(1, 3).forEach(Member::wipe);
     survivor.startWithOverride();
     world.directory().forEach(Node::start);
     awaitNewEra(world, backup, Region.ALL);
-
-    assertTakenAway(world);
   }
 
   @InWorlds

@@ -58,6 +58,9 @@ public final class Group {
   /** An operator has accepted the loss of whatever this disk lacks. */
   public void giveUpEntriesBeyond(MemberDisk disk) {
     committedIndex = Math.min(committedIndex, disk.lastIndex());
+    while (committedIndex > disk.snapshotIndex() && !disk.holds(lastCommitted())) {
+      committedIndex--; // A deposed leader's log ends with other entries.
+    }
     committedTerms.tailMap(committedIndex, false).clear();
     committed.removeIf(entry -> entry.position().index() > committedIndex);
     states.keySet().removeIf(position -> position.index() > committedIndex);
@@ -82,7 +85,7 @@ public final class Group {
   }
 
   void elected(String member, MemberDisk disk) {
-    var last = new Position(committedTerms.lastEntry().getValue(), committedIndex);
+    Position last = lastCommitted();
     if (committedIndex > 0 && disk.standing().term() > last.term()) {
       tally.check(
           P11_NO_COMMITTED_ENTRY_IS_LOST,
@@ -113,6 +116,10 @@ public final class Group {
           false,
           () -> member + " applied " + position + " where another had term " + term);
     }
+  }
+
+  private Position lastCommitted() {
+    return new Position(committedTerms.floorEntry(committedIndex).getValue(), committedIndex);
   }
 
   void froze(String member, Position position, byte[] state) {

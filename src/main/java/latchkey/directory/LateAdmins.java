@@ -1,0 +1,66 @@
+package latchkey.directory;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import latchkey.directory.Restore.Known;
+import latchkey.feed.Eras;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Subject;
+
+/**
+ * The admins that a directory has taken from witnesses since its last restore or override. It takes
+ * them where a witness's denials would leave none: the change that ended the last one's key or
+ * password also brought another. No mark is lifted for that.
+ *
+ * @param taken each as it was taken
+ */
+record LateAdmins(List<Known> taken) {
+  /**
+   * A witness compares its accounts with those that were restored. For these, what counts is how
+   * they differ from what was taken.
+   */
+  LateDenials correct(LateDenials late) {
+    List<Known> its = late.admins().stream().map(Known::of).toList();
+    Stream<Known> outdated =
+        taken.stream().filter(known -> !its.contains(known)).map(known -> named(known.name(), its));
+    return late.withAccounts(
+        Stream.concat(late.accounts().stream().filter(it -> !taken.contains(it)), outdated)
+            .toList());
+  }
+
+  /** Those of the witness's admins that the directory should take before these denials. */
+  List<Account> neededFrom(LateDenials late, Restore restore, View view) {
+    // A witness that missed an earlier restore too is behind, and has nothing newer.
+    if (Eras.of(late.index()) != Eras.of(restore.basis()) || late.leavesAnAdminIn(view)) {
+      return List.of();
+    }
+    return late.admins().stream()
+        .filter(admin -> ChangeRules.isUsableAdmin(admin, view))
+        .filter(admin -> isUntouched(admin.principal().name(), restore, view))
+        .toList();
+  }
+
+  LateAdmins with(List<Account> admins) {
+    List<Known> added = admins.stream().map(Known::of).toList();
+    Stream<Known> others = taken.stream().filter(it -> named(it.name(), added).hash().isEmpty());
+    return new LateAdmins(Stream.concat(others, added.stream()).toList());
+  }
+
+  /** Whether no admin has had its say on this name since the restore. A removal leaves a mark. */
+  private boolean isUntouched(String name, Restore restore, View view) {
+    Known now = Known.account(name, view.estate());
+    Known before = named(name, Stream.concat(taken.stream(), restore.accounts().stream()).toList());
+    return now.equals(before)
+        && (now.hash().isPresent()
+            || view.marks().standings().get(Subject.principal(name).id()) == null);
+  }
+
+  private static Known named(String name, List<Known> accounts) {
+    return accounts.stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .orElse(new Known(name, Optional.empty()));
+  }
+}

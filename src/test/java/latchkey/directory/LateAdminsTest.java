@@ -1,0 +1,172 @@
+package latchkey.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.model.Account;
+import latchkey.model.Edit;
+import latchkey.model.Enrolment;
+import latchkey.model.JobKey;
+import latchkey.model.Mark;
+import latchkey.model.Principal;
+import latchkey.model.Subject;
+import latchkey.wire.Bytes;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** An override loses changes of admins, which witnesses then tell of. */
+class LateAdminsTest {
+  private static final String HASH =
+      "$argon2id$v=19$m=8,t=1,p=1$" + "A".repeat(22) + '$' + "A".repeat(43);
+
+  private final Mirror lost = new Mirror();
+  private DirectoryState state = new DirectoryState();
+
+  @Test
+  void theLastAdminsNewPasswordIsTaken() throws IOException {
+    overrideWith(engineer("ann", 1));
+
+    assertThat(handOver(lose(engineer("ann", 2)))).containsExactly("take admin principal:ann");
+    assertThat(admins()).containsExactly(engineer("ann", 2));
+  }
+
+  @Test
+  void soIsAnAdminWhoReplacedTheLast() throws IOException {
+    overrideWith(job("first", 1));
+    lose(engineer("ann", 1));
+
+    handOver(lose(new Edit.RemovePrincipal("first")));
+
+    assertThat(admins()).containsExactly(engineer("ann", 1));
+  }
+
+  @Test
+  void noneIsTakenWhileAnotherRemains() throws IOException {
+    overrideWith(job("first", 1), job("second", 2));
+
+    handOver(lose(job("first", 3)));
+
+    assertThat(admins()).containsExactly(job("second", 2));
+  }
+
+  @Test
+  void aLaterWitnessEndsOneThatWasTaken() throws IOException {
+    overrideWith(job("first", 1));
+    lose(engineer("ann", 1));
+    View earlier = lose(new Edit.RemovePrincipal("first"));
+    lose(engineer("bob", 1));
+    View later = lose(new Edit.RemovePrincipal("ann"));
+
+    handOver(earlier);
+    handOver(later);
+
+    assertThat(admins()).containsExactly(engineer("bob", 1));
+  }
+
+  @Test
+  void orBringsItsNextPassword() throws IOException {
+    overrideWith(engineer("ann", 1));
+    View earlier = lose(engineer("ann", 2));
+    View later = lose(engineer("ann", 3));
+
+    handOver(earlier);
+    handOver(later);
+
+    assertThat(admins()).containsExactly(engineer("ann", 3));
+  }
+
+  @Test
+  void butLeavesItAloneIfItKnowsNothingNewOfIt() throws IOException {
+    overrideWith(engineer("ann", 1));
+    handOver(lose(engineer("ann", 2)));
+    state.mirror().step(new Delta.Edited(engineer("ann", 3).edits()));
+
+    assertThat(handOver(lose(new Edit.RemoveRole("none")))).isEmpty();
+    assertThat(admins()).containsExactly(engineer("ann", 3));
+  }
+
+  @Test
+  void nothingComesBackThatWasTakenAwaySinceTheOverride() throws IOException {
+    overrideWith(job("first", 1), job("demoted", 2), job("removed", 3), job("locked", 4));
+    Stream.of(job("demoted", 5), job("removed", 6), job("locked", 7), job("added", 8))
+        .forEach(this::lose);
+    lose(job("first", 9));
+    var demoted = new Principal("demoted", Principal.Kind.JOB, List.of(), false);
+    Stream.of(
+            new Delta.Edited(job("added", 8).edits()),
+            new Delta.Edited(
+                List.of(
+                    new Edit.PutPrincipal(demoted),
+                    new Edit.RemovePrincipal("removed"),
+                    new Edit.RemovePrincipal("added"))),
+            new Delta.Marked(
+                List.of(
+                    new Mark(Mark.Kind.LOCK, Subject.principal("locked"), 0),
+                    Mark.revoke(Subject.key("first", 9)))))
+        .forEach(state.mirror()::step);
+
+    assertThat(handOver(lost.view())).noneMatch(line -> line.startsWith("take"));
+    assertThat(admins()).isEmpty();
+  }
+
+  private void overrideWith(Account... admins) {
+    state.apply(new DirectoryCommand.Found(admins[0], Level.NEWEST));
+    Stream.of(admins).forEach(it -> state.mirror().step(new Delta.Edited(it.edits())));
+    lost.jumpTo(state.mirror().view());
+    state.enterEra(1);
+  }
+
+  private View lose(Account account) {
+    return lose(account.edits().toArray(Edit[]::new));
+  }
+
+  private View lose(Edit... edits) {
+    lost.step(new Delta.Edited(List.of(edits)));
+    return lost.view();
+  }
+
+  /** To a member that has just started from its snapshot. */
+  private List<String> handOver(View witness) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    state.freeze().writeTo(new DataOutputStream(bytes), Level.NEWEST);
+    state = new DirectoryState();
+    state.restore(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), Level.NEWEST);
+    Restore restore =
+        state.lastRestore().lacking(witness.index(), state.mirror().view()).orElseThrow();
+    Object taken = state.apply(new DirectoryCommand.Deny(restore.denialsIn(witness)));
+    return ((LastRestore.Taken) taken).lines();
+  }
+
+  private List<Account> admins() {
+    View view = state.mirror().view();
+    return view.estate()
+        .accounts()
+        .values()
+        .filter(it -> ChangeRules.isUsableAdmin(it, view))
+        .toList();
+  }
+
+  private static Account job(String name, long key) {
+    return new Account(
+        new Principal(name, Principal.Kind.JOB, List.of(), true),
+        Optional.empty(),
+        List.of(new JobKey.Stored(key, new Bytes(new byte[32]))));
+  }
+
+  private static Account engineer(String name, long version) {
+    return new Account(
+        new Principal(name, Principal.Kind.ENGINEER, List.of(), true),
+        Optional.of(new Enrolment(HASH, new Bytes(new byte[1]), version, Optional.empty())),
+        List.of());
+  }
+}
