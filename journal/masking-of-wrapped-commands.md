@@ -21,3 +21,15 @@ And an argument such as `/bin/bash` switched a program's own rules off, so that 
 
 The same tester found `chpasswd<<<bob:X` and `cli com "..."` in clear. The sign had to start a word, and EEM's keyword had to be whole. Both now count anywhere, as do here-documents and `passwd`.
 A line that is run later is not expanded by the device, so the usual short forms of `secret`, `password`, `key-string` and `community` are known too. `sec` and `pas` count only after `username`, `enable` or `neighbor`, since `| sec bgp` is a filter.
+
+## What that fix broke
+
+A model tester of it found `echo PASSWORD | sudo -S` in clear inside a here-document, where 0.3.0 masks it (`security-masking-skips-what-follows-a-here-document.py`). One loop served all three forms, and it jumped past the document.
+Any `passwd` in the line, even `/etc/passwd`, also hid each word of a document that has a colon.
+
+Each form now has a pass of its own, so none can take from another. A document's words are hidden only in a line with `chpasswd`, and a URL stays. The cases are in `CommandSecretsTest`.
+
+We then masked 300,000 generated lines with both releases, and read what only 0.3.0 hid. That showed two more leaks of ours: a script in `bash <<<'...'`, and all that follows an apostrophe in a shell's line. Each had become one word, and is now also read as commands.
+`printf '%s' PASSWORD | sudo -S` was in clear in both releases, and is masked too.
+
+What 0.3.0 alone still hides is of three kinds: what follows an unquoted `;`, `&`, `|` or `>` in a shell, which is another command; words that it hid by mistake, along with an earlier secret; and a few lines with broken quoting, or a device's command among a program's arguments.

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import latchkey.model.Grammar;
 import latchkey.model.Names;
 import latchkey.server.audit.CommandWords.Command;
+import latchkey.server.audit.ProgramSecrets.Feeding;
 
 /**
  * Masks the passwords and keys in commands, and as little else as it can, since the rest is
@@ -94,7 +95,7 @@ final class CommandSecrets {
           default -> CommandWords.ofAttributes(value, grammar);
         };
     var wordEnds = new BitSet();
-    hideIn(commands, ProgramSecrets.feedsPasswords(Names.fold(value)), hidden, wordEnds);
+    hideIn(commands, Feeding.of(Names.fold(value)), hidden, wordEnds);
     IN_A_URL.matcher(value).results().forEach(url -> hidden.set(url.start(1), url.end(1)));
     Matcher inText = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
     Matcher amongSigns = INSIDE_A_SHELLS_WORD.matcher(value).useTransparentBounds(true);
@@ -118,7 +119,7 @@ final class CommandSecrets {
    * @param wordEnds is given the places that no secret inside a word runs past
    */
   private static void hideIn(
-      List<Command> commands, boolean feedsPasswords, BitSet hidden, BitSet wordEnds) {
+      List<Command> commands, Feeding feeding, BitSet hidden, BitSet wordEnds) {
     int secretEnd = -1;
     boolean oneWord = false;
     boolean filtered = false;
@@ -130,8 +131,8 @@ final class CommandSecrets {
         int textEnd = filtered ? 0 : each.textEnd;
         each.words.stream().filter(it -> it.end() > textEnd).forEach(it -> wordEnds.set(it.end()));
       }
-      each.scripts.forEach(script -> hideIn(script, feedsPasswords, hidden, wordEnds));
-      boolean program = ProgramSecrets.hideIn(command, feedsPasswords);
+      each.scripts.forEach(script -> hideIn(script, feeding, hidden, wordEnds));
+      boolean program = ProgramSecrets.hideIn(command, feeding);
       if (!program) {
         ConfigurationSecrets.hideIn(command, inFirstHop);
         inFirstHop |= ConfigurationSecrets.isOfAFirstHop(command);

@@ -46,11 +46,11 @@ final class CommandWords {
 
   /** A quoted string is one word, and one whose quote is never closed runs to the end. */
   private static final Pattern WORD =
-      Pattern.compile("(?:[^\\s\"']++|\"[^\"]*+\"?|(?<=[\\s=]|<<<)'[^']*+'?|')++");
+      Pattern.compile("(?:[^\\s\"']++|\"[^\"]*+\"?|(?<=[\\s=])'[^']*+'?|')++");
 
   /** The same where a semicolon needs no space beside it. */
   private static final Pattern UNIX_WORD =
-      Pattern.compile(";|(?:[^\\s\"';]++|\"[^\"]*+\"?|(?<=[\\s=]|<<<)'[^']*+'?|')++");
+      Pattern.compile(";|(?:[^\\s\"';]++|\"[^\"]*+\"?|(?<=[\\s=])'[^']*+'?|')++");
 
   /** Where no word is a password as it stands, a sign ends a word as it does in a shell. */
   private static final Pattern SHELL_WORD =
@@ -200,6 +200,10 @@ final class CommandWords {
     if ((command.endsInAScriptOption || command.runsALine) && nesting < MAX_NESTING) {
       addScript(command, start, end);
     }
+    int quote = start + typed.indexOf('\'');
+    if (inShell && quote >= start && mayOpenNoValue(quote) && nesting < MAX_NESTING) {
+      command.scripts.add(script(quote, end, OF_A_SHELL, true));
+    }
     String name = text.substring(text.lastIndexOf('/') + 1);
     command.endsInAScriptOption =
         (BEFORE_A_SCRIPT.matcher(text).matches() && !command.lastOperand.endsWith("grep"))
@@ -214,16 +218,27 @@ final class CommandWords {
     command.words.add(new Word(start, end, text, typed));
   }
 
+  /** It may be an apostrophe, or open a here-string, so what follows it is read as commands too. */
+  private boolean mayOpenNoValue(int quote) {
+    char before = quote == 0 ? ' ' : value.charAt(quote - 1);
+    return value.startsWith(ARGUMENT, quote - ARGUMENT.length())
+        || !(before == '=' || Character.isWhitespace(before));
+  }
+
   private void addScript(Command command, int start, int end) {
     char quote = value.charAt(start);
     if ((quote == '"' || quote == '\'') && end - start > 1) {
-      var inner =
-          new CommandWords(
-              value, command.callsAShell() || command.runsALine ? OF_A_SHELL : Grammar.NONE);
-      inner.inShell = command.callsAShell();
-      inner.nesting = nesting + 1;
-      inner.addWords(start + 1, value.charAt(end - 1) == quote ? end - 1 : end);
-      command.scripts.add(inner.commands);
+      Grammar reader = command.callsAShell() || command.runsALine ? OF_A_SHELL : Grammar.NONE;
+      command.scripts.add(script(start, end, reader, command.callsAShell()));
     }
+  }
+
+  private List<Command> script(int quote, int end, Grammar reader, boolean forAShell) {
+    var inner = new CommandWords(value, reader);
+    inner.inShell = forAShell;
+    inner.nesting = nesting + 1;
+    boolean closed = end - quote > 1 && value.charAt(end - 1) == value.charAt(quote);
+    inner.addWords(quote + 1, closed ? end - 1 : end);
+    return inner.commands;
   }
 }

@@ -61,27 +61,41 @@ final class ProgramSecrets {
   private static final Pattern FEEDS_PASSWORDS =
       Pattern.compile("chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd|sudo -s\\b");
 
+  private static final Pattern PASSWD = Pattern.compile("(?<!/etc/)passwd");
+  private static final Pattern HERE_DOCUMENT = Pattern.compile("(?<!<)<<(?!<)");
+
+  /** A user's name and a colon, but no URL. */
+  private static final Pattern ACCOUNT = Pattern.compile("(?!(?:https?|[st]?ftp|scp)://)[^:/=]++:");
+
   private ProgramSecrets() {}
 
-  /** Whether the line, in lower case, pipes a password into a program. */
-  static boolean feedsPasswords(String line) {
-    return FEEDS_PASSWORDS.matcher(line).find() || (line.contains("passwd") && line.contains("<<"));
+  /** What a line gives to a program that reads passwords. */
+  record Feeding(boolean byEcho, boolean byHereString, boolean byHereDocument) {
+    /** The line is in lower case. */
+    static Feeding of(String line) {
+      boolean piped = FEEDS_PASSWORDS.matcher(line).find();
+      return new Feeding(piped, piped || PASSWD.matcher(line).find(), line.contains("chpasswd"));
+    }
   }
 
   /** False if the command is a network device's, or holds one. */
-  static boolean hideIn(MaskedCommand command, boolean feedsPasswords) {
+  static boolean hideIn(MaskedCommand command, Feeding feeding) {
     hideOptions(command);
-    for (int at = 0; feedsPasswords && at < command.size(); at++) {
-      // What is in quotes is no sign here. A script there is read by itself.
-      String word = command.asTyped(at).split("[\"']", 2)[0];
-      if (nameAt(command, at).matches("echo|printf")
-          || (word.endsWith("<<<") && word.equals(command.asTyped(at)))) {
+    for (int at = 0; feeding.byEcho() && at < command.size(); at++) {
+      String name = nameAt(command, at);
+      if (name.equals("echo") || name.equals("printf")) {
         at = command.hidePhrase(at + 1, Set.of()) - 1;
-      } else if (word.contains("<<<")) {
-        command.hideFrom(at, word.indexOf("<<<") + "<<<".length());
-      } else if (word.contains("<<")) {
-        at = pastHereDocument(command, at);
+        // What came first may have been a format in quotes.
+        while (name.equals("printf") && at + 1 < command.size() && !command.isRedirect(at + 1)) {
+          at = command.hidePhrase(at + 1, Set.of()) - 1;
+        }
       }
+    }
+    if (feeding.byHereString()) {
+      hideHereStrings(command);
+    }
+    if (feeding.byHereDocument()) {
+      hideAccountsInHereDocuments(command);
     }
     int start = programAt(command);
     String program = nameAt(command, start);
@@ -132,16 +146,40 @@ final class ProgramSecrets {
     return command.size();
   }
 
-  /** Hides each {@code USER:PASSWORD} up to the word that ends it, and gives that word's place. */
-  private static int pastHereDocument(MaskedCommand command, int sign) {
-    int at = command.word(sign).matches(".*<<-?") ? sign + 1 : sign;
-    String end = command.word(at).replaceAll("^.*<<-?|[\"'\\\\]", "");
-    for (at++; at < command.size() && !command.word(at).equals(end); at++) {
-      if (command.word(at).contains(":")) {
-        command.hide(at);
+  private static void hideHereStrings(MaskedCommand command) {
+    for (int at = 0; at < command.size(); at++) {
+      String word = beforeQuotes(command, at);
+      if (word.endsWith("<<<") && word.equals(command.asTyped(at))) {
+        at = command.hidePhrase(at + 1, Set.of()) - 1;
+      } else if (word.contains("<<<")) {
+        command.hideFrom(at, word.indexOf("<<<") + "<<<".length());
+        boolean inQuotes = command.word(at).matches("[^']*<<<'[^']*+");
+        while (inQuotes && ++at < command.size()) {
+          command.hidden().set(command.words().get(at - 1).end(), command.words().get(at).end());
+          inQuotes = !command.word(at).contains("'");
+        }
       }
     }
-    return at;
+  }
+
+  /** Hides each {@code USER:PASSWORD} up to the word that ends its document. */
+  private static void hideAccountsInHereDocuments(MaskedCommand command) {
+    var ends = new HashSet<String>();
+    for (int at = 0; at < command.size(); at++) {
+      if (!ends.isEmpty() && ACCOUNT.matcher(command.word(at)).lookingAt()) {
+        command.hide(at);
+      } else if (HERE_DOCUMENT.matcher(beforeQuotes(command, at)).find()) {
+        at += command.word(at).endsWith("<<") || command.word(at).endsWith("<<-") ? 1 : 0;
+        ends.add(command.word(at).replaceAll("^.*<<-?|[\"'\\\\]", ""));
+      } else {
+        ends.remove(command.word(at));
+      }
+    }
+  }
+
+  /** What is in quotes is no sign here. A script there is read by itself. */
+  private static String beforeQuotes(MaskedCommand command, int at) {
+    return command.asTyped(at).split("[\"']", 2)[0];
   }
 
   /** A device's rules have then found this keyword's secret, past its qualifiers. */

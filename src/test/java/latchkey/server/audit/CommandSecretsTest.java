@@ -119,6 +119,9 @@ class CommandSecretsTest {
         /bin/sh -c chpasswd <<EOF {bob:Canary} {eve:Canary} EOF scp x h:y
         /bin/sh -c chpasswd<< 'END' {bob:Canary} END scp x h:y
         /bin/sh -c echo x > /etc/motd
+        /bin/sh -c ssh h <<A chpasswd <<B {bob:Canary} B A scp x h:y
+        /bin/sh -c bash <<EOF cat /etc/passwd scp x h:y echo done EOF
+        /bin/sh -c tee -a /etc/passwd <<< eve::0:0::/:/bin/sh
         action 1.0 cli command "username bob secret {Canary}"
         action 1.0 cli com "username bob secret {Canary}"
         act 1.0 cl c "user bob priv 15 sec {Canary}"
@@ -236,6 +239,12 @@ class CommandSecretsTest {
           eos             # bash PGPASSWORD={abc};Canary;token={def}|tee x
           linux           # /bin/sh -c export token={abc}>/etc/Canary
           linux           # /bin/sh -c sshpass -p {abc}&&Canary
+          linux           # /bin/sh -c ssh h <<EOF echo {Canary} | sudo -S reboot EOF
+          linux           # /bin/sh -c bash <<EOF wget http://192.0.2.1/x echo {bob:Canary} | chpasswd EOF
+          linux eos       # bash <<<'tool --token {Canary} -v'
+          linux           # /bin/sh -c cat <<EOF it's new EOF; sshpass -p {Canary} ssh h
+          linux           # /bin/sh -c bash <<<'sshpass -p {Canary} ssh h'
+          linux           # /bin/sh -c printf {'%s:%s'} {'bob'} {Canary} | chpasswd
           linux           # /bin/sh -c TOKEN={abc}&&Canary
           linux           # /usr/bin/ssh h TOKEN={abc}&&Canary
           linux           # /usr/bin/env TOKEN={abc&&def} ssh h true
