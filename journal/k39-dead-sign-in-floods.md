@@ -35,7 +35,10 @@ Hashing the reason into the request's content makes a changed reason a conflict,
 
 The tester of the API also saw a live job add 80,520 marks in 15 s, on made-up tokens of its own (`security-job-marks-made-up-tokens.py`). Anyone may end their own credentials, and nobody has a list of them all.
 
-`OwnMarks` gives each principal that may not revoke 5,000 such marks at each server, and then one a second. The refusal comes before any `mark` record, and is itself rationed. A sign-in that ends itself is not counted.
-The cost is that whoever holds one of a principal's sign-ins can use up its ration, and an admin must then revoke that sign-in. `MarkingTest.aJobCannotGoOnMarkingTokensThatNeverExisted` shows the limit.
+We gave each principal that may not revoke 5,000 such marks at each server, and then one a second. A model tester of that fix found that it held back real revocations (`denial-own-revocation-is-throttled.py`):
+refused tries in a cut and retries of a saved request used up the ration. Charging each request once would mend those two. But a server cannot tell a real token's id from a made-up one, so any ration also refuses
+a busy job's real revocations, and lets the thief of one sign-in stop its owner from revoking it. That is worse than the flood, so the ration is gone.
+
+The flood is a known issue, which a lock on the job ends. `MarkingTest.aJobCannotGoOnMarkingTokensThatNeverExisted` is expected to fail.
 
 We weighed signing each token's serial, so that only made-up ones would count. It would not stop the same marks on real ones, and the manual offers only the revocation of one's own sign-in.

@@ -113,7 +113,7 @@ public final class Changes {
             content,
             origin -> {
               checkMarks(origin.by(), marks, retry.asSent().isPresent() ? 0 : 1);
-              return checkAuthor(origin.by(), marks, isDead)
+              return checkAuthor(origin.by(), marks)
                   .thenCompose(_ -> arrival.waitFor(core.directory.checkReach()))
                   .thenCompose(
                       majority -> {
@@ -431,24 +431,19 @@ public final class Changes {
   }
 
   /** The directory judges the author, but knows no local lock. */
-  private CompletableFuture<?> checkAuthor(SignIn by, List<Mark> marks, boolean isDead) {
+  private CompletableFuture<?> checkAuthor(SignIn by, List<Mark> marks) {
     Estate estate = core.view().estate();
     if (estate.accounts().get(by.principal()) == null || endOnly(by, marks)) {
       return completedFuture(Done.DONE);
     }
-    Authority authority = Authority.of(estate, by.principal());
     if (!Mark.allOwnedBy(marks, by.principal())) {
-      authority.require(Need.MARK);
+      Authority.of(estate, by.principal()).require(Need.MARK);
     }
     Subject self = Subject.principal(by.principal());
     if (marks.stream().allMatch(it -> it.kind() == Mark.Kind.UNLOCK && it.subject().equals(self))) {
       return lastAdmin.checkClear(by.principal());
     }
     core.localLocks().checkClear(by.principal(), "");
-    if (!isDead && !authority.meets(Need.REVOKE)) {
-      long own = marks.stream().filter(it -> it.subject().kind().isCredential()).count();
-      core.ownMarks.take(by.principal(), (int) own, core.loop.monotonicMs());
-    }
     return completedFuture(Done.DONE);
   }
 

@@ -70,7 +70,6 @@ final class Core {
 
   final Turns turns;
   final Pressure pressure;
-  final OwnMarks ownMarks;
 
   Core(
       Surroundings around, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
@@ -89,7 +88,6 @@ final class Core {
     turns = new Turns(loop);
     pressure = new Pressure(loop, portsOpen);
     pressure.watch(turns::backlogMs);
-    ownMarks = new OwnMarks();
     directory = new DirectoryClient(around);
     shards = new ConcurrentHashMap<>();
     depositors = new ConcurrentHashMap<>();
@@ -110,7 +108,6 @@ final class Core {
     progress = other.progress;
     turns = other.turns;
     pressure = other.pressure;
-    ownMarks = other.ownMarks;
     directory = other.directory;
     shards = other.shards;
     depositors = other.depositors;
