@@ -44,8 +44,12 @@ record Branch(String start, List<Term> rest) {
   /** False only if no command matches both. */
   boolean mayOverlap(Branch other) {
     return start.equals(other.start)
-        || (!isPlain() && other.start.startsWith(start))
-        || (!other.isPlain() && start.startsWith(other.start));
+        || (mayGoOnInWords() && other.start.startsWith(start))
+        || (other.mayGoOnInWords() && start.startsWith(other.start));
+  }
+
+  private boolean mayGoOnInWords() {
+    return !isPlain() && !Bars.isABar(rest.getFirst());
   }
 
   boolean isExact() {

@@ -24,11 +24,6 @@ final class TermReader {
   private static final Term UNKNOWN = new Term.Unknown();
   private static final Term NOTHING = new Term.Sequence(List.of());
 
-  private static final Term SPACE = new Term.Letter(" ", false);
-
-  /** A role leaves the harmless filters out of a pipeline, so any may follow. */
-  private static final Term BAR = new Term.Sequence(List.of(new Term.Letter("|", false), UNKNOWN));
-
   private final String text;
   private final boolean denies;
   private int at;
@@ -42,7 +37,7 @@ final class TermReader {
   static Term read(Role.Rule rule) {
     var reader = new TermReader(rule.patternToMatch(), !rule.permit());
     Term term = reader.choice(true);
-    return reader.lost ? UNKNOWN : term;
+    return reader.lost ? UNKNOWN : rule.permit() ? term : Bars.loosened(term);
   }
 
   private Term choice(boolean outermost) {
@@ -58,38 +53,9 @@ final class TermReader {
         }
       }
       terms.removeIf(NOTHING::equals);
-      loosenSpacesAtBars(terms);
       choices.add(new Term.Sequence(terms));
     } while (take('|'));
     return choices.size() == 1 ? choices.getFirst() : new Term.Choice(choices);
-  }
-
-  /** A bar may be typed with no space beside it. */
-  private static void loosenSpacesAtBars(List<Term> terms) {
-    for (int i = 0; i < terms.size(); i++) {
-      boolean beside =
-          (i > 0 && terms.get(i - 1).equals(BAR))
-              || (i + 1 < terms.size() && mayStartWithABar(terms.get(i + 1)));
-      if (beside && terms.get(i).equals(SPACE)) {
-        terms.set(i, new Term.Repeat(SPACE, "*"));
-      } else if (i + 2 < terms.size()
-          && terms.subList(i, i + 2).equals(List.of(SPACE, Branch.ANYTHING))
-          && mayStartWithABar(terms.get(i + 2))) {
-        var words = new Term.Sequence(List.of(SPACE, terms.remove(i + 1)));
-        terms.set(i, new Term.Repeat(words, "?"));
-      }
-    }
-  }
-
-  private static boolean mayStartWithABar(Term term) {
-    return term.equals(BAR)
-        || switch (term) {
-          case Term.Sequence(List<Term> terms) ->
-              !terms.isEmpty() && mayStartWithABar(terms.getFirst());
-          case Term.Choice(List<Term> terms) ->
-              terms.stream().anyMatch(TermReader::mayStartWithABar);
-          default -> false;
-        };
   }
 
   private Term single() {
@@ -134,7 +100,7 @@ final class TermReader {
   }
 
   /** RE2 itself says which characters a class holds. */
-  private static Term letter(String source) {
+  private Term letter(String source) {
     if (source.equals(".")) {
       return Branch.ANY;
     }
@@ -150,12 +116,12 @@ final class TermReader {
     for (char c = ' '; c <= '~'; c++) {
       among.append(pattern.matches(String.valueOf(c)) != not ? String.valueOf(c) : "");
     }
-    if (!not && among.toString().equals("|")) {
-      return BAR;
+    var letter = new Term.Letter(among.toString(), not);
+    if (denies && Bars.isABar(letter)) {
+      // A role leaves the harmless filters out of a pipeline, so any may follow.
+      return new Term.Sequence(List.of(letter, UNKNOWN));
     }
-    return not || !among.chars().allMatch(c -> Term.SIGNS.indexOf(c) >= 0)
-        ? new Term.Letter(among.toString(), not)
-        : UNKNOWN;
+    return not || !among.chars().allMatch(c -> Term.SIGNS.indexOf(c) >= 0) ? letter : UNKNOWN;
   }
 
   private boolean endsChoice(int place) {

@@ -100,7 +100,7 @@ final class Trimming {
     return !mayBeEmpty(term) && !mayEndInASpace(term);
   }
 
-  private static boolean mayBeEmpty(Term term) {
+  static boolean mayBeEmpty(Term term) {
     return switch (term) {
       case Term.Letter _ -> false;
       case Term.Choice(List<Term> terms) -> terms.stream().anyMatch(Trimming::mayBeEmpty);

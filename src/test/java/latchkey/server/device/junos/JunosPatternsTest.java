@@ -67,6 +67,51 @@ class JunosPatternsTest {
   }
 
   @Test
+  void aDenyBindsABarWithNoSpacesHoweverItSpellsThem() {
+    List<String> gaps =
+        List.of(
+            " ",
+            "\\s+",
+            " +",
+            "\\s{1,3}",
+            ".",
+            ".+",
+            "( )",
+            "(\\s|x)",
+            "\\W",
+            " .*",
+            ".* ",
+            " (x )?");
+    List<String> lines = List.of("show log|match a", "show log |match a", "show log| match a");
+    for (String before : gaps) {
+      for (String after : gaps) {
+        for (String form : List.of("%s\\|%s", "%s[|>]%s", "(%s\\|)+%s", "%s(\\|%s|>)")) {
+          Role role = role("-show log" + form.formatted(before, after) + "match .*", "+show .*");
+          JunosPatterns junos = JunosPatterns.of(List.of(role));
+
+          assertThat(lines)
+              .as("under %s", role)
+              .noneMatch(Rights.of(role, Shipped.named("junos"))::permits)
+              .noneMatch(junos::lets);
+          assertThat(junos.lets("show log")).as("under %s", role).isTrue();
+        }
+      }
+    }
+    assertThat(patterns("-show log\\s+.*\\|.*", "+show .*").lets("show login | count")).isTrue();
+  }
+
+  @Test
+  void aDenyOfOneCommandsFiltersLeavesALongerCommandAlone() {
+    JunosPatterns junos =
+        patterns("-show ospf \\|.*", "+show ospf3", "+show ospf3 [a-z]+", "+show ospf route");
+
+    assertThat(List.of("show ospf3 | count", "show ospf3 neighbor", "show ospf route | count"))
+        .allMatch(junos::lets);
+    assertThat(List.of("show ospf | count", "show ospf|count")).noneMatch(junos::lets);
+    assertThat(junos.unsentRules()).isEmpty();
+  }
+
+  @Test
   void theSpaceBeforeAFilterIsNoArgument() {
     for (JunosPatterns junos :
         List.of(
