@@ -49,3 +49,6 @@ Hiding wrong-code locks from `unlock` altogether was weighed. An unlock that nam
 
 A model tester of clients and connectors found that a grant which the engineer had already could be edited into one beyond the help desk's reach (`security-edited-grant-promotes-a-help-desks-engineer.py`).
 Only the grant's name was compared. Another role, or a further device group, now counts as a gain. Taking groups away does not, so that no restriction is refused. `GuardedChangesTest.norThroughAnEditOfAGrantThatItHad` shows it.
+
+A model tester of that fix suspected that it refuses a demotion, and it did. Another role is now taken if the help desk reaches it anyway, or if its rules show by their text that it is no more (`butItCanBeDemoted`).
+A lower privilege alone is not enough, since such a role may permit more commands. Any other lesser role is still refused, and the admin can remove the grant.

@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,20 +46,44 @@ public record Inviter(String name, List<String> groups) {
       throw refusal(is, "admin rights");
     }
     Account desk = after.accounts().get(name);
+    Predicate<Grant> reached =
+        it -> reaches(it) || (desk != null && of(desk.principal()).reaches(it));
     for (Grant grant : grants) {
+      if (!grant.covers(is) || reached.test(grant)) {
+        continue;
+      }
       Grant old = before.policy().grants().get(grant.name());
-      boolean gained =
-          grant.covers(is) && (old == null || !old.covers(was) || givesMore(grant, old));
-      if (gained && !reaches(grant) && (desk == null || !of(desk.principal()).reaches(grant))) {
+      boolean had = old != null && old.covers(was) && hasTheDevices(old, grant);
+      if (!had || !keepsOrLessens(old, grant, before, after, reached)) {
         throw refusal(is, "the grant " + grant.name() + ", which is beyond its invite_groups");
       }
     }
   }
 
-  private static boolean givesMore(Grant grant, Grant old) {
-    return !grant.role().equals(old.role())
-        || !(old.deviceGroups().contains(Names.EVERYTHING)
-            || old.deviceGroups().containsAll(grant.deviceGroups()));
+  /** A role that the help desk reaches on those devices anyway is no gain either. */
+  private static boolean keepsOrLessens(
+      Grant old, Grant grant, Estate before, Estate after, Predicate<Grant> reached) {
+    Role was = before.policy().roles().get(old.role());
+    Role is = after.policy().roles().get(grant.role());
+    return grant.role().equals(old.role())
+        || (was != null && is != null && isSurelyWithin(is, was))
+        || after.policy().grants().values().stream()
+            .filter(it -> it.role().equals(grant.role()) && hasTheDevices(it, grant))
+            .anyMatch(reached);
+  }
+
+  /** Each permit is one of the other's before any deny, or the other permits everything. */
+  private static boolean isSurelyWithin(Role role, Role other) {
+    List<Role.Rule> sure = other.rules().stream().takeWhile(Role.Rule::permit).toList();
+    return role.privilege() <= other.privilege()
+        && role.additions().equals(other.additions())
+        && (sure.contains(new Role.Rule(true, ".*"))
+            || role.rules().stream().filter(Role.Rule::permit).allMatch(sure::contains));
+  }
+
+  private static boolean hasTheDevices(Grant grant, Grant ofOther) {
+    return grant.deviceGroups().contains(Names.EVERYTHING)
+        || grant.deviceGroups().containsAll(ofOther.deviceGroups());
   }
 
   private Refused refusal(Principal engineer, String gain) {

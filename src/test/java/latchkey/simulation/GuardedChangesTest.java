@@ -99,7 +99,7 @@ class GuardedChangesTest {
   void norThroughAnEditOfAGrantThatItHad() {
     var shared = new Grant("g", List.of("noc", "core"), List.of("a", "b"), "operator");
     west.apply(helpDesk("noc"), new Edit.PutGrant(shared), engineer(false, "core"));
-    west.apply(new Edit.PutRole(new Role("other", 15, List.of())));
+    west.apply(new Edit.PutRole(new Role("other", 15, List.of(new Role.Rule(true, "reload")))));
     world.runFor(ofSeconds(2));
     enrol(Invitee.invite(west.server(), west.signIn(DEPLOY).credential(), ALICE).awaitYes(), 0);
 
@@ -107,6 +107,25 @@ class GuardedChangesTest {
     assertThat(west.apply(coreAlone("operator", "a"))).isEqualTo(SAVED);
     assertThat(west.apply(coreAlone("operator", "*"))).isEqualTo(CONFLICT);
     assertThat(west.apply(coreAlone("other", "a"))).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void butItCanBeDemoted() {
+    var everything = new Role.Rule(true, ".*");
+    var shared = new Grant("g", List.of("noc", "core"), List.of("a"), "all");
+    west.apply(
+        new Edit.PutRole(new Role("all", 15, List.of(everything))),
+        new Edit.PutRole(new Role("most", 15, List.of(new Role.Rule(false, "reload"), everything))),
+        new Edit.PutRole(new Role("viewer", 1, List.of(new Role.Rule(true, "show .*")))),
+        new Edit.PutGrant(new Grant("viewers", List.of("noc"), List.of("*"), "viewer")));
+    west.apply(helpDesk("noc"), new Edit.PutGrant(shared), engineer(false, "core"));
+    world.runFor(ofSeconds(2));
+    enrol(Invitee.invite(west.server(), west.signIn(DEPLOY).credential(), ALICE).awaitYes(), 0);
+
+    assertThat(west.apply(coreAlone("most", "a"))).isEqualTo(SAVED);
+    assertThat(west.apply(coreAlone("all", "a"))).isEqualTo(CONFLICT);
+    assertThat(west.apply(coreAlone("viewer", "a"))).isEqualTo(SAVED);
+    assertThat(west.apply(coreAlone("most", "a"))).isEqualTo(CONFLICT);
   }
 
   private static Edit coreAlone(String role, String devices) {
