@@ -6,4 +6,6 @@
 
 It now also sends the words as `arguments`, if one is empty or has a space, and a server judges those on Linux. Putting the quotes back was weighed, but the command does not know the platform, and on the others quotes are text.
 
-The cost is that a server of 0.3.0 refuses such a question with 400. `ChangePlanTest.anExplanationOnLinuxKeepsTheBoundsOfArguments` shows the server's part, and the script the command's.
+A model tester of the fix saw that a server of 0.3.0 refuses the new field, as during an upgrade. The client then asks again without it, since that server judges the joined words. `ClientTest` and `report-going-back-to-0-3-0.py` show that.
+
+`ChangePlanTest.anExplanationOnLinuxKeepsTheBoundsOfArguments` shows the server's part, and the script the command's.

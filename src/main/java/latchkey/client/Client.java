@@ -200,8 +200,20 @@ public final class Client {
     return call(post("/v1/closed-lines", credential, request), LineSpec.class);
   }
 
+  /**
+   * A server of 0.3.0 knows no arguments. It judges a program's words joined, so it is sent those.
+   */
   public CompletableFuture<ExplainReply> explain(String credential, ExplainRequest request) {
-    return call(post("/v1/explanations", credential, request), ExplainReply.class);
+    return call(post("/v1/explanations", credential, request), ExplainReply.class)
+        .exceptionallyCompose(
+            failure ->
+                request.arguments() != null
+                        && unwrap(failure) instanceof ProblemException told
+                        && told.problem().detail().contains("The fields are command, device, user.")
+                    ? explain(
+                        credential,
+                        new ExplainRequest(request.user(), request.device(), request.command()))
+                    : failedFuture(failure));
   }
 
   public CompletableFuture<ChangeReply> enrol(String invitation, EnrolmentRequest request) {

@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
+import latchkey.api.ExplainReply;
+import latchkey.api.ExplainRequest;
 import latchkey.api.Json;
 import latchkey.api.MarkSpec;
 import latchkey.api.MarksRequest;
@@ -75,6 +77,23 @@ class ClientTest {
   @Test
   void aServersReasonIsNotHiddenByTheNextOnesSilence() {
     assertThat(revoke(client("REFUSES IS_DOWN")).detail()).isEqualTo("detail");
+  }
+
+  @Test
+  void aServerThatKnowsNoArgumentsIsAskedToExplainTheLine() {
+    var unknown =
+        new Problem("", 400, "invalid", "The fields are command, device, user.", null, null);
+    var permit = new ExplainReply(true, null, List.of(), null, null, null, List.of(), null);
+    Transport earlier =
+        (_, request) ->
+            completedFuture(
+                new String(request.body(), UTF_8).contains("arguments")
+                    ? new Response(400, Json.write(unknown), 0)
+                    : new Response(200, Json.write(permit), 0));
+    var question = new ExplainRequest("u", "d", "echo a b", List.of("echo", "a b"));
+
+    assertThat(new Client(earlier, List.of(URI.create("OLD"))).explain("c", question).join())
+        .isEqualTo(permit);
   }
 
   @Test
