@@ -12,17 +12,20 @@ TACACS+ was allowed nine tenths of the limit and HTTPS a fixed 10,000, each as i
 
 ## The fix
 
-`Capacity` divides the limit once. HTTPS gets at most a quarter, a quarter or 4,096 is kept for files and links, and TACACS+ gets the rest.
+`Capacity` keeps a twentieth of the limit for files and links, and at least 512 or a quarter. HTTPS gets at most a quarter, and TACACS+ gets the rest.
 
 ## The cost, and what is left
 
-Under a limit of about 80,000, TACACS+ holds fewer connections than before: half of the limit at worst. A connection is counted just after it is accepted, so a burst can
+Under a limit of 10,240, or beside many HTTPS connections, TACACS+ holds fewer connections than before: half of the limit at worst. A connection is counted just after it is accepted, so a burst can
 reach into the reserve for a moment.
 
 ## What the fix broke
 
 One address got a quarter of what TACACS+ may hold, so its share fell too: from 4,500 to 2,726 under a limit of 20,000. The older `overload-many-rules.py` sends 4,000 commands from one address, and showed it.
-The share is again worked out from the open-file limit, as in 0.3.0. It stays under half of all, so it now takes three addresses to fill a server with a low limit, where it took four.
+The share is again worked out from the open-file limit, as in 0.3.0.
+
+The total had fallen too, from 18,000 to 10,904, because HTTPS's quarter was kept free though nobody used it. A model tester left that as a lead, and `denial-devices-get-fewer-connections.py` shows the silence.
+The ports now count each other's connections, and only a twentieth is kept free for HTTPS.
 
 ## The tests
 

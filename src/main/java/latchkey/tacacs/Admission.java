@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import latchkey.linux.Quota;
 
 /**
  * Decides which connections to keep. Only known senders get one (RFC 8907 §10.5.2), and no device
@@ -11,14 +12,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Admission {
   private final Clients clients;
-  private final int maxConnections;
+  private final Quota quota;
   private final int maxOfOne;
   private final Map<InetAddress, Integer> bySender = new ConcurrentHashMap<>(4096);
   private final AtomicInteger total = new AtomicInteger();
 
-  Admission(Clients clients, int maxConnections, int maxOfOne) {
+  Admission(Clients clients, Quota quota, int maxOfOne) {
     this.clients = clients;
-    this.maxConnections = maxConnections;
+    this.quota = quota;
     this.maxOfOne = maxOfOne;
   }
 
@@ -29,8 +30,9 @@ final class Admission {
       return false;
     }
     int all = total.incrementAndGet();
+    quota.add(1);
     int ofSender = bySender.merge(sender, 1, Integer::sum);
-    if (all > maxConnections || (ofSender > maxOfOne && !clients.isBalancer(sender))) {
+    if (all > quota.most() || (ofSender > maxOfOne && !clients.isBalancer(sender))) {
       release(sender);
       clients.complain(sender, "too many connections");
       return false;
@@ -40,6 +42,7 @@ final class Admission {
 
   void release(InetAddress sender) {
     total.decrementAndGet();
+    quota.add(-1);
     bySender.computeIfPresent(sender, (_, open) -> open == 1 ? null : open - 1);
   }
 }

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.linux.Linux;
+import latchkey.linux.Quota;
 import latchkey.linux.Sockets;
 import latchkey.linux.Sockets.Option;
 
@@ -37,10 +38,9 @@ public final class TacacsListener implements AutoCloseable {
    * @param maxOfOne the connections that one sender may hold, unless it is a balancer
    */
   public static TacacsListener open(
-      InetSocketAddress address, Clients clients, int maxConnections, int maxOfOne, int threads)
+      InetSocketAddress address, Clients clients, Quota quota, int maxOfOne, int threads)
       throws IOException {
-    return open(
-        address, clients, maxConnections, maxOfOne, threads, Runtime.getRuntime().maxMemory() / 8);
+    return open(address, clients, quota, maxOfOne, threads, Runtime.getRuntime().maxMemory() / 8);
   }
 
   /**
@@ -49,12 +49,12 @@ public final class TacacsListener implements AutoCloseable {
   static TacacsListener open(
       InetSocketAddress address,
       Clients clients,
-      int maxConnections,
+      Quota quota,
       int maxOfOne,
       int threads,
       long maxHeldBytes)
       throws IOException {
-    var admission = new Admission(clients, maxConnections, maxOfOne);
+    var admission = new Admission(clients, quota, maxOfOne);
     var sockets = new Sockets();
     var opened = new ArrayList<Integer>();
     var workers = new ArrayList<Worker>();

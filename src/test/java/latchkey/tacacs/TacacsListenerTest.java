@@ -28,7 +28,7 @@ class TacacsListenerTest {
       TacacsListener.open(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           device,
-          MAX_CONNECTIONS,
+          () -> MAX_CONNECTIONS,
           1,
           1);
 
@@ -205,14 +205,15 @@ class TacacsListenerTest {
   void aSecondServerCannotShareThePort() {
     var taken = new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port());
     assertThatIOException()
-        .isThrownBy(() -> TacacsListener.open(taken, device, MAX_CONNECTIONS, 1, 2))
+        .isThrownBy(() -> TacacsListener.open(taken, device, () -> MAX_CONNECTIONS, 1, 2))
         .withMessageContaining("address already in use");
   }
 
   @Test
   void everyThreadAnswersOnAWildcardAddressAndNoneAfterTheClose() throws Exception {
     int port;
-    try (var wide = TacacsListener.open(new InetSocketAddress("0.0.0.0", 0), device, 64, 16, 3)) {
+    try (var wide =
+        TacacsListener.open(new InetSocketAddress("0.0.0.0", 0), device, () -> 64, 16, 3)) {
       port = wide.port();
       for (int id = 0; id < 50; id++) {
         try (var socket = new Socket(InetAddress.getLoopbackAddress(), port, ADDRESS, 0)) {

@@ -110,7 +110,7 @@ public final class WarmUp implements Clients {
     var warmUp = new WarmUp(broker, region, brief ? BRIEF_ROUNDS : ROUNDS);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (TacacsListener listener =
-        TacacsListener.open(anyPort, warmUp, Integer.MAX_VALUE, Integer.MAX_VALUE, 1)) {
+        TacacsListener.open(anyPort, warmUp, () -> Integer.MAX_VALUE, Integer.MAX_VALUE, 1)) {
       var port = new InetSocketAddress(anyPort.getAddress(), listener.port());
       broker.whenOpenOrStalledFor(STALL_MS).join();
       int alone = warmUp.playAlone(port);

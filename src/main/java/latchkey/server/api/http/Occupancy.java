@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import latchkey.linux.Quota;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * for any thread.
  */
 final class Occupancy<C> {
-  private final int places;
+  private final Quota places;
   private final Map<String, SequencedSet<C>> bySender = new HashMap<>();
   private int count;
 
-  Occupancy(int places) {
+  Occupancy(Quota places) {
     this.places = places;
   }
 
@@ -28,7 +29,7 @@ final class Occupancy<C> {
    */
   synchronized @Nullable C add(String sender, C connection) {
     C closing = null;
-    if (count >= places) {
+    if (count >= places.most()) {
       var most =
           Collections.max(bySender.entrySet(), Comparator.comparingInt(it -> it.getValue().size()));
       SequencedSet<C> own = bySender.get(sender);
@@ -40,6 +41,7 @@ final class Occupancy<C> {
     }
     bySender.computeIfAbsent(sender, _ -> new LinkedHashSet<>()).add(connection);
     count++;
+    places.add(1);
     return closing;
   }
 
@@ -47,6 +49,7 @@ final class Occupancy<C> {
     SequencedSet<C> own = bySender.get(sender);
     if (own != null && own.remove(connection)) {
       count--;
+      places.add(-1);
       if (own.isEmpty()) {
         bySender.remove(sender);
       }

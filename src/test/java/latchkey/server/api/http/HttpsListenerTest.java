@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HttpsListenerTest {
   private static final Authority AUTHORITY = Authority.create("test");
-  private static final Limits PATIENT = new Limits(100, 60_000, 60_000);
+  private static final Limits PATIENT = new Limits(() -> 100, 60_000, 60_000);
   private static final String ECHO = "POST /echo HTTP/1.1\r\nAuthorization: bearer good\r\n";
   private static final String CLOSING = "GET /hello HTTP/1.1\r\nConnection: close\r\n\r\n";
 
@@ -74,7 +74,7 @@ class HttpsListenerTest {
 
   @Test
   void largeBodiesShareTheirRoomThoughOneAloneMayExceedIt() throws Exception {
-    start(new Limits(100, 60_000, 60_000, 100_000));
+    start(new Limits(() -> 100, 60_000, 60_000, 100_000));
     String large =
         "POST /large HTTP/1.1\r\nConnection: close\r\nContent-Length: 200000\r\n\r\n"
             + "x".repeat(200_000);
@@ -120,7 +120,7 @@ class HttpsListenerTest {
 
   @Test
   void aLargeBodyIsRefusedBeforeAnyOfItIsSent() throws Exception {
-    start(new Limits(100, 2_000, 60_000));
+    start(new Limits(() -> 100, 2_000, 60_000));
     assertThat(converse(ECHO + "Expect: 100-continue\r\nContent-Length: 9000000000\r\n\r\n"))
         .startsWith("HTTP/1.1 413")
         .contains("application/problem+json", "\"code\":\"body_too_large\"");
@@ -180,13 +180,13 @@ class HttpsListenerTest {
 
   @Test
   void idleClientsAreDropped() throws Exception {
-    start(new Limits(100, 5_000, 200));
+    start(new Limits(() -> 100, 5_000, 200));
     assertThat(converse("GET /hello HTTP/1.1\r\n\r\n")).endsWith("hello");
   }
 
   @Test
   void othersAreServedWhileOversizedSlowAndSilentClientsAreDropped() throws Exception {
-    start(new Limits(100, 5_000, 60_000));
+    start(new Limits(() -> 100, 5_000, 60_000));
     try (var transport = transportTrusting(AUTHORITY);
         var beforeTls = new Socket(InetAddress.getLoopbackAddress(), listener.port());
         Socket inHeaders = say("GET /hello HT");
@@ -204,7 +204,7 @@ class HttpsListenerTest {
 
   @Test
   void connectionsPastTheLimitAreClosedWithoutHarmToTheRest() throws Exception {
-    start(new Limits(1, 60_000, 60_000));
+    start(new Limits(() -> 1, 60_000, 60_000));
     try (var first = transportTrusting(AUTHORITY);
         var second = transportTrusting(AUTHORITY)) {
       assertThat(status(first, "/echo", "good", 1)).isEqualTo(200);
@@ -215,7 +215,7 @@ class HttpsListenerTest {
 
   @Test
   void aBurstSharesTheConnectionsThatThereAre() throws Exception {
-    start(new Limits(3, 60_000, 60_000));
+    start(new Limits(() -> 3, 60_000, 60_000));
     try (var transport = transportTrusting(AUTHORITY)) {
       status(transport, "/echo", "good", 1);
       List<byte[]> bodies =

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class OccupancyTest {
   @Test
   void oneSenderHoldsEveryPlaceOnlyUntilAnotherWantsOne() {
-    var places = new Occupancy<String>(4);
+    var places = new Occupancy<String>(() -> 4);
     for (int i = 1; i <= 4; i++) {
       assertThat(places.add("crowd", "crowd-" + i)).isNull();
     }
