@@ -69,8 +69,10 @@ public record Lineages(
     while (!origins.isEmpty()) {
       Lineage.Origin origin = origins.remove();
       Lineage former = requireNonNullElse(of(origin.from().place().name()), origin.from());
-      // One box of a network is not what succeeded that network.
-      boolean whole = origin.boxes().contains(origin.from().place().prefix());
+      // One box of a network is not what succeeded that network, nor is an earlier incarnation.
+      boolean whole =
+          origin.boxes().contains(origin.from().place().prefix())
+              && former.hasTheLinesOf(origin.from());
       if (Math.max(origin.leftAt(), whole ? former.succeededAt() : 0) > index
           && places.put(origin.from().id(), origin.from().place()) == null) {
         origins.addAll(whole(origin.from()).origins());

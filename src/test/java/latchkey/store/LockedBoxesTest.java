@@ -14,6 +14,8 @@ import latchkey.model.Edit;
 import latchkey.model.Line;
 import latchkey.model.LocalLock;
 import latchkey.model.LoginName;
+import latchkey.model.Place;
+import latchkey.model.Platform;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
@@ -165,6 +167,19 @@ class LockedBoxesTest {
 
     var lineages = shard.state.mirror.view().estate().lineages();
     assertThat(lineages.placesLeftSince(lineages.of("box"), index)).isEmpty();
+  }
+
+  @Test
+  void norDoesOneLeaveItsEarlierHomesAgainWhenItIsRenamed() {
+    shard.put("box", "192.0.2.1", Platform.IOS);
+    shard.put("box", "192.0.2.1", EOS);
+    long index = shard.state.mirror.index();
+
+    shard.put("renamed", "192.0.2.1", EOS, new Edit.RemoveDevice("box"));
+
+    var lineages = shard.state.mirror.view().estate().lineages();
+    assertThat(lineages.placesLeftSince(lineages.of("renamed"), index).map(Place::platform))
+        .containsExactly(EOS);
   }
 
   @Test
