@@ -1,6 +1,6 @@
 # A witness refused every image while it could not reach the leader's region
 
-**Found by** a model tester of the operator's tools, by reading.
+**Found by** a model tester of the operator's tools, with `denial-half-healed-region-refuses-its-image.py`.
 
 **How it showed.** One link was cut, that to the directory leader's region, and the witness was too far behind for deltas. Its region then denied everything until the heal.
 
