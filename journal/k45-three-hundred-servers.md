@@ -42,16 +42,17 @@ These had 8 CPUs, of which members and the load took three, and unless a row say
 | dc90bd2, on the disk. So few servers get the default flags, and equal shares | 25, 0.025 | 104 of 383,128, just after the storms | 0 | 1 |
 | dc90bd2, on the disk | 45, 0.01 | 0 of 272,731, but one case of P12 | 0 | 1 |
 
-Every one of those failed. Two runs had all 32 CPUs and the disk, at a scale of 0.1.
+Every one of those failed. Three runs had all 32 CPUs and the disk, at a scale of 0.1.
 
 | Build, seed | Servers | Result |
 |---|---|---|
 | 7885c7d, 1870830643 | 300 | **Failed**, from the first second. About 84,000 commands were denied for want of a lease, a store or time, and 1,324 timed out. The witness reached term 14. We profiled its members, built beside its last 40 s, and stopped it after 100 s of its audit search, so it has no verdict, and revoked shells were not checked |
 | With the fix that `CatalogueTest` shows, 2817713240 | 100 | **Passed.** None of 1,510,435 good commands was denied, and none of 161,419 was wrongly permitted. The witness stayed in term 1, the last server answered after 12.4 s, and the search ended in 158 s on 8 CPUs |
+| cc41d73d, 201814222, with the stricter checker and no extra weight for servers | 300 | **Failed**, and formally unjudged, since the load had no socket for 13,899 commands. 40,331 of 1,020,191 good commands were denied, nearly all for want of a lease. No server permitted any of 106,418 that were owed a denial, but 200 of those met closed ports, and three servers had not opened by the end. The witness reached term 18. The search ended in about 7 minutes, and lacked none of 37,818 records. Each member had some 8,000 audit files |
 
 ## What is left
 
-The profile of the run of 300 showed the look through every segment, and 300 have not run since. We expect them to fail still. They took about 15 cores with no load, and a hundred with the load took 29 with their members.
+Three hundred still fail. They took about 15 cores with no load, and a hundred with the load took 29 with their members.
 It takes less work for each request and each idle second to change that. While the standing marks were written, the 300 still lost their leases for seconds (A24).
 The members' audit threads still have the priority of their loop. We had no run left in which to try lowering them.
 

@@ -25,5 +25,10 @@ Nor did the old limit outlast a stall by a second at that rate. Only `ThrottleTe
 
 `half-failures.json` could not be judged on four CPUs, which it filled even at scale 0.04. There the starved leader took 1.5 s to replace, and 20 good commands of 531,000 were denied.
 
+At full scale on 32 CPUs (cc41d73d, seed 550054694, 27 cores busy) the drill denied no good command and still **failed**: 7,497 cases of P12, and 13,200 refused mints and probes with no fault to explain them.
+By the second, sessions were held up at 1 to 12 and 29 to 32 (cold code), 46 and 47 (ten, at the slow disk), and 107 to 127, while the busiest region went through a follower. The hung disk, the starved leader and the deaf leader cost none.
+So what is left is a real backlog, and no stall taken for one. We did not profile which process was late. By reading, a leader decodes a relayed request twice, and a follower once more.
+Two things are left to try: decoding it once, and having a leader hand over when it hears its region's servers only through a follower.
+
 **The tests** are `ThrottleTest.aHandOversBacklogCostsSteadyDemandNoRefusal`, `theUsualRateIsLetInAsSoonAsALongStallIsOver` and `afterARelapseTheRateRisesSlowlyAndStillAllTheWay`,
 `OverloadTest.aBacklogAsShortAsAHandOverCostsNoRegionsMints`, and `RegionStrainTest.aShardsBacklogEndsWithItsLeadersLead`.

@@ -21,6 +21,8 @@ The cells are the slowest simulated replacement in ms, of 14 seeds before and 20
 | Before | 784 | 1,072 | 946 | 1,363 | 1,199 | 2,179 | 1,000 | 819 |
 | After | 923 | 794 | 721 | 760 | 657 | 773 | 803 | 767 |
 
+**The rerun** of that drill and seed at cc41d73d denied none of 12,419,676 good commands, and refused no mint around the starved leader. It still failed, on the refused mints of k47-a-stall-taken-for-the-capacity.md.
+
 **Wrong guesses.** We first blamed the servers' search for the new leader, which rests for up to 300 ms. We had misread the run's start by 0.7 s, and the leader was late by itself.
 Our first version charged an answer only with its own wait. When the newest question was answered first, the whole stall was forgotten, and one seed took 1.3 s.
 
