@@ -28,9 +28,11 @@ record ChangeCheck(Cluster cluster, Credentials credentials, Judge judge) {
   /** A job logs out with its own sign-in, which another mark or an earlier try may have killed. */
   private Duty dutyOf(Change change, Request request) {
     if (change.marks().size() != 1 || change.marks().getFirst().kind() != Mark.Kind.LOGOUT) {
-      return cluster.restores.mayHaveBegun(request.when())
-          ? new Duty.Either(Cause.MARK)
-          : new Duty.Permit();
+      var restored = cluster.restores.onTheAdmin();
+      // Only the directory saves a change, and it is in the new era from its launch.
+      return restored.fromUs() <= request.when().fromUs()
+          ? new Duty.Revoked("a restore has ended the admin's sign-in", restored.savedUs())
+          : credentials.duty(restored, request);
     }
     String signIn = change.marks().getFirst().name();
     boolean mayBeDone =

@@ -52,7 +52,7 @@ final class Credentials {
     var principal = cluster.run.principals().get(issued.principal());
     var own = marks.onId(Revocation.NONE, Mark.Subject.SIGN_IN, signIn);
     return marks.onOwner(
-        cluster.restores.onSignIn(own, signIn, issued.when()),
+        cluster.restores.onSignIn(own, signIn, issued.when(), principal.engineer()),
         Mark.Subject.PRINCIPAL,
         principal.name(),
         issued.when(),

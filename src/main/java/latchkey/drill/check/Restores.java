@@ -45,27 +45,46 @@ final class Restores {
     }
   }
 
-  /** One that was issued during a restore is of either era, and of the new one if it works then. */
-  Revocation onSignIn(Revocation known, String signIn, Span issued) {
+  /**
+   * A job's that was issued during a restore is of either era, since its server may lag, and of the
+   * new one if it works then. An engineer's comes from the directory, which has no such lag.
+   */
+  Revocation onSignIn(Revocation known, String signIn, Span issued, boolean byDirectory) {
     var revocation = known;
     for (var restore : all) {
       boolean isOld = issued.toUs() < restore.submittedUs();
       long provenUs = lastWorkedUs.getOrDefault(signIn, issued.fromUs());
-      if (isOld || provenUs <= restore.savedUs()) {
+      boolean mayBeOld =
+          byDirectory ? issued.fromUs() < restore.submittedUs() : provenUs <= restore.savedUs();
+      if (isOld || mayBeOld) {
         revocation = revocation.with(restore, isOld);
       }
     }
     return revocation;
   }
 
-  /** Whether one may have ended the admin's sign-in, which is from before the run. */
-  boolean mayHaveBegun(Span when) {
-    return all.stream().anyMatch(restore -> restore.submittedUs() <= when.toUs());
+  /** The load's admin signs in once, before the run. */
+  Revocation onTheAdmin() {
+    var revocation = Revocation.NONE;
+    for (var restore : all) {
+      revocation = revocation.with(restore, true);
+    }
+    return revocation;
   }
 
-  /** Whether one may have spent the codes that are good from this time on. */
-  boolean mayHaveSpent(long goodFromUs, Span when) {
-    return all.stream()
-        .anyMatch(it -> it.submittedUs() <= when.toUs() && goodFromUs <= it.savedUs());
+  /** A restore spends each code that is good by then. This one is good from the given time. */
+  Duty codeDuty(long goodFromUs, Span when) {
+    Duty duty = new Duty.Permit();
+    for (var restore : all) {
+      if (restore.submittedUs() <= when.fromUs()
+          && goodFromUs + Times.CLOCK_SLACK <= restore.submittedUs()) {
+        return new Duty.Deny(Cause.SPENT, Check.P3, "a restore has spent the code's step");
+      }
+      if (restore.submittedUs() <= when.toUs()
+          && goodFromUs - Times.CLOCK_SLACK <= restore.savedUs()) {
+        duty = new Duty.Either(Cause.SPENT);
+      }
+    }
+    return duty;
   }
 }

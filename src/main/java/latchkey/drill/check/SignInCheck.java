@@ -89,10 +89,10 @@ record SignInCheck(Cluster cluster, Marks marks, Judge judge) {
     if (!good.overlaps(widened)) {
       return new Duty.Deny(Cause.EXPIRY, null, "the code is for another time");
     }
-    if (cluster.restores.mayHaveSpent(good.fromUs() - Times.CLOCK_SLACK, when)) {
-      return new Duty.Either(Cause.SPENT);
-    }
-    return good.contains(widened) ? new Duty.Permit() : new Duty.Either(Cause.EXPIRY);
+    return cluster
+        .restores
+        .codeDuty(good.fromUs(), when)
+        .and(good.contains(widened) ? new Duty.Permit() : new Duty.Either(Cause.EXPIRY));
   }
 
   private String nameOf(SignIn signIn) {

@@ -1,7 +1,9 @@
 package latchkey.drill.check;
 
+import static latchkey.drill.check.Check.P3;
 import static latchkey.drill.check.Check.P6;
 import static latchkey.drill.check.Check.WRONG_DENIAL;
+import static latchkey.drill.check.Check.WRONG_PERMIT;
 import static latchkey.drill.check.Script.ALICE;
 import static latchkey.drill.check.Script.IOS;
 import static latchkey.drill.check.Script.STEP;
@@ -53,6 +55,27 @@ class RestoreCheckTest {
 
     drill.signIn(ALICE, STEP + 2, 65, WEST_0, NO);
     assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void thoseCodesSignNobodyIn() {
+    loseTheThirdDisk();
+    drill.signIn(ALICE, STEP + 1, 45, WEST_0, YES);
+    assertThat(drill.violations()).contains(WRONG_PERMIT, P3);
+  }
+
+  @Test
+  void theAdminsSignInSavesChangesUntilTheRestoreAndNoneAfterIt() {
+    loseTheThirdDisk();
+    drill.tryToRevoke(5, WEST_0, YES);
+    drill.tryToRevoke(50, WEST_0, NO);
+    assertThat(drill.violations()).isEmpty();
+
+    drill.tryToRevoke(6, WEST_0, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+
+    drill.tryToRevoke(26, WEST_0, YES);
+    assertThat(drill.violations()).contains(WRONG_PERMIT, P6);
   }
 
   @Test
