@@ -223,10 +223,14 @@ final class SimulatedRegion {
     /**
      * Saves its notes, as a member does twice a second, and is killed before it does so again. It
      * comes back with its files of records cut to the lengths that they had then.
+     *
+     * @param keepsNotes whether it still has those that it wrote before each later answer
      */
-    void restartWithoutWhatItTakesDuring(Runnable moment) {
+    void restartWithoutWhatItTakesDuring(boolean keepsNotes, Runnable moment) {
       var noted = new ArrayList<>(List.of(written.newest()));
-      written.tell(noted::add);
+      if (keepsNotes) {
+        written.tell(noted::add);
+      }
       Ranges heldThen = held;
       Map<String, String> filesThen = Map.copyOf(segments.files());
       moment.run();

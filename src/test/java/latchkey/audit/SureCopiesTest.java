@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -221,10 +222,22 @@ class SureCopiesTest {
 
   @Test
   void andIfItIsKilledAtOnceAndLosesJustTheEndOfAFile() {
+    assertWholeOrNamedAfterTheLossOfAnEnd(true);
+  }
+
+  /** The members then hold what they would if the server had stopped that much sooner. */
+  @Test
+  @KnownIssue
+  void andIfItsNotesGoBackWithThatFile() {
+    assertWholeOrNamedAfterTheLossOfAnEnd(false);
+  }
+
+  private void assertWholeOrNamedAfterTheLossOfAnEnd(boolean keepsNotes) {
     Host searcher = region.addServer();
     region.load(6200);
     Host member = region.members.getFirst();
     member.restartWithoutWhatItTakesDuring(
+        keepsNotes,
         () -> {
           region.load(40);
           region.server.machine.process().kill();
