@@ -81,8 +81,11 @@ class UpgradesTest {
       world.runFor(ofSeconds(1));
     }
     world.runFor(ofSeconds(15));
-
     assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
+
+    world.servers(EAST).getLast().start();
+    world.runFor(ofSeconds(5));
+    assertThat(upgrade(world, ADMIN)).as("only that server was in the way").isEqualTo(SAVED);
   }
 
   /** Such a server looks like a retired one. */
