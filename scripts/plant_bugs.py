@@ -312,6 +312,7 @@ SCENARIOS = {
     "a-late-witness-hands-nothing-over": "LostDirectoryTest",
     "a-late-witness-takes-an-early-image": "LostDirectoryTest",
     "local-lock-leaves-the-cache": "LocalLocksTest",
+    "local-lock-is-reported-at-once": "LocalLocksTest",
     "a-loss-of-power-loses-shells": "RestoresTest",
     "a-deposit-is-dropped": "DepositsTest",
     "snapshot-drops-deposits": "DepositsTest",
@@ -354,17 +355,30 @@ def compile_into(scratch: Path, sources: dict[str, str], classpath: str) -> None
     subprocess.run([*javac, *scratch.glob("*.java")], check=True)
 
 
-def first_failure(bug: str, classpath: str, seeds: int, threads: int) -> str | None:
-    main = ["latchkey.simulation.random.Seeds", "1", str(seeds), str(threads)]
+def command(bug: str, classpath: str, first: int, seeds: int, threads: int) -> list[str]:
+    main = ["latchkey.simulation.random.Seeds", str(first), str(seeds), str(threads)]
     if bug.startswith("local-lock"):
         main.insert(1, "--locking")
     if bug in SCENARIOS:
         main = ["latchkey.simulation.Scenarios", SCENARIOS[bug]]
-    java = [str(JDK / "java"), "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath]
-    with subprocess.Popen([*java, *main], stdout=subprocess.PIPE, text=True) as run:
-        failure = next(
-            (line for line in run.stdout or () if line.startswith(("seed ", "scenario "))), None
-        )
+    return [str(JDK / "java"), "-XX:+UseSerialGC", "-Xmx2g", "-cp", classpath, *main]
+
+
+def shows(bug: str, line: str, classpath: str) -> bool:
+    """Whether the line reports a failure. That of a seed counts if it passes without the bug."""
+    if not (failed := re.match(r"seed (\d+): ", line)):
+        return line.startswith("scenario ")
+    replay = command(bug, classpath, int(failed[1]), 1, 1)
+    passes = subprocess.run(replay, stdout=subprocess.DEVNULL, check=False).returncode == 0
+    if not passes:
+        print(f"{bug:42}seed {failed[1]} fails without it too", flush=True)
+    return passes
+
+
+def first_failure(bug: str, scratch: str, classpath: str, seeds: int, threads: int) -> str | None:
+    bugged = command(bug, f"{scratch}:{classpath}", 1, seeds, threads)
+    with subprocess.Popen(bugged, stdout=subprocess.PIPE, text=True) as run:
+        failure = next((line for line in run.stdout or () if shows(bug, line, classpath)), None)
         run.terminate()
     return failure
 
@@ -388,7 +402,7 @@ def main() -> None:
     for bug in SAMPLE if options.sample else sources:
         with tempfile.TemporaryDirectory() as scratch:
             compile_into(Path(scratch), sources[bug], classpath)
-            failure = first_failure(bug, f"{scratch}:{classpath}", options.seeds, options.threads)
+            failure = first_failure(bug, scratch, classpath, options.seeds, options.threads)
         missed |= failure is None
         verdict = "MISSED" if failure is None else ": ".join(failure.strip().split(": ")[:2])
         print(f"{bug:42}{verdict}", flush=True)

@@ -77,6 +77,11 @@ final class Bars {
                 || mayShareItsLineThroughASwap(login, byMs)));
   }
 
+  /** Whether a listing may have only a row for the shells of the login's principal. */
+  boolean mayBeUnnamed(Login login, long byMs) {
+    return mayBeCoarse(login, byMs);
+  }
+
   /**
    * A Linux host opens a further session on a closed line too, since it only looks the user up. Its
    * start may be any forgotten login's, so any mark on the principal bars it.
@@ -108,9 +113,13 @@ final class Bars {
             .filter(other -> other.caller().remoteAddress().equals(login.caller().remoteAddress()))
             .toList();
     return alike.stream().anyMatch(other -> mayBeRevoked(other, byMs))
-        && moves
-            .of(login.box(), byMs)
-            .anyMatch(move -> move.kind == Move.Kind.SWAP_ADDRESSES && mayStrand(move, alike));
+        && mayBeLeftByASwap(alike, login.box(), byMs);
+  }
+
+  private boolean mayBeLeftByASwap(List<Login> logins, Box box, long byMs) {
+    return moves
+        .of(box, byMs)
+        .anyMatch(move -> move.kind == Move.Kind.SWAP_ADDRESSES && mayStrand(move, logins));
   }
 
   private boolean mayBeRevoked(Login login, long byMs) {
@@ -210,7 +219,10 @@ final class Bars {
 
   /** Whether the store may know of the login's line only that it is this principal's. */
   private boolean mayBeCoarse(Login login, long byMs) {
-    return lineOf(login).mayBeCoarsened(login, byMs) || mayHaveAStrayStart(login);
+    return lineOf(login).mayBeCoarsened(login, byMs)
+        || mayHaveAStrayStart(login)
+        || (lineOf(login).mayBeCoarsenedIfOpen(login, byMs)
+            && mayBeLeftByASwap(List.of(login), login.box(), byMs));
   }
 
   /** A start record that comes after its line was closed begins a line by itself. */

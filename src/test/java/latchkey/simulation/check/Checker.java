@@ -1,7 +1,10 @@
 package latchkey.simulation.check;
 
+import static latchkey.simulation.Invariant.AN_UNSTOPPABLE_SHELL_IS_LISTED;
+
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.World;
 
 /** Holds a world to every {@link Invariant}: its servers as it runs, and its history at the end. */
@@ -41,8 +44,8 @@ public final class Checker {
   /** Each change must be saved or refused by now. */
   public void checkHistory() {
     History history = world.history();
-    var revocations = new Revocations(history);
-    var judge = new Judge(world, truth, revocations, new Moves(history), world.tally());
+    Judge judge = newJudge();
+    Revocations revocations = judge.revocations();
     var bars = new Bars(judge);
     changes.checkHistory();
     localLocks.checkHistory(judge);
@@ -54,11 +57,25 @@ public final class Checker {
     new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
   }
 
+  /** For a login that has a shell open, which nothing can stop. */
+  public void checkListed(Listing listing) {
+    boolean listed =
+        listing.hasTheLogin()
+            || (listing.hasARowForItsShells()
+                && new Bars(newJudge()).mayBeUnnamed(listing.login(), world.scheduler().nowMs()));
+    world.tally().check(AN_UNSTOPPABLE_SHELL_IS_LISTED, listed, listing::toString);
+  }
+
   /** For when the world is about to leave what these checks assume. */
   public void stop() {
     stopped = true;
     world.network().onChange(() -> {});
     world.servers().forEach(server -> server.afterEachStep(_ -> {}));
+  }
+
+  private Judge newJudge() {
+    History history = world.history();
+    return new Judge(world, truth, new Revocations(history), new Moves(history), world.tally());
   }
 
   private void keepSampling() {

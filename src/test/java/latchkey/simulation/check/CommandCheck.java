@@ -76,7 +76,8 @@ record CommandCheck(Judge judge, Bars bars) {
           line.logins.stream()
               .filter(other -> other.firstSentMs() <= request.endedMs())
               .anyMatch(other -> !judge.revocations().mayKill(other.mint(), request.endedMs()));
-      if (tempted && shell.login().box().isJunos()) {
+      if (shell.login().box().isJunos()
+          && line.mayHaveALiveLogin(request.beganMs(), request.endedMs(), index)) {
         return; // Its exec does not say whose it is, and the line has no bar.
       }
       judge.denied(

@@ -129,9 +129,20 @@ record Evidence(History history) {
   }
 
   /** A key has no port if its box ever shared its lines, even at another time. */
-  private static boolean coversThePort(History.Close close, Login login) {
-    return close.kind() != LineKind.OWN_PORT
-        || close.seen().caller().port().equals(login.caller().port());
+  private boolean coversThePort(History.Close close, Login login) {
+    return close.seen().caller().port().equals(login.caller().port())
+        || (close.kind() != LineKind.OWN_PORT && mayShareItsLine(close.seen(), close.listedMs()));
+  }
+
+  /**
+   * The listing's word is not enough. Only a move that its user had not heard of changes the kind.
+   */
+  private boolean mayShareItsLine(Login login, long byMs) {
+    History.Mint mint = login.mint();
+    return mint.device().platform().lineKind() != LineKind.OWN_PORT
+        || new Moves(history)
+            .since(mint, login.box(), mint.attempt().markIndex(), byMs)
+            .anyMatch(move -> move.kind.tangles);
   }
 
   private long accountedMs(Shell shell, List<Login> line) {

@@ -81,7 +81,12 @@ final class LineHistory {
 
   /** Whether a store that is short of memory may have stopped following the login's shells. */
   boolean mayBeCoarsened(Login login, long byMs) {
-    return isShortOfMemory && earliestExpiryMs(login) <= Math.min(byMs, emptiedMs(login));
+    return mayBeCoarsenedIfOpen(login, Math.min(byMs, emptiedMs(login)));
+  }
+
+  /** The same for a copy of the line that no stop record reaches. */
+  boolean mayBeCoarsenedIfOpen(Login login, long byMs) {
+    return isShortOfMemory && earliestExpiryMs(login) <= byMs;
   }
 
   /**
@@ -109,6 +114,13 @@ final class LineHistory {
     return logins.stream()
         .filter(it -> it.firstSentMs() <= toMs && fromMs <= latestExpiryMs(it))
         .filter(it -> !revocations.surelyLogOut(it.mint().signIn(), index));
+  }
+
+  /** Whether a login that no mark up to the index kills may have had rights between these times. */
+  boolean mayHaveALiveLogin(long fromMs, long toMs, long index) {
+    return unexpired(fromMs, toMs, index)
+        .filter(it -> !revocations.surelyKill(it.mint(), index))
+        .anyMatch(it -> emptiedMs(it) >= fromMs - CACHE_MS - SLACK_MS);
   }
 
   boolean hasAStopBetween(long fromMs, long toMs) {
@@ -152,15 +164,21 @@ final class LineHistory {
 
   /**
    * Whether an earlier shell that nothing tells from this one has sent a record: a start, of which
-   * this one's is a copy, or else a stop, which this one's start is taken to belong to.
+   * this one's is a copy, or else a stop with no start yet, for which this one's is taken.
    */
   private boolean hasATwinsRecord(Shell shell, long byMs) {
     boolean timed = shell.login().box().habits().givesTimes();
     return othersThan(shell)
         .filter(other -> other.openedMs() <= acknowledgedMs(shell.starts))
         .filter(other -> other.task().equals(shell.task()))
-        .filter(other -> firstSentMs(other.stops) <= byMs || hasTheSameStart(other, shell))
+        .filter(other -> mayAwaitItsStart(other, shell, byMs) || hasTheSameStart(other, shell))
         .anyMatch(other -> !timed || other.openedSeconds() == shell.openedSeconds());
+  }
+
+  private static boolean mayAwaitItsStart(Shell first, Shell second, long byMs) {
+    return firstSentMs(first.stops) <= byMs
+        && acknowledgedMs(first.starts)
+            >= Math.max(firstSentMs(first.stops), firstSentMs(second.starts));
   }
 
   private static boolean hasTheSameStart(Shell first, Shell second) {

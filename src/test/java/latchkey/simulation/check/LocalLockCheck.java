@@ -84,21 +84,16 @@ final class LocalLockCheck {
    * the lock's region since the author signed in.
    */
   private boolean hasFollowedItsBox(LockHere lock, Server server) {
-    return history.boxes.stream()
-        .flatMap(box -> box.records().stream())
-        .filter(it -> it.name().equals(lock.subject.device()))
+    return recordsOf(lock)
         .filter(it -> it.region().equals(server.region().label()))
         .anyMatch(record -> movesAfter(lock).anyMatch(move -> takesABoxOf(record, move, lock)));
   }
 
-  /** A box within a network's addresses falls into it whenever its own record goes. */
   private boolean takesABoxOf(Device record, Move move, LockHere lock) {
     return move.boxes.stream()
         .filter(box -> move.before.get(box).region().equals(lock.region.label()))
-        .anyMatch(
-            box ->
-                box.mayHaveShellsOf(record.name(), world.scheduler().nowMs())
-                    || record.prefix().contains(move.before.get(box).prefix()));
+        .filter(box -> box.records().stream().anyMatch(it -> it.region().equals(record.region())))
+        .anyMatch(box -> box.mayHaveShellsOf(record.name(), world.scheduler().nowMs()));
   }
 
   private Stream<Move> movesAfter(LockHere lock) {
@@ -177,7 +172,10 @@ final class LocalLockCheck {
           switch (attempt.outcome()) {
             case REVOKED -> revocationOfAuthor(lock) != null || isBehindTheHorizon(lock);
             case UNKNOWN_SUBJECT ->
-                !history.moves.isEmpty() && lock.subject.kind() == Subject.Kind.DEVICE;
+                history.moves.stream()
+                    .filter(move -> move.change.firstSentMs() <= attempt.endedMs())
+                    .flatMap(move -> move.boxes.stream())
+                    .anyMatch(box -> box.names().contains(lock.subject.device()));
             default -> false;
           };
       judge.hasCause(attempt, cause, lock);
@@ -190,8 +188,28 @@ final class LocalLockCheck {
         movesAfter(lock)
             .flatMap(move -> move.boxes.stream())
             .filter(box -> box.names().contains(heir.subject.device()))
-            .anyMatch(box -> box.mayHaveShellsOf(lock.subject.device(), world.scheduler().nowMs()));
+            .anyMatch(
+                box ->
+                    box.mayHaveShellsOf(lock.subject.device(), world.scheduler().nowMs())
+                        || hasFallenUnder(lock, box));
     tally.check(EVERY_REFUSAL_HAS_A_CAUSE, moved, () -> heir + " comes of " + lock);
+  }
+
+  /** A box whose own record is removed belongs to the network around it, whatever that is named. */
+  private boolean hasFallenUnder(LockHere lock, Box box) {
+    return history.moves.stream()
+        .filter(move -> move.kind.removes() && move.boxes.contains(box))
+        .map(move -> move.before.get(box).prefix())
+        .anyMatch(
+            left ->
+                recordsOf(lock)
+                    .anyMatch(it -> !it.prefix().isHost() && it.prefix().contains(left)));
+  }
+
+  private Stream<Device> recordsOf(LockHere lock) {
+    return history.boxes.stream()
+        .flatMap(box -> box.records().stream())
+        .filter(it -> it.name().equals(lock.subject.device()));
   }
 
   private void checkOutcome(LockHere lock) {
@@ -248,17 +266,37 @@ final class LocalLockCheck {
         .filter(mint -> hits(subject, mint))
         .forEach(mint -> requests.add(mint.attempt()));
     for (Login login : history.logins) {
-      // A lock on a device is on its name, which a box that moves leaves behind.
-      boolean moved = history.moves.stream().anyMatch(move -> move.boxes.contains(login.box()));
-      if (hits(subject, login.mint()) && !(moved && subject.kind() == Subject.Kind.DEVICE)) {
-        if (login.copies.size() == 1) {
-          requests.addAll(login.copies);
-        }
-        login.shells.forEach(shell -> requests.addAll(shell.commands));
-        login.shells.forEach(shell -> requests.addAll(shell.execs));
+      if (hits(subject, login.mint())) {
+        long leftMs = subject.kind() == Subject.Kind.DEVICE ? movedMs(login) : Shell.NEVER;
+        requestsOf(login).filter(it -> it.endedMs() < leftMs).forEach(requests::add);
       }
     }
     return requests.stream();
+  }
+
+  /** A resend may get the answer that an earlier copy got. */
+  private static Stream<Attempt<?>> requestsOf(Login login) {
+    var requests = new ArrayList<Attempt<?>>();
+    login.copies.stream()
+        .filter(
+            it -> login.copies.stream().noneMatch(by -> by != it && by.sentMs() <= it.endedMs()))
+        .forEach(requests::add);
+    login.shells.forEach(shell -> requests.addAll(shell.commands));
+    login.shells.forEach(shell -> requests.addAll(shell.execs));
+    return requests.stream();
+  }
+
+  /** From when the login's box may have had another record than its mint named, or NEVER. */
+  private long movedMs(Login login) {
+    Attempt<?> minting = login.mint().attempt();
+    return history.moves.stream()
+        .filter(move -> move.change.saved() != null)
+        .filter(move -> move.kind != Move.Kind.NEW_ADDRESS && move.boxes.contains(login.box()))
+        .filter(
+            move -> move.knownMs() >= minting.sentMs() || move.change.index() > minting.markIndex())
+        .mapToLong(move -> move.change.firstSentMs())
+        .min()
+        .orElse(Shell.NEVER);
   }
 
   private static boolean hits(Subject subject, History.Mint mint) {

@@ -11,7 +11,6 @@ import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.STALE;
 
 import java.util.List;
-import java.util.Set;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Totp;
@@ -97,9 +96,17 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
               code);
       case CODE_LOCKED -> {
         int limit = judge.world().settings().wrongCodeLimit();
-        judge.hasCause(attempt, rivals.size() >= limit, code);
+        long failed = rivals.stream().filter(it -> !it.attempt().outcome().isYes()).count();
+        judge.hasCause(attempt, failed >= limit, code);
       }
-      default -> judge.hasCause(attempt, Set.of(STALE, LOCKED).contains(attempt.outcome()), code);
+      case STALE -> judge.ceiling(attempt, code);
+      // A retry may repeat the refusal of an attempt that met a lock.
+      case LOCKED ->
+          judge.hasCause(
+              attempt,
+              judge.mayBeLocked(LOCKED, code.engineer(), null, 0, attempt.endedMs()),
+              code);
+      default -> judge.hasCause(attempt, false, code);
     }
   }
 

@@ -203,7 +203,7 @@ final class Movers {
     operators.send(
         change,
         () -> {
-          if (kind != Kind.REMOVE && kind != Kind.REMOVE_INTO_OTHER_LINES) {
+          if (!kind.removes()) {
             stage.history.moves.stream()
                 .filter(earlier -> earlier == move || earlier.boxes.equals(moved))
                 .forEach(known -> known.setKnown(chance.nowMs()));

@@ -1,7 +1,6 @@
 package latchkey.simulation.random;
 
 import static java.util.Objects.requireNonNullElse;
-import static latchkey.simulation.Invariant.AN_UNSTOPPABLE_SHELL_IS_LISTED;
 import static latchkey.simulation.Invariant.EVERYTHING_SERVES_ONCE_FAULTS_END;
 import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Region.WEST;
@@ -136,7 +135,7 @@ public final class RandomRun {
     Responders.settle(world);
     tempt(boxes, Box::record);
     checker.checkHistory();
-    boxes.stream().filter(at -> at.box.isJunos()).forEach(this::expectListed);
+    boxes.stream().filter(at -> at.box.isJunos()).forEach(at -> expectListed(at, checker));
     if (loss != null) {
       checker.stop();
       restore(loss, stage, boxes);
@@ -160,13 +159,13 @@ public final class RandomRun {
   }
 
   /** Nothing stops these shells, so an admin must be able to find each. */
-  private void expectListed(Terminals at) {
+  private void expectListed(Terminals at, Checker checker) {
     for (Shell shell : at.openShells()) {
       Server server = chance.oneOf(world.servers());
       Device record = requireNonNullElse(server.recordOf(at.box), at.box.record());
       Listing listing = Listing.of(shell.login(), record, server);
       listing.attempt().await();
-      tally.check(AN_UNSTOPPABLE_SHELL_IS_LISTED, listing.standsForTheLogin(), shell::toString);
+      checker.checkListed(listing);
     }
   }
 

@@ -64,11 +64,18 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
         && row().filter(row -> row.where().address().equals(address)).isPresent();
   }
 
-  /** Whether the login is listed, or a row that may stand for it. */
-  public boolean standsForTheLogin() {
+  public boolean hasTheLogin() {
+    return attempt.outcome().isYes() && row().isPresent();
+  }
+
+  /** Whether a row with no login says that a shell of that principal may be unstoppable there. */
+  public boolean hasARowForItsShells() {
     return attempt.outcome().isYes()
-        && (row().isPresent()
-            || attempt.value().parts().stream().anyMatch(it -> !it.page().unnamed().isEmpty()));
+        && attempt.value().parts().stream()
+            .flatMap(part -> part.page().unnamed().stream())
+            .filter(row -> row.unasked() && row.line().device().equals(record.name()))
+            .anyMatch(
+                row -> row.scope() == Scope.DEVICE || row.line().user().equals(login.principal()));
   }
 
   /**

@@ -35,6 +35,10 @@ public final class Move {
       this.revokes = revokes;
       this.tangles = tangles;
     }
+
+    public boolean removes() {
+      return this == REMOVE || this == REMOVE_INTO_OTHER_LINES;
+    }
   }
 
   public final Kind kind;
