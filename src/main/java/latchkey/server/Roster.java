@@ -16,11 +16,13 @@ import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineages;
 import latchkey.model.Need;
 import latchkey.model.Place;
+import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.LoginPage;
@@ -248,7 +250,8 @@ public final class Roster {
               .handleAsync(
                   (page, failure) ->
                       failure == null
-                          ? parts.put(place, new Part(region, page))
+                          ? parts.put(
+                              place, new Part(region, withoutLeftBoxes(page, cursor.beganAt())))
                           : unanswered.add(region),
                   core.loop));
     }
@@ -275,12 +278,32 @@ public final class Roster {
   }
 
   /**
+   * A network keeps the lines of a box that has gone to another record, which has inherited them
+   * and gets their stop records. After an edit, that record's shard may have been read too early.
+   */
+  private LoginPage withoutLeftBoxes(LoginPage page, long sinceIndex) {
+    if (sinceIndex == 0 || wasEditedSince(sinceIndex)) {
+      return page;
+    }
+    Estate estate = core.view().estate();
+    return page.keeping(
+        line -> {
+          Device holder = line.box().isEmpty() ? null : estate.deviceAt(Prefix.parse(line.box()));
+          return holder == null || holder.name().equals(line.device());
+        });
+  }
+
+  private boolean wasEditedSince(long index) {
+    return core.mirror.touches().latest("", "") > index;
+  }
+
+  /**
    * A shard that was read before it gained a device has not listed it, and nor may its last home.
    */
   private List<String> regionsThatGained(LoginQuery query, long sinceIndex) {
     Layout layout = core.around.layout();
     Lineages lineages = core.view().estate().lineages();
-    if (sinceIndex == 0 || core.mirror.touches().latest("", "") <= sinceIndex) {
+    if (sinceIndex == 0 || !wasEditedSince(sinceIndex)) {
       return List.of();
     }
     return lineages

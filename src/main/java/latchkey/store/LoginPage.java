@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.store.shells.Seen;
@@ -36,4 +37,13 @@ public record LoginPage(
       @Since(3) Whereabouts where,
       @Since(4) List<String> otherTasks,
       @Since(4) long newestGoodMint) {}
+
+  /** With only the rows of these lines. */
+  public LoginPage keeping(Predicate<Line> wanted) {
+    return new LoginPage(
+        logins.stream().filter(it -> wanted.test(it.login().line())).toList(),
+        bars,
+        next,
+        unnamed.stream().filter(it -> wanted.test(it.line())).toList());
+  }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.server.Roster;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
@@ -73,6 +74,26 @@ class ListingsTest {
     world.runFor(ofSeconds(15));
 
     assertThat(users(page(world, "", 100))).containsExactly(BACKUP);
+  }
+
+  @InWorlds
+  void aBoxThatHasLeftItsNetworkIsListedOnlyUnderItsOwnRecord(long seed) {
+    var world = World.threeRegions(seed);
+    Device ring = Population.network(EAST, Platform.NXOS);
+    world.region(EAST).logIn(BACKUP, ring);
+    assertThat(world.region(CENTRAL).apply(new Edit.RemoveDevice(ring.name()))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+    Roster.Page first = page(world, "", world.layout().shardsIn(WEST.number()));
+
+    Prefix address = Prefix.ofIpv4((int) ring.prefix().low());
+    var own = new Edit.PutDevice(Population.device("own", address, WEST, ring.platform()));
+    assertThat(world.region(CENTRAL).apply(own)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+
+    assertThat(users(page(world, first.next(), 100))).containsExactly(BACKUP);
+    assertThat(page(world, "", 100).parts().stream().flatMap(it -> it.page().logins().stream()))
+        .extracting(row -> row.login().line().device())
+        .containsExactly("own");
   }
 
   private static List<String> users(Roster.Page page) {
