@@ -17,3 +17,10 @@ The shell then keeps its rights until it expires. Only a list without a bound co
 **Cost.** A crowded line names up to 192 more logins, and a login on it sorts them.
 
 **Tests.** `ShellsInDoubtTest.aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt`, and the two after it. `RevivedShellsTest` has what is left.
+
+## A second attempt
+
+Only a login that is live and has not logged out needs its name, and a job that logs out after each run has few of those. They now get whatever is left of the 192 places, so the bound is on runs that are signed in at once, and no longer on all runs since the line was empty.
+Once a login with rights has lost its name and its logout can no longer be seen, more names are no help, and the line goes back to 64. So a busy job that never logs out costs what it did.
+
+`RevivedShellsTest.aLogoutReachesAShellAfterEarlierLoginsHaveLostTheirNames` and the test after it pass. The bound has moved and is not gone: `alsoIfHundredsOfRunsWereSignedInAtOnce` is expected to fail.

@@ -3,6 +3,7 @@ package latchkey.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
@@ -110,21 +111,19 @@ class RevivedShellsTest {
   }
 
   @Test
-  @KnownIssue
   void aLogoutReachesAShellAfterEarlierLoginsHaveLostTheirNames() {
-    var runs = new ArrayList<Session>();
-    for (int at = 0; at < LineLogins.MAX_NAMED + 4; at++) {
-      shard.runFor(1);
-      var signIn = new SignIn("alice", at + 1, 1, shard.state.mirror.index(), Long.MAX_VALUE);
-      runs.add(shard.logIn(signIn, leaf, Shard.JUMP_HOST).start());
-      if (at > 0 && at < LineLogins.MAX_NAMED) {
-        runs.getLast().stop();
-      }
-    }
+    assertLogoutsEndTheLastOf(LineLogins.MAX_NAMED + 4, 0);
+  }
 
-    shard.take(new Delta.Marked(runs.stream().map(it -> Mark.logOut(it.signIn)).toList()));
+  @Test
+  void alsoAfterAnyNumberOfRunsThatLoggedOutInTurn() {
+    assertLogoutsEndTheLastOf(1000, 200);
+  }
 
-    assertThat(runs.getLast().command()).isPresent();
+  @Test
+  @KnownIssue
+  void alsoIfHundredsOfRunsWereSignedInAtOnce() {
+    assertLogoutsEndTheLastOf(400, 0);
   }
 
   @Test
@@ -141,6 +140,27 @@ class RevivedShellsTest {
     newer.stop(new DeviceTimes(newer.openedAtS + 20, newer.openedAtS - 10), 30_000);
 
     assertThat(newer.command()).isPresent();
+  }
+
+  /** Unless {@code lag} is 0, each run logs out that many logins after its own. */
+  private void assertLogoutsEndTheLastOf(int count, int lag) {
+    var runs = new ArrayList<Session>();
+    for (int at = 0; at < count; at++) {
+      shard.runFor(1);
+      var signIn = new SignIn("alice", at + 1, 1, shard.state.mirror.index(), Long.MAX_VALUE);
+      runs.add(shard.logIn(signIn, leaf, Shard.JUMP_HOST).start());
+      if (at > 0 && at < count - 4) {
+        runs.getLast().stop();
+      }
+      if (lag > 0 && at >= lag) {
+        shard.take(new Delta.Marked(List.of(Mark.logOut(runs.get(at - lag).signIn))));
+      }
+    }
+    assertThat(runs.getLast().command()).isEmpty();
+
+    shard.take(new Delta.Marked(runs.stream().map(it -> Mark.logOut(it.signIn)).toList()));
+
+    assertThat(runs.getLast().command()).isPresent();
   }
 
   private void assertOutlastsTheNextLogin(Session revoked) {

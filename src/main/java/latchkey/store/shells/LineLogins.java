@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
 import latchkey.wire.Since;
@@ -125,7 +126,7 @@ public record LineLogins(
 
   /**
    * The same, but a login keeps its name while it gives an open shell its rights, so that its
-   * logout is seen.
+   * logout is seen. Any room that is left goes to other logins that may yet log out.
    *
    * @param shellsMs the expiries that the open shells were given
    */
@@ -140,11 +141,14 @@ public record LineLogins(
     more.named.stream()
         .filter(it -> it.rightsUntilMs() > nowMs)
         .forEach(it -> live.putIfAbsent(it.expiresAtMs(), it));
-    Set<Named> needed =
+    Stream<Named> giving =
         shellsMs.get().stream()
             .map(live::floorEntry)
             .filter(Objects::nonNull)
             .map(Map.Entry::getValue)
+            .filter(it -> it.openedAtMs() <= old.getLast().openedAtMs());
+    Set<Named> needed =
+        Stream.concat(giving, old.stream().filter(it -> needsItsNameToLogOut(it, nowMs)))
             .distinct()
             .limit(MAX_NAMED - MAX_NAMED_BESIDE_UNNAMED)
             .collect(toSet());
@@ -155,6 +159,14 @@ public record LineLogins(
             .filter(untilMs -> untilMs > nowMs)
             .reduce(lastUnnamedRightsMs() > nowMs ? unnamedFromMs : Long.MAX_VALUE, Math::min);
     return leaving.isEmpty() ? more : more.unnaming(leaving, true, fromMs);
+  }
+
+  /** Only a job logs out. A name is no help beside an unnamed login that would keep its rights. */
+  private boolean needsItsNameToLogOut(Named login, long nowMs) {
+    SignIn signIn = login.token().signIn();
+    return signIn.keySerial() != 0
+        && login.rightsUntilMs() > nowMs
+        && (lastUnnamedRightsMs() <= nowMs || !(anyToken || signIns.contains(signIn)));
   }
 
   private LineLogins plus(Named login) {
