@@ -33,8 +33,16 @@ def coarse(lab, west, job, real, shell):
             break
         time.sleep(2)
     need("the shell is known only coarsely", [row["line"]["protocol"] for row in rows], ["any"])
+    change(lab, west, devices=[{**real.device, "disconnect_port": real.port}])
     mark(lab, west, "revoke", 0, principal=job["name"])
     check("a coarse shell is ended", real.gone_within(shell, 10), True)
+
+
+def beside_a_good_login(lab, west, job, real, token, shell):
+    (good,) = real.log_in(lab.mint(west, job, real.device), nas_port=4)
+    mark(lab, west, "revoke", 0, token=token)
+    check("an older shell is ended beside a good login", real.gone_within(shell, 10), True)
+    check("the good one is left", list(real.sessions), [good])
 
 
 def new_sender(lab, west, job):
@@ -51,11 +59,17 @@ def new_sender(lab, west, job):
 
 def scenario(lab):
     west, jobs = lab.server(0), lab.jobs()
-    old, real = next(jobs), radius_box(lab, west)
+    older, kept = next(jobs), radius_box(lab, west)
+    minted = lab.mint(west, older, kept.device)
+    (oldest,) = kept.log_in(minted)
+    # Its box takes no disconnects yet, so its line is the first to be coarsened.
+    old, real = next(jobs), RadiusBox(west, box(lab, "junos", subnet() + ".1"))
+    change(lab, west, devices=[real.device])
     (shell,) = real.log_in(lab.mint(west, old, real.device))
     lost_name(lab, west, next(jobs))
     new_sender(lab, west, next(jobs))
     coarse(lab, west, old, real, shell)
+    beside_a_good_login(lab, west, older, kept, minted["id"], oldest)
 
 
 run(scenario, "--servers", "1", "--set", "remembered_shells=1", "--set", "login_lifetime=60s")

@@ -75,3 +75,12 @@ We weighed sending nothing beside a later login, whoever the sender. On a port t
 
 One way to end a good shell is left, on a device that repeats no Class. The last shell of a line with unnamed logins is ended for a mark on any of the user's tokens for that device.
 The shard has the same state whether or not the token is that shell's, and a longer memory would only move the bound. It errs toward ending the shell, as a bar does. `ListingTest.aMarkOnAnUnspentTokenSparesTheLastShellOfUnnamedLogins` is expected to fail.
+
+## A coarse shell beside a good login
+
+A coarse record knows neither the shell's token nor its port. A request by name would end the user's good shells, for a mark that may not be that shell's at all. So nothing can be done once the line is coarse.
+
+From level 4 the sweep leaves the RADIUS lines of a device that takes disconnects until the shard is 50,000 over its budget, and coarsens all others first. That costs up to about 7 MB on each member.
+`ListingTest.aRadiusShellStaysKnownPastTheBudgetIfItsDeviceTakesDisconnects` shows it. In `revocation-no-disconnect-for-a-forgotten-login.py`, the coarse shell's box now gets its `disconnect_port` after the coarsening, and a new case has a good login beside an old shell.
+
+The bound has moved and is not gone, since a device that sends no stops adds lines for ever. `LedgerTest.itGetsOneBesideAGoodLoginOfItsUserToo` is still expected to fail.

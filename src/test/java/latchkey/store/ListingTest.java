@@ -259,6 +259,37 @@ class ListingTest {
     assertThat(shard.page(ALICES, 0, 10).unnamed()).noneMatch(it -> it.hitWhileOpen());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3799})
+  void aRadiusShellStaysKnownPastTheBudgetIfItsDeviceTakesDisconnects(int disconnectPort) {
+    shard.budget = 1;
+    Device plain = shard.put("box", "192.0.2.1", JUNOS);
+    shard.edit(
+        new Edit.PutDevice(
+            new Device(
+                "box",
+                plain.prefix(),
+                JUNOS,
+                "west",
+                List.of(),
+                plain.sealedSecrets(),
+                true,
+                disconnectPort,
+                false)));
+    var old = shard.mint("alice", plain);
+    old.redeem(Line.overRadius("box", "", old.line.loginName(), "3"));
+    old.start();
+    shard.runFor(3 * Shard.LIFETIME_MS);
+    shard.logIn("alice", plain).start();
+    shard.runFor(1000);
+
+    shard.revoke(old.token());
+
+    LoginPage page = shard.page(LoginQuery.UNSTOPPABLE, 0, 10);
+    assertThat(page.logins()).hasSize(disconnectPort == 0 ? 0 : 1);
+    assertThat(page.unnamed()).hasSize(disconnectPort == 0 ? 1 : 0);
+  }
+
   @Test
   @KnownIssue
   void aMarkOnAnUnspentTokenSparesTheLastShellOfUnnamedLogins() {

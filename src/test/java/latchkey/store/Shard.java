@@ -68,10 +68,14 @@ final class Shard {
     }
 
     Redemption redeem(long number, String from) {
-      line = lineUnder(number, from);
+      return redeem(lineUnder(number, from));
+    }
+
+    Redemption redeem(Line on) {
+      line = on;
+      var attributes = new Bytes(new byte[line.isOverRadius() ? 1 : 0]);
       var sender =
-          new StoreCommand.Sender(
-              address(), Digest.of("request " + serial), new Bytes(new byte[0]), budget);
+          new StoreCommand.Sender(address(), Digest.of("request " + serial), attributes, budget);
       return (Redemption)
           state.apply(
               new StoreCommand.Redeem(

@@ -8,6 +8,7 @@ import java.util.Set;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Lineages;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
@@ -29,6 +30,9 @@ final class Sweep {
 
   /** A heavy line that has gained no shell for this long is worth packing. */
   private static final long IDLE_MS = 20_000;
+
+  /** How far over its budget the table may go for lines that a Disconnect-Request can end. */
+  private static final long RESERVE_FOR_DISCONNECTS = 50_000;
 
   private final LineTable table;
   private final FormerShells former;
@@ -157,9 +161,10 @@ final class Sweep {
     if (awaitsAStop && !state.hasShells()) {
       dormant = false; // It leaves no trace, and goes by itself within minutes.
     }
+    boolean crowded = excess > 0 && excess > reserveFor(name);
     if (name.kind() == LineKind.OWN_PORT) {
       // Once only later tokens are left, the port's next login proves that this shell has ended.
-      boolean mayGo = excess > 0 ? dormant : !hasRoom() && hasTimedOut(name, state, nowMs);
+      boolean mayGo = crowded ? dormant : !hasRoom() && hasTimedOut(name, state, nowMs);
       if (mayGo && state.lastMint() < oldestMint) {
         if (awaitsAStop) {
           former.addDropped(name, state.tasksLostIn(LineState.EMPTY));
@@ -167,13 +172,13 @@ final class Sweep {
         table.coarsen(table.deviceOf(tracked), name, state);
         return;
       }
-    } else if (excess > 0 && dormant) {
+    } else if (crowded && dormant) {
       if (awaitsAStop && name.kind() == LineKind.SHARED) {
         former.addCoarsened(name, state.tasksLostIn(LineState.EMPTY));
       }
       table.coarsen(table.deviceOf(tracked), name, state);
       return;
-    } else if (excess > 0 && state.weight() > 1) {
+    } else if (crowded && state.weight() > 1) {
       LineState coarser = state.coarsened(longAgoMs);
       if (coarser.weight() < state.weight()) {
         Set<String> tasks = state.tasksLostIn(coarser);
@@ -186,6 +191,15 @@ final class Sweep {
     if (!state.equals(tracked.state())) {
       table.put(table.deviceOf(tracked), name, state);
     }
+  }
+
+  /** A request spares the user's good shells only if it can name the revoked one's port. */
+  private long reserveFor(Line name) {
+    return name.isOverRadius()
+            && table.has(Feature.WHOLE_LISTINGS)
+            && Lineages.recipientOf(name.device(), table.mirror.view().estate()) != null
+        ? RESERVE_FOR_DISCONNECTS
+        : 0;
   }
 
   /**
