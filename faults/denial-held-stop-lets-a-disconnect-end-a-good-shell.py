@@ -20,7 +20,7 @@ CASES = (
 )
 
 
-def good_shell_is_ended(lab, job, device, plain_name, renumbered):
+def good_shell_after_a_mark(lab, job, device, plain_name, renumbered):
     west = lab.server(0)
     real = RadiusBox(west, device, repeats_class=plain_name)
 
@@ -39,7 +39,7 @@ def good_shell_is_ended(lab, job, device, plain_name, renumbered):
     real.end(first)
     (good,) = real.log_in(newer)
     mark(lab, west, "revoke", token=older["id"])
-    return real.gone_within(good, 6)
+    return real, good
 
 
 def scenario(lab):
@@ -48,9 +48,15 @@ def scenario(lab):
     change(lab, lab.server(0), devices=devices)
     lab.do("cut", "east")
     time.sleep(8)
+    shells = []
     for (what, judge, _, *how), device in zip(CASES, devices):
-        ended = good_shell_is_ended(lab, next(jobs), device, *how)
-        judge(f"{what}: the good shell is ended", ended, False)
+        real, good = good_shell_after_a_mark(lab, next(jobs), device, *how)
+        judge(f"{what}: the good shell is ended", real.gone_within(good, 6), False)
+        shells.append((what, judge, real, good))
+    lab.do("heal", "east")
+    time.sleep(25)
+    for what, judge, real, good in shells:
+        judge(f"{what}: it is ended after the heal", good not in real.sessions, False)
 
 
 run(scenario, "--servers", "1")

@@ -3,7 +3,7 @@
 has ended since, by a stop with its task id and start time, and no record was lost. It still comes back
 if another login awaited its start record just then, or if its own start came after the edit. Its
 revoked login then denies a good shell. It also comes back, and costs the plain name for good, if the
-edits change the region too (SHELL-3, SHELL-5, shells.md on hand-over). Found by a model tester."""
+edits change the region or the name too (SHELL-3, SHELL-5, shells.md on hand-over). Found by a model tester."""
 
 import time
 
@@ -41,19 +41,21 @@ def outcome(lab, job, how, last):
         ended(other)
     mark(lab, server, "revoke", token=first.id)
     need("the plain name is back", lab.mint(server, job, device)["user"], job["name"])
-    good = how != "region too" and opened(lab, server, job, device)
+    good = not how.endswith(" too") and opened(lab, server, job, device)
     device.update(address=net + last, region="west")
-    change(lab, server, devices=[device])
+    removed = {"remove": {"devices": [device["name"]]}} if how == "name too" else {}
+    device["name"] += "-new" if removed else ""
+    change(lab, server, devices=[device], **removed)
     time.sleep(6 if good else 3)
     return good.run() if good else lab.mint(server, job, device)["user"]
 
 
 def scenario(lab):
     jobs = lab.jobs()
-    for how in "beside a login", "late start", "region too":
+    for how in "beside a login", "late start", "region too", "name too":
         for judge, last in (control, ".3"), (check, ".1"):
             job = next(jobs)
-            right = job["name"] if how == "region too" else "PASS"
+            right = job["name"] if how.endswith(" too") else "PASS"
             judge(f"{how}, on to {last}", outcome(lab, job, how, last), right)
 
 

@@ -28,7 +28,9 @@ From level 4 a line that was copied notes each such stop among the recent record
 
 A model tester of that fix found three gaps (`denial-old-address-still-brings-back-an-ended-shell.py`). Any login that awaited its start prevented the note; now only one from the shell's own first 2 s does, or an earlier one.
 The notes from another region came after the lines that they were about; now they come first, unless the hand-over takes several entries. `OtherAddressesTest.norIfItsStopWentToAnotherRegion` and the test after it show those.
-The third is open, so the script still fails: a shell whose start came after the edit has no task in the copy, and that start may have been another box's.
+The third was a shell whose start came after the edit. It has no task in the copy, and that start may have been another box's. But another box needs a login of its own, so where the line has one login and one shell, and the stop's elapsed time points to that login, the shell is now noted without its start too. That costs a second id.
+An edit back that also renamed the record got the notes only after the lines, since only those of the same name came first. Now all do. `OtherAddressesTest.norIfItsStartCameAfterTheEditOrTheEditBackRenamesIt` shows both, and the script passes.
+A late start beside another login is left, and so is a rename where the stop went to another shard, whose notes the new record never fetches.
 
 ## The third script could not set itself up
 

@@ -25,4 +25,16 @@
 ## A further session whose start is lost
 
 A model tester of the record showed the opposite fault with `report-junos-stop-of-a-further-session-hides-the-first.py`, which is expected to fail. Such a session's stop has no task, and takes the first shell's start. That shell is then not listed.
-We have not tried a fix. Counting each `junos-exec` request would cure it, but one that is resent would keep the line listed. Over RADIUS a lost first start does the same (`report-radius-lost-start-hides-a-session.py`), and there the shard gets just the records of one session.
+
+**Fix, in part.** From level 4 such a stop waits for its own start, if both clocks show that its shell began after every counted one. The device's clock alone may have been set ahead, and the arrival alone may be late.
+It holds only while the line counts one shell for each login and none has left since the last. Otherwise an earlier stop may have taken this one's start, and the line would never empty.
+
+**Wrong guesses.** We compared the old code with the new on 80,000 random lines of two or three overlapping sessions with late records. The first version left new lines listed: the waiting stop did not take its late start beside a new login, and a start that had been given back made a shell seem older than it was.
+The same runs show an older fault, which is open. In about 1 of 800 lines of three sessions, two late records leave a line listed until a close (`andSoDoesOneOfThree`).
+
+**Cost.** A shell stays listed until a close if its stop is late and its device's clock was also set ahead.
+
+**Test.** `StopsWithNoTaskTest.theStopOfAFurtherSessionWhoseStartIsLostLeavesTheFirstListed`, and the two after it.
+
+**What is left.** The script's case of a session within 3 s of the first still fails, and so does a line that another shell has left. Counting each `junos-exec` request would cure those, but one that is resent would keep the line listed. We did not build that.
+Over RADIUS a lost first start does the same (`report-radius-lost-start-hides-a-session.py`), and there the shard gets just the records of one session.

@@ -63,7 +63,7 @@ final class CountedListing {
   private static LoginPage.Listed listed(ShellListing.NamedRow row) {
     LineLogins.Named named = row.login();
     LineState state = row.state();
-    List<String> tasks = row.line().isOverRadius() ? row.tasks() : List.of();
+    List<String> tasks = row.tasks();
     var login =
         new Login(
             named.token().serial(),

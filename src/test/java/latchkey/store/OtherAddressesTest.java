@@ -173,6 +173,40 @@ class OtherAddressesTest {
     assertThat(shard.mint("alice", leaf).given).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,leaf", "false,spine", "true,spine"})
+  void norIfItsStartCameAfterTheEditOrTheEditBackRenamesIt(boolean lateStart, String name) {
+    var shard = new Shard(Level.NEWEST);
+    Shard.Session ended = shard.logIn("alice", shard.put("leaf", "192.0.2.1", Platform.EOS));
+    if (!lateStart) {
+      ended.start();
+    }
+    ended.movedTo(shard.put("leaf", "192.0.4.1", Platform.EOS));
+    shard.runFor(5000);
+    ended.start().stop(new DeviceTimes(ended.openedAtS + 5, ended.openedAtS), 5000);
+    shard.revoke(ended.token());
+
+    Edit[] rename = name.equals("leaf") ? new Edit[0] : new Edit[] {new Edit.RemoveDevice("leaf")};
+    Device back = shard.put(name, "192.0.2.1", Platform.EOS, rename);
+    shard.handOverTo(back);
+
+    assertThat(shard.mint("alice", back).given).isZero();
+  }
+
+  @Test
+  void butAnotherLoginsRecordsAtTheNewAddressEndNoShellWhoseStartWasLost() {
+    var shard = new Shard(Level.NEWEST);
+    Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
+    Shard.Session stolen = shard.logIn("alice", leaf);
+    Shard.Session other = shard.logIn("alice", shard.put("leaf", "192.0.4.1", Platform.EOS));
+    other.start().stop(new DeviceTimes(other.openedAtS, other.openedAtS), 0);
+    shard.revoke(stolen.token());
+
+    shard.handOverTo(shard.put("leaf", "192.0.2.1", Platform.EOS));
+
+    assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
+  }
+
   @Test
   void butAStopThatMayBeAnotherBoxsEndsNothingAtTheOldAddress() {
     var shard = new Shard(Level.NEWEST);

@@ -120,15 +120,10 @@ public final class Inheritance {
         Optional.of(starts));
   }
 
-  /**
-   * Comes before any lines are added, since the ids from the record's former home may show that
-   * shells have ended.
-   */
+  /** Comes before any lines are added, since the ids may show that shells have ended. */
   public void takeNotes(Lineage heir, List<Inherited> pages) {
     if (table.has(Feature.SHELLS_IN_DOUBT)) {
-      pages.stream()
-          .filter(it -> it.from().name().equals(heir.place().name()))
-          .forEach(it -> addRecords(heir, it.page()));
+      pages.forEach(it -> addRecords(heir, it.page()));
     }
   }
 

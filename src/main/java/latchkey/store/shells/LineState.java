@@ -200,11 +200,14 @@ public record LineState(
     if (doubts.cautious() && here(kind, doubts).besideUnknown() && isOlderThanEveryLogin(stop)) {
       return this;
     }
+    if (doubts.exact() && kind == LineKind.UNASKED && isOfAFurtherSession(stop)) {
+      return counted(count.awaitingTheStartOf(stop), stop.arrivedAtMs());
+    }
     LineState before = recallingTheShellOf(stop);
     ShellCount left = before.count.stop(stop, expiresAtMs, here(kind, doubts));
     LineState after = before.recorded(left, stop, kind, doubts);
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
-      after = after.with(after.logins.without(login -> isEndedBy(stop, login, left)));
+      after = after.withoutLogins(login -> isEndedBy(stop, login, left));
     }
     // A device that never asks has no bar for a wrong guess to lift.
     boolean mayEmpty =
@@ -213,6 +216,46 @@ public record LineState(
     return mayEmpty && after.count.isAllProbablyStopped()
         ? after.closed(stop.arrivedAtMs())
         : after;
+  }
+
+  /** For those that are proven to have no shell. */
+  LineState withoutLogins(Predicate<LineLogins.Named> ended) {
+    return with(logins.without(ended));
+  }
+
+  /**
+   * Whether a stop with no task is that of a session whose start is missing. Once a shell has left
+   * the line, its stop may have taken this one's start.
+   */
+  private boolean isOfAFurtherSession(Report stop) {
+    return stop.task().isEmpty()
+        && hasJustItsLoginsShells()
+        && count.shells().getLast().openedAtMs() == grewAtMs
+        && count.shells().stream()
+            .allMatch(
+                it ->
+                    it.beganBeforeTheShellOf(stop)
+                        && it.startedInStepWith(count.shells().getFirst()));
+  }
+
+  /** Whether the stop's shell can only have begun at the one login, and so on that login's box. */
+  boolean isTheOnlyLoginsOwn(Shell shell, Report stop) {
+    return count.shells().size() == 1
+        && hasJustItsLoginsShells()
+        && RightsGuess.pointsTo(shell, stop);
+  }
+
+  /** Whether it counts one shell for each login, and no other. */
+  private boolean hasJustItsLoginsShells() {
+    List<Shell> shells = count.shells();
+    return !shells.isEmpty()
+        && !logins.hasUnnamed()
+        && count.untracked() == 0
+        && shells.stream().allMatch(Shell::counts)
+        && shells.stream()
+            .map(Shell::id)
+            .toList()
+            .equals(logins.named().stream().map(it -> it.token().serial()).toList());
   }
 
   /** A shell that was set aside may send its stop long after the count has dropped it. */

@@ -1,6 +1,11 @@
 package latchkey.store.shells;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Digest;
@@ -60,9 +65,41 @@ final class RecordCounter {
   void countHeld(DeviceLines device) {
     List<HeldRecord> all = device.held;
     device.held = Lists.keeping(all, record -> record.generation() > device.settled);
-    all.stream()
-        .filter(record -> record.generation() <= device.settled)
-        .forEach(record -> count(device, record));
+    List<HeldRecord> due = Lists.keeping(all, record -> record.generation() <= device.settled);
+    Map<Line, HeldSessions> sessions = sessionsIn(device, due);
+    due.forEach(record -> count(device, record));
+    // Logins were counted at once, so a line that was empty between two of them has not seen that.
+    sessions.forEach(
+        (line, shown) -> {
+          LineState state = table.stateOf(device, line);
+          LineState after = state.withoutLogins(shown::showEndOf);
+          if (!after.equals(state) && !after.logins().isEmpty()) {
+            table.put(device, line, after);
+          }
+        });
+  }
+
+  /** By RADIUS line, in an order that is the same on every member. */
+  private Map<Line, HeldSessions> sessionsIn(DeviceLines device, List<HeldRecord> due) {
+    var sessions = new LinkedHashMap<Line, HeldSessions>();
+    due.stream()
+        .filter(it -> it.line().isOverRadius() && table.has(Feature.WHOLE_LISTINGS))
+        .filter(it -> !isKnown(it))
+        .collect(groupingBy(HeldRecord::line, LinkedHashMap::new, toList()))
+        .forEach(
+            (line, held) ->
+                sessions.put(
+                    line, new HeldSessions(List.of(table.stateOf(device, line).count()), held)));
+    return sessions;
+  }
+
+  private boolean isKnown(HeldRecord record) {
+    String name = record.line().device();
+    return records.contains(name, record.report().id()) || records.contains(name, mixedId(record));
+  }
+
+  private static long mixedId(HeldRecord record) {
+    return record.report().id() ^ Digest.of(record.address()).high();
   }
 
   private void count(DeviceLines device, HeldRecord sent) {
@@ -151,6 +188,9 @@ final class RecordCounter {
       Shell ended = state.count().namedBy(stop);
       if (ended != null && !after.count().keeps(ended.id())) {
         former.addEnded(counting, ended);
+        if (state.isTheOnlyLoginsOwn(ended, stop)) {
+          former.addEnded(counting, ended.beforeItsStart());
+        }
       }
     }
     table.put(device, counting, after);
@@ -206,7 +246,7 @@ final class RecordCounter {
     String name = record.line().device();
     String box = record.line().box();
     long plain = record.report().id();
-    long mixed = plain ^ Digest.of(record.address()).high();
+    long mixed = mixedId(record);
     long kept = box.isEmpty() ? plain : mixed;
     if (records.contains(name, box.isEmpty() ? mixed : plain) || !records.add(name, kept)) {
       return false;

@@ -91,6 +91,13 @@ record RightsGuess(List<Shell> shells) {
         && missMs(shell, stop) <= USUAL_DELAY_MS + ROUNDING_MS;
   }
 
+  /** Whether the stop's shell began well after this one's login, if the stop came at once. */
+  static boolean pointsPast(Shell shell, Report stop) {
+    return stop.elapsedMs() != Report.UNTIMED
+        && !pointsTo(shell, stop)
+        && stop.arrivedAtMs() - stop.elapsedMs() > shell.openedAtMs();
+  }
+
   private static long missMs(Shell shell, Report stop) {
     return Math.abs(shell.openedAtMs() - (stop.arrivedAtMs() - stop.elapsedMs()));
   }

@@ -164,6 +164,25 @@ public record Shell(
         && !task.isEmpty();
   }
 
+  /**
+   * By the shard's clock, which a late stop misleads, and by the device's, which may have been set.
+   * A stop with one time may give that of its shell's beginning or of its end.
+   */
+  boolean beganBeforeTheShellOf(Report stop) {
+    DeviceTimes times = stop.times();
+    long earlierS = startedAtS - (times.madeS() - stop.elapsedMs() / 1000);
+    return startedAtS != 0
+        && RightsGuess.pointsPast(this, stop)
+        && (times.beganS() != 0 ? times.beganS() : times.madeS()) > startedAtS + ROUNDING_S
+        && (earlierS < -ROUNDING_S || 1000 * earlierS > RightsGuess.PROMPT_MS);
+  }
+
+  /** Whether their starts are as far apart as their logins, so that neither has another's. */
+  boolean startedInStepWith(Shell other) {
+    long apartMs = 1000 * (startedAtS - other.startedAtS);
+    return Math.abs(apartMs - (openedAtMs - other.openedAtMs)) < 1000 * ROUNDING_S;
+  }
+
   boolean startedAtTheTimeOf(Report stop) {
     return startedAtS != 0 && stop.secondsFrom(startedAtS) <= ROUNDING_S;
   }
@@ -192,6 +211,11 @@ public record Shell(
         true,
         start.task(),
         start.times().madeS());
+  }
+
+  /** As a copy has it that was made before its start record came. */
+  Shell beforeItsStart() {
+    return new Shell(id, state, openedAtMs, untilMs, exec, false, "", 0);
   }
 
   Shell maybeStarted() {

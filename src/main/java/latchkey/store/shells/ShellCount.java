@@ -311,6 +311,11 @@ public record ShellCount(
     return left.settling(shell, newestExpiryMs, doubts).spending(stop, shell, doubts);
   }
 
+  /** For a stop that is of no counted shell. */
+  ShellCount awaitingTheStartOf(Report stop) {
+    return keeping(EarlyStop.of(stop, true));
+  }
+
   /** Whether a shell that the stop fits may have ended just as one began whose start is due. */
   private boolean mayMeetANewerShell(Report stop) {
     Shell due = shells.get(find(it -> it.counts() && !it.started()));

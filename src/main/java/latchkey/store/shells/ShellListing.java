@@ -1,10 +1,13 @@
 package latchkey.store.shells;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,6 +21,7 @@ import latchkey.model.Place;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.wire.Feature;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -43,17 +47,18 @@ public final class ShellListing {
   public record Ground(
       long askedAt, LocalLocks locks, Predicate<Place> isHome, List<Lineage> awaited) {}
 
-  /** A login that may have a shell, with all that is known of its line. */
+  /**
+   * A login that may have a shell, with all that is known of its line.
+   *
+   * @param tasks those of the RADIUS shells that are proven to be this login's
+   */
   public record NamedRow(
-      Line line, LineLogins.Named login, LineState state, Seen seen, Whereabouts where) {
-    /** Those of the shells that are proven to be this login's. */
-    public List<String> tasks() {
-      return state.count().shells().stream()
-          .filter(shell -> shell.counts() && RadiusSession.isOf(shell.task(), login.token()))
-          .map(Shell::task)
-          .toList();
-    }
-  }
+      Line line,
+      LineLogins.Named login,
+      LineState state,
+      Seen seen,
+      Whereabouts where,
+      List<String> tasks) {}
 
   /**
    * Shells whose logins are no longer known.
@@ -97,6 +102,7 @@ public final class ShellListing {
   private final Predicate<String> hasLeft;
   private final List<NamedRow> named = new ArrayList<>();
   private final List<UnnamedRow> unnamed = new ArrayList<>();
+  private final Map<String, Map<Line, List<HeldRecord>>> held = new HashMap<>();
 
   ShellListing(LineTable table, Numbering numbering, Sweep sweep, Predicate<String> hasLeft) {
     this.hasLeft = hasLeft;
@@ -169,19 +175,29 @@ public final class ShellListing {
       List<LineLogins.Named> logins = state.logins().named();
       var where = Whereabouts.of(table, tracked);
       LineState whole = state;
-      for (TrackedLine part : locked ? List.<TrackedLine>of() : otherPartsOf(tracked)) {
-        whole = whole.sharingLoginsOf(table.stateOf(part));
+      var counts = new ArrayList<>(List.of(state.count()));
+      for (TrackedLine part : otherPartsOf(tracked)) {
+        whole = locked ? whole : whole.sharingLoginsOf(table.stateOf(part));
+        counts.add(part.state().count());
       }
+      var sessions =
+          line.isOverRadius() ? new HeldSessions(counts, heldFor(line)) : HeldSessions.NONE;
       int at = tracked.number() == first ? (int) (cursor % (1 << LINE_PLACE_BITS)) : 0;
       for (; at <= logins.size() && state.hasShells(); at++) {
         boolean fits =
             at == logins.size()
                 ? add(lineRow(tracked, state, locked, filter, seen, where), limit)
                 : (filter.onlyUnstoppable() && !logins.get(at).revoked())
+                    || sessions.showEndOf(logins.get(at))
                     || (rows() < limit
                         && named.add(
                             new NamedRow(
-                                line, logins.get(at), asJudged(tracked, whole), seen, where)));
+                                line,
+                                logins.get(at),
+                                asJudged(tracked, whole),
+                                seen,
+                                where,
+                                sessions.tasksOf(logins.get(at)))));
         if (!fits) {
           return tracked.number() << LINE_PLACE_BITS | at;
         }
@@ -223,7 +239,24 @@ public final class ShellListing {
         .toList();
   }
 
-  /** Those whose lines are listed. */
+  private List<HeldRecord> heldFor(Line line) {
+    if (!table.has(Feature.WHOLE_LISTINGS) || !awaitsAHandOver(line.device())) {
+      return List.of();
+    }
+    return held.computeIfAbsent(
+            line.device(),
+            name ->
+                incarnationsOf(name).toList().reversed().stream()
+                    .flatMap(it -> it.held.stream())
+                    .collect(groupingBy(HeldRecord::line)))
+        .getOrDefault(line, List.of());
+  }
+
+  private boolean awaitsAHandOver(String name) {
+    return numbering.aboveAwaitedShells(table.device(name)) > 0;
+  }
+
+  /** Those whose lines are listed, the newest first. */
   private Stream<DeviceLines> incarnationsOf(String name) {
     return Stream.concat(Stream.of(table.device(name)), numbering.yetToBeCopied(name).stream());
   }

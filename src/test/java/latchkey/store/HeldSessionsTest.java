@@ -1,0 +1,105 @@
+package latchkey.store;
+
+import static latchkey.model.Platform.JUNOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Line;
+import latchkey.model.LoginName;
+import latchkey.model.RadiusSession;
+import latchkey.store.Shard.Session;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which logins on a RADIUS port are owed a disconnect, while its records are held back. */
+class HeldSessionsTest {
+  private final Shard shard = new Shard(Level.NEWEST);
+  private Device box = shard.put("old", "192.0.2.1", JUNOS);
+
+  @BeforeEach
+  void awaitAHandOver() {
+    box = shard.put("new", "192.0.2.1", JUNOS, new Edit.RemoveDevice("old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void notOneThatEndedBeforeTheNextLogin(boolean repeatsClass) {
+    Session ended = logIn(0, repeatsClass).start();
+    ended.stop();
+    Session next = logIn(0, repeatsClass).start();
+
+    shard.revoke(ended.token());
+
+    assertThat(owed()).isEmpty();
+    shard.restart();
+    shard.handOverTo(box);
+    assertThat(owed()).isEmpty();
+    shard.revoke(next.token());
+    assertThat(owed()).extracting(Login::number).containsExactly(next.serial);
+    next.stop();
+    assertThat(owed()).isEmpty();
+  }
+
+  @Test
+  void norIfItStartedBeforeTheBoxWasRenumbered() {
+    long given = shard.mint("alice", box).given;
+    Session ended = logIn(given, false).start();
+    box = shard.put("new", "192.0.2.2", JUNOS);
+    ended.device = box;
+    ended.stop();
+    logIn(given, false).start();
+
+    shard.revoke(ended.token());
+
+    assertThat(owed()).isEmpty();
+    shard.handOverTo(box);
+    assertThat(owed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butOneWhoseNeighbourHasStoppedIs(boolean itsStartCame) {
+    Session stolen = logIn(0, false);
+    if (itsStartCame) {
+      stolen.start();
+    }
+    logIn(0, false).start().stop();
+    logIn(0, false).start();
+
+    shard.revoke(stolen.token());
+
+    assertThat(owed()).extracting(Login::number).containsExactly(stolen.serial);
+    shard.handOverTo(box);
+    assertThat(owed()).extracting(Login::number).containsExactly(stolen.serial);
+  }
+
+  @Test
+  void andAHeldStartGivesItsSession() {
+    Session stolen = logIn(0, true).start();
+    logIn(0, true).start();
+
+    shard.revoke(stolen.token());
+
+    assertThat(owed()).extracting(Login::task).containsExactly(stolen.task);
+  }
+
+  private Session logIn(long number, boolean repeatsClass) {
+    shard.runFor(1000);
+    Session shell = shard.mint("alice", box);
+    var line = Line.overRadius(box.name(), "", new LoginName("alice", number), "3");
+    assertThat(shell.redeem(line).refusal()).isEmpty();
+    shell.task = RadiusSession.task(repeatsClass ? shell.token().id() : "", "S" + shell.serial);
+    return shell;
+  }
+
+  private List<Login> owed() {
+    return shard.page(LoginQuery.UNSTOPPABLE, 0, 9).logins().stream()
+        .map(LoginPage.Listed::login)
+        .toList();
+  }
+}
