@@ -20,6 +20,7 @@ import latchkey.model.JobKey;
 import latchkey.model.Mark;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,20 @@ class LateAdminsTest {
 
     assertThat(handOver(lost.view())).noneMatch(line -> line.startsWith("take"));
     assertThat(admins()).isEmpty();
+  }
+
+  @KnownIssue
+  @Test
+  void anAdminRemainsThoughItsUnlockWasLost() throws IOException {
+    state
+        .mirror()
+        .step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.principal("ann"), 0))));
+    overrideWith(job("first", 1), engineer("ann", 1));
+    lost.step(new Delta.Marked(List.of(new Mark(Mark.Kind.UNLOCK, Subject.principal("ann"), 1))));
+
+    handOver(lose(new Edit.RemovePrincipal("first")));
+
+    assertThat(admins()).isNotEmpty();
   }
 
   private void overrideWith(Account... admins) {
