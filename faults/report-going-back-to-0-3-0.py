@@ -18,7 +18,7 @@ def scenario(lab):
     written = []
 
     def lacking(program):
-        asked = ("audit", "--lab", lab.dir, "--user", job["name"], "--limit", 1000, "--json")
+        asked = ("audit", "--lab", lab.dir, "--user", job["name"], "--json")
         status, found = cli(*asked, program=program)
         return status, [it for it in written if it not in found]
 
