@@ -53,8 +53,10 @@ public record Inviter(String name, List<String> groups) {
         continue;
       }
       Grant old = before.policy().grants().get(grant.name());
-      boolean had = old != null && old.covers(was) && hasTheDevices(old, grant);
-      if (!had || !keepsOrLessens(old, grant, before, after, reached)) {
+      if (old == null
+          || !old.covers(was)
+          || !hasTheDevices(old, grant)
+          || !keepsOrLessens(old, grant, before, after, reached)) {
         throw refusal(is, "the grant " + grant.name() + ", which is beyond its invite_groups");
       }
     }
