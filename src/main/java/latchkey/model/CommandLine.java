@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a line at the signs that chain, pipe or redirect, and drops its harmless filters.
@@ -39,6 +40,13 @@ final class CommandLine {
   private static final List<String> BEFORE_PATTERN =
       List.of(" regexp ", " regex ", " quote-regexp ", " section ");
 
+  private static final Pattern BASH =
+      Pattern.compile("(?:run |watch (?:[0-9]++ )?(?:diff )?)?bash ", Pattern.CASE_INSENSITIVE);
+
+  /** As a shell reads them. */
+  private static final Pattern QUOTED_OR_ESCAPED =
+      Pattern.compile("'[^']*+'?|\"(?:\\\\.|[^\"\\\\]++)*+\"?|\\\\.");
+
   private static final Pattern FILE = Pattern.compile("/|[A-Za-z][\\w-]{0,30}(?::|\\.[a-z])");
 
   private static final Pattern GLOB =
@@ -51,6 +59,13 @@ final class CommandLine {
   private final String text;
   private final Grammar grammar;
   private final List<String> parts = new ArrayList<>();
+
+  private boolean hasPiped;
+
+  /** A Unix shell reads the rest of the line, and knows no descriptions or patterns. */
+  private boolean leftToAShell;
+
+  private @Nullable BitSet shellQuotes;
 
   private CommandLine(String text, Grammar grammar) {
     this.text = text;
@@ -120,7 +135,12 @@ final class CommandLine {
 
   /** This and the next two read one part, and give the place of the sign that ends it. */
   private int afterSign(int at) {
-    return switch (text.charAt(at)) {
+    char sign = text.charAt(at);
+    boolean pipes = (sign == '|' && charAt(at + 1) != '|') || sign == '>' || sign == '<';
+    boolean devicesOwn = pipes || (sign == ';' && !hasPiped && !grammar.sendsArgumentLists());
+    leftToAShell |= grammar.has(UNIX_PIPES) && !devicesOwn;
+    hasPiped |= pipes;
+    return switch (sign) {
       case '>', '<' -> add("", at, nextSign(at + 1));
       case '$' -> command(at + 2);
       case '|' ->
@@ -131,6 +151,10 @@ final class CommandLine {
 
   private int command(int from) {
     int start = pastDo(text, pastSpace(from));
+    leftToAShell |= grammar.has(UNIX_PIPES) && startsWith(BASH, start);
+    if (leftToAShell) {
+      return add("", start, nextSign(start));
+    }
     if (startsWith(FREE_TEXT, start)
         || (!grammar.has(UNIX_PIPES)
             && !grammar.has(CHAINS)
@@ -167,6 +191,7 @@ final class CommandLine {
         grammar.has(UNIX_PIPES)
             && (filter.arguments().isPresent()
                 || !filter.shortens()
+                || leftToAShell
                 || grammar.sendsArgumentLists());
     int end = endOfPattern(rest, inShell);
     String arguments = text.substring(rest, end).stripTrailing();
@@ -181,13 +206,23 @@ final class CommandLine {
       char c = text.charAt(at);
       boolean quoted = at < closingQuote;
       if ((c == '"' || c == '\'') && at > closingQuote && charAt(at - 1) == ' ') {
-        closingQuote = text.indexOf(c, at + 1);
+        closingQuote = !inShell || opensAShellsQuote(at) ? text.indexOf(c, at + 1) : -1;
       } else if (isSignAt(at)
           && ((inShell && !quoted) || endsPattern(at, at <= from + 1, quoted, closingQuote))) {
         return at;
       }
     }
     return text.length();
+  }
+
+  /** It may instead close one that began inside a word, or in an earlier part. */
+  private boolean opensAShellsQuote(int at) {
+    if (shellQuotes == null) {
+      var starts = new BitSet();
+      QUOTED_OR_ESCAPED.matcher(text).results().forEach(it -> starts.set(it.start()));
+      shellQuotes = starts;
+    }
+    return shellQuotes.get(at);
   }
 
   private boolean endsPattern(int at, boolean first, boolean quoted, int closingQuote) {

@@ -270,6 +270,32 @@ class CommandsTest {
   }
 
   @Test
+  void nothingIsTextOnceAShellReadsTheLine() {
+    Role role = role("+(show|description|bash echo) .*");
+
+    assertThat(
+            List.of(
+                "show version | grep . && show section x|reboot",
+                "show version | grep . || show regex x|reboot",
+                "show version | grep . ; description x | reboot",
+                "show version | grep . && description $(reboot)",
+                "show version | grep . && show clock | include x|reboot",
+                "show version | grep x\" | grep \"a|reboot #\"",
+                "bash echo section x|reboot",
+                "bash echo x | include x|reboot",
+                "bash echo x\" section \"a|reboot #\"",
+                "bash echo x\" | grep \"a|reboot #\""))
+        .noneMatch(line -> permits("eos " + line, role));
+    assertThat(
+            List.of(
+                "show clock ; description a & b",
+                "show run section a|b",
+                "show log | grep 'a|b' | include up|down",
+                "bash echo x | grep \"a|b\""))
+        .allMatch(line -> permits("eos " + line, role));
+  }
+
+  @Test
   void aRuleAgainstAWriterHoldsHoweverItIsShortened() {
     assertThat(permits("ios show run | red flash:x", role("-redirect .*", "+.*"))).isFalse();
   }
