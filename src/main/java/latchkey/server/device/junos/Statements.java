@@ -2,13 +2,21 @@ package latchkey.server.device.junos;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the statements of configuration mode from commands. */
 final class Statements {
   /** The commands that enter configuration mode. */
   static final List<String> CONFIGURE =
-      List.of("configure", "configure private", "configure exclusive", "configure batch", "edit");
+      Stream.of("configure", "edit")
+          .flatMap(
+              verb ->
+                  Stream.of("", " private", " exclusive", " batch", " dynamic").map(verb::concat))
+          .toList();
+
+  /** These leave the CLI for the XML protocols, which no pattern for commands binds. */
+  static final List<String> PROTOCOLS = List.of("junoscript", "netconf", "xml-mode");
 
   /** A rule against all of one of these is a rule against any change. */
   private static final List<String> MAIN_VERBS = List.of("set ", "delete ");
@@ -26,6 +34,11 @@ final class Statements {
 
   static boolean mayStartConfiguring(Branch permit) {
     return CONFIGURE.stream().anyMatch(it -> permit.mayOverlap(new Branch(it, List.of())));
+  }
+
+  static boolean mayStartAProtocol(Branch permit) {
+    return PROTOCOLS.stream()
+        .anyMatch(it -> permit.mayOverlap(new Branch(it, List.of(Branch.ANYTHING))));
   }
 
   /** At least the paths of the statements that this matches; null if it matches none. */

@@ -36,8 +36,8 @@ final class Translation {
   private static final String WRITERS =
       "\\| *(sa?v?e?|ap?p?e?n?d?|tee?|req[a-z]*|com[a-z]* +[^r |][^ ]*)( |$)|;.| >";
 
-  /** These leave the CLI for the XML protocols, which no pattern for commands binds. */
-  private static final String OTHER_PROTOCOLS = "^(junoscript|netconf|xml-mode)( |$)";
+  private static final String OTHER_PROTOCOLS =
+      "^(" + String.join("|", Statements.PROTOCOLS) + ")( |$)";
 
   private static final List<String> EVERYTHING = List.of(".*");
 
@@ -94,8 +94,10 @@ final class Translation {
     for (int i = 1; i < roles.size() && work < MAX_WORK; i++) {
       Translation other = of(roles.get(i));
       work += other.work;
+      boolean changes = other.permitsAStatement();
       other.allowed.stream()
           .filter(it -> !Statements.mayStartConfiguring(it.branch()))
+          .filter(it -> !changes || !Statements.mayStartAProtocol(it.branch()))
           .forEach(it -> allow(allow, it.branch().term()));
     }
     return first.patterns.allowing(allow.values());
@@ -179,7 +181,10 @@ final class Translation {
   private JunosPatterns patterns() {
     var commands =
         new JunosPatterns(allow.values(), deniedCommands(), List.of(), List.of(), List.of());
-    boolean configures = Statements.CONFIGURE.stream().anyMatch(commands::lets);
+    boolean configures =
+        Statements.CONFIGURE.stream().anyMatch(commands::lets)
+            || (allowed.stream().anyMatch(it -> Statements.mayStartAProtocol(it.branch()))
+                && permitsAStatement());
     List<String> deniedPaths = configures ? deniedPaths() : List.of();
     return new JunosPatterns(
         commands.allowCommands(),
@@ -187,6 +192,12 @@ final class Translation {
         allowConfiguration.values(),
         deniedPaths,
         List.copyOf(unsent));
+  }
+
+  /** Limits on paths also hide them, so a role that only reads by NETCONF must get none. */
+  private boolean permitsAStatement() {
+    return Stream.concat(allowed.stream(), holes.stream())
+        .anyMatch(it -> Statements.pathIn(it.branch()) != null);
   }
 
   private List<String> deniedCommands() {

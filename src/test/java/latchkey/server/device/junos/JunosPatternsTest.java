@@ -216,6 +216,17 @@ class JunosPatternsTest {
   }
 
   @Test
+  void soDoesOneThatEntersByAnyOtherWay() {
+    for (String way : List.of("edit private", "configure dynamic", "netconf", "xml-mode .*")) {
+      Role role = role("+" + way, "+(set|delete) interfaces .*");
+
+      assertThat(JunosPatterns.of(List.of(role)).denyConfiguration()).as(way).containsExactly(".*");
+      assertThat(JunosPatterns.of(List.of(role("+exit"), role)).lets(way)).as(way).isFalse();
+    }
+    assertThat(patterns("+netconf", "+show .*", "+set cli .*").denyConfiguration()).isEmpty();
+  }
+
+  @Test
   void aRuleThatCannotBeSentIsNamed() {
     assertThat(patterns("+exit", "+show\\b.*").unsentRules()).containsExactly(2);
     assertThat(patterns("-show log", "+show [a-z]+").unsentRules()).containsExactly(2);
