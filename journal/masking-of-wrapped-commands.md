@@ -33,3 +33,8 @@ We then masked 300,000 generated lines with both releases, and read what only 0.
 `printf '%s' PASSWORD | sudo -S` was in clear in both releases, and is masked too.
 
 What 0.3.0 alone still hides is of three kinds: what follows an unquoted `;`, `&`, `|` or `>` in a shell, which is another command; words that it hid by mistake, along with an earlier secret; and a few lines with broken quoting, or a device's command among a program's arguments.
+
+## More platforms' wording
+
+A model tester of clients and connectors found 12 forms in clear, mostly of SNMP on IOS XR, SONiC, SR OS and VRP (`security-masking-misses-snmp-and-routing-keys.py`). Their words were missing from our lists, and are now there, with a case each in `CommandSecretsTest`.
+The vendors' syntax was from the tester's memory. A password in JSON is masked too.

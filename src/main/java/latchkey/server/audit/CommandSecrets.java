@@ -21,6 +21,7 @@ final class CommandSecrets {
   private static final List<String> CLUES =
       List.of(
           "pas",
+          "pwd",
           "secr",
           "sec ",
           "key",
@@ -52,6 +53,10 @@ final class CommandSecrets {
 
   /** A password in a URL. Its {@code @} shows where it ends, whatever signs it holds. */
   private static final Pattern IN_A_URL = Pattern.compile("://[^\\s:/]*+:([^\\s]{1,256})@");
+
+  private static final Pattern IN_JSON =
+      Pattern.compile(
+          "(?i)(?:password|passwd|secret|token|api_?key)\" ?: ?\"((?:\\\\.|[^\"\\\\]++)*+)\"");
 
   private static final String ASSIGNING =
       "(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])";
@@ -97,6 +102,7 @@ final class CommandSecrets {
     var wordEnds = new BitSet();
     hideIn(commands, Feeding.of(Names.fold(value)), hidden, wordEnds);
     IN_A_URL.matcher(value).results().forEach(url -> hidden.set(url.start(1), url.end(1)));
+    IN_JSON.matcher(value).results().forEach(it -> hidden.set(it.start(1), it.end(1)));
     Matcher inText = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
     Matcher amongSigns = INSIDE_A_SHELLS_WORD.matcher(value).useTransparentBounds(true);
     for (int from = 0, to; from < value.length(); from = to) {

@@ -10,13 +10,18 @@ final class ConfigurationSecrets {
   /** May stand between a keyword and its secret. */
   private static final Pattern QUALIFIER =
       Pattern.compile(
-          "[0-9]{1,3}|8a|md5|sha-?[0-9]*|sha2-[0-9]+|[hc]mac-.*|aes-?[0-9]*|3?des(?:56)?|clear|(?:un)?encrypted|text|"
+          "[0-9]{1,3}|8a|md5|sha-?[0-9]*|sha2-[0-9]+|[hc]mac-.*|aes-?[0-9]*|3?des(?:56|168)?|clear|(?:un)?encrypted|text|"
               + "ascii(?:-text)?|hex(?:adecimal)?|local|remote|level|type|value|password6?|key|"
-              + "config-key|password-encrypt(?:ion)?|simple|"
+              + "config-key|password-encrypt(?:ion)?|simple|key-id|usual|nonstandard|passphrase|"
               + "(?:cipher|plain)(?:text)?|(?:auth|priv)-pass");
 
   private static final Pattern CIPHER =
       Pattern.compile("md5|sha-?[0-9]*|aes(?:-cbc|-?[0-9]+(?:-cbc)?)?|3?des(?:-cbc)?");
+
+  /** A keyword may follow one of these instead of the key. */
+  private static final Pattern SNMP_PROTOCOL =
+      Pattern.compile(
+          "hmac-(?:md5|sha)[-0-9]*+|(?:auth|encrypt)-(?:md5|sha|aes|des)|cfb128-aes-[0-9]++|cbc-des");
 
   /** After a keyword, these show that the command only talks about passwords or keys. */
   private static final Set<String> NO_SECRET =
@@ -45,7 +50,8 @@ final class ConfigurationSecrets {
   private static final Set<String> BEFORE_COMMUNITY =
       setOf(
           "community community-map community-name trap-group readonly-community"
-              + " readonly-community-v6 community-password snmp-community-string securityname");
+              + " readonly-community-v6 community-password snmp-community-string securityname"
+              + " usm-community notify-community");
   private static final Set<String> SNMP_HOST_OPTIONS =
       setOf("traps informs auth noauth priv clear encrypted 0 7");
   private static final Set<String> SNMP_HOST_OPTIONS_WITH_VALUE =
@@ -131,7 +137,9 @@ final class ConfigurationSecrets {
         && !NO_SECRET.contains(next)
         && !isName(at)) {
       return hideAfterKeyword(at);
-    } else if (snmp && word.equals("host") && command.word(at - 1).startsWith("snmp")) {
+    } else if (snmp
+        && word.equals("host")
+        && command.word(command.word(at - 2).equals("vrf") ? at - 3 : at - 1).startsWith("snmp")) {
       return command.hide(pastSnmpHostOptions(at + 2));
     } else if (snmp && (BEFORE_COMMUNITY.contains(word) || isShortCommunity(at))) {
       return hideCommunities(at + 1);
@@ -139,6 +147,10 @@ final class ConfigurationSecrets {
       return next.matches("r[ow]") ? at + 1 : command.hide(pastQualifiers(at + 1));
     } else if ((snmpUser || ipsec) && CIPHER.matcher(word).matches()) {
       return command.hide(pastQualifiers(at + 1));
+    } else if (snmpUser && SNMP_PROTOCOL.matcher(word).matches() && !namesSomebody(at)) {
+      return next.matches("(?:auth|priv)[a-z]*+(?:-[a-z]++)?")
+          ? at + 1
+          : command.hide(pastQualifiers(at + 1));
     } else if ((ipsec && (word.equals("cipher") || word.equals("authenticator")))
         || (word.equals("trap") && command.word(0).equals("rmon"))) {
       return command.hide(at + 1);

@@ -130,6 +130,19 @@ class CommandSecretsTest {
         /usr/bin/vtysh -c "nei 192.0.2.1 pas {Canary}"
         /usr/bin/ssh r1 username bob passwo {Canary}
         key-str {Canary}
+        snmp-server vrf MGMT host 192.0.2.1 traps version 2c {Canary}
+        /usr/local/bin/config snmp user add u Priv RO HMAC-SHA-2 {Canary} AES {Canary}
+        /usr/bin/nv set service snmp-server username u auth-sha {Canary} encrypt-aes {Canary}
+        /usr/bin/curl -d ["user":"bob","password":"{Canary}"] https://h
+        configure system security snmp usm-community {Canary} group g
+        trap-target t address 192.0.2.1 snmpv2c notify-community {Canary}
+        user u snmp authentication hmac-sha1-96 {Canary} privacy cfb128-aes-128 {Canary}
+        user u snmp authentication-protocol hmac-sha1-96 authentication-key {Canary}
+        isis authentication-mode hmac-sha256 key-id 1 cipher {Canary}
+        rip authentication-mode md5 usual cipher {Canary}
+        snmp-agent usm-user v3 u privacy-mode 3des168 cipher {Canary}
+        ospfv3 encryption ipsec spi 256 esp aes-128-cbc sha1 passphrase {Canary}
+        set priv-pwd {Canary}
         username sec privilege 1
         show run | sec bgp
         /usr/bin/sudo -u root /usr/sbin/useradd -p{Canary} bob
