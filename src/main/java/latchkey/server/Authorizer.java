@@ -262,14 +262,19 @@ public final class Authorizer {
     }
     if (answer instanceof Authorization.Deny || core.settings.auditCommands()) {
       String outcome = answer instanceof Authorization.Deny(Refusal reason) ? reason.code() : "ok";
-      core.audit.note(
-          "authorize",
+      String[] fields =
           asker.auditFields(
               "outcome",
               outcome,
               core.loggable(asker.user()),
               "command",
-              command == null ? "" : ArgumentLists.plain(command)));
+              command == null ? "" : ArgumentLists.plain(command));
+      boolean lookUp = command == null && asker.device().platform().looksUpBeforeLogin();
+      if (lookUp && answer instanceof Authorization.Deny) {
+        core.audit.noteStranger(asker.device().name(), "authorize", fields);
+      } else {
+        core.audit.note("authorize", fields);
+      }
     }
     return answer;
   }
