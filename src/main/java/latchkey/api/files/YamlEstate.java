@@ -188,6 +188,7 @@ final class YamlEstate {
 
   private ObjectNode fields(int depth, String pointer) {
     ObjectNode fields = NODES.objectNode();
+    boolean blankKeys = false;
     for (Event key = next(); key.getEventId() != Event.ID.MappingEnd; key = next()) {
       String name = name(key);
       if (fields.has(name)) {
@@ -197,11 +198,19 @@ final class YamlEstate {
       }
       String part = pointer + "/" + name;
       partLines.put(part, line);
-      fields.set(name, node(next(), depth + 1, part));
+      Event value = next();
+      blankKeys |=
+          name.equals("keys") && value instanceof ScalarEvent it && it.getValue().isEmpty();
+      fields.set(name, node(value, depth + 1, part));
     }
     if (fields.get("<<") instanceof ObjectNode merged) {
       fields.remove("<<");
       merged.forEachEntry(fields::putIfAbsent);
+    }
+    if (blankKeys && !fields.path("kind").asString("").equalsIgnoreCase("engineer")) {
+      line = partLines.getOrDefault(pointer + "/keys", line);
+      throw new Misplaced(
+          "'keys' has nothing under it. Write 'keys: []' to revoke them all, or delete the line to keep them.");
     }
     return fields;
   }

@@ -59,7 +59,8 @@ final class ChangePlan {
   private final Map<Prefix, String> addresses = new HashMap<>();
   private final PlatformPlan platforms;
   private final SecretWarnings warnings;
-  private final List<String> pruneWarnings = new ArrayList<>();
+  private final List<String> removalWarnings = new ArrayList<>();
+  private final List<String> absent = new ArrayList<>();
   private final Estate after;
   private final Differences differences;
   private long givenSteps;
@@ -86,6 +87,8 @@ final class ChangePlan {
     put(request, specs);
     remove(removals);
     flaws.rejectIfAny();
+    SecretWarnings.warning("There is nothing of this name to remove", absent)
+        .forEach(removalWarnings::add);
     Specs.listed(request.prune(), "prune").stream()
         .distinct()
         .forEach(list -> prune(list, request));
@@ -134,7 +137,7 @@ final class ChangePlan {
     var all = new ArrayList<>(warnings.in(after, dead));
     all.addAll(NameWarnings.in(after, edits));
     all.addAll(policyWarnings);
-    all.addAll(pruneWarnings);
+    all.addAll(removalWarnings);
     return differences.diff(all);
   }
 
@@ -339,14 +342,18 @@ final class ChangePlan {
 
   private void remove(RecordKind kind, String name, String at) {
     claim(kind, name, at);
-    edits.add(
+    Edit removal =
         switch (kind) {
           case PRINCIPAL -> new Edit.RemovePrincipal(name);
           case DEVICE -> new Edit.RemoveDevice(name);
           case ROLE -> new Edit.RemoveRole(name);
           case GRANT -> new Edit.RemoveGrant(name);
           case PLATFORM -> new Edit.RemovePlatform(name);
-        });
+        };
+    edits.add(removal);
+    if (!before.differs(removal)) {
+      absent.add(kind.word() + " " + name);
+    }
   }
 
   private void prune(String list, ChangesRequest request) {
@@ -381,7 +388,7 @@ final class ChangePlan {
     SecretWarnings.warning(
             "Devices that are not pruned, because their rows were skipped. Remove them by name",
             bySkipped.getOrDefault(true, List.of()))
-        .forEach(pruneWarnings::add);
+        .forEach(removalWarnings::add);
     List<String> pruned = bySkipped.getOrDefault(false, List.of());
     if (pruned.size() > Math.max(FEW_RECORDS, SMALL_SHARE * present.size())
         && !Boolean.TRUE.equals(request.confirmPrune())) {
@@ -391,7 +398,7 @@ final class ChangePlan {
       if (!request.dryRun()) {
         throw Refused.invalid(doubt + " Nothing was changed.");
       }
-      pruneWarnings.add(doubt);
+      removalWarnings.add(doubt);
     }
     pruned.forEach(name -> remove(kind, name, "/prune"));
   }

@@ -70,6 +70,10 @@ final class DeviceSecrets {
           "A new or changed secret has at least %d characters. The setting shortest_device_secret can lower that."
               .formatted(shortest));
     }
+    if ((secret.contains("\n") || secret.contains("\r")) && !isAmong(stored, bytes)) {
+      throw Refused.invalid(
+          "A secret holds a line break, which no device's does. In YAML, write it on one line, and not as a block after > or |.");
+    }
     return sealed.computeIfAbsent(secret, _ -> keyring.seal(Purpose.DEVICE_SECRET, bytes));
   }
 

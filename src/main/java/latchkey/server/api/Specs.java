@@ -53,6 +53,8 @@ final class Specs {
   private static final Pattern CLASS_OR_ESCAPE =
       Pattern.compile("\\\\[^ \\p{Cntrl}]|\\[\\^?+]?+(?:\\[:\\^?[a-z]++:]|\\\\.|[^]])*+]");
   private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}&&[^ ]]");
+  private static final Pattern TYPESET =
+      Pattern.compile("[\\x{2010}-\\x{2015}\\x{2018}-\\x{201F}\\x{2026}\\x{2212}]");
   private static final Pattern LOOSE_SPACE = Pattern.compile("(?:^| ) (?![*?{])| $");
 
   private static final int MAX_REQUEST_ID_LENGTH = 200;
@@ -274,6 +276,10 @@ final class Specs {
     if (UNSEEN.matcher(outsideClasses).find()) {
       throw Refused.invalid(
           "A pattern holds a no-break space or an invisible character, which no command does. Type it again, or write the character as \\x{A0} or the like if you mean it.");
+    }
+    if (TYPESET.matcher(outsideClasses).find()) {
+      throw Refused.invalid(
+          "A pattern holds a word processor's curly quote, dash or ellipsis, which no command does. Type it again, or put the character in [ ] if you mean it.");
     }
     if (LOOSE_SPACE.matcher(outsideClasses).find()) {
       throw Refused.invalid(

@@ -71,6 +71,15 @@ class EstateFilesTest {
   }
 
   @Test
+  void aJobWhoseLastKeyWasDeletedFromItsFileIsRefused() throws IOException {
+    String job = "principals:\n- name: j\n  keys:\n  kind: job\n";
+
+    assertThat(errors("a.yaml", job)).singleElement().asString().startsWith("a.yaml:3: 'keys' has");
+    assertThat(errors("a.yaml", job.replace("keys:", "keys: []"))).isEmpty();
+    assertThat(errors("a.yaml", job.replace("keys:", "keys: null"))).isEmpty();
+  }
+
+  @Test
   void jsonMayBeIndentedWithTabs() throws IOException {
     String json = "{\n\t\"devices\":\t[{\"secret\": \"a\\\"\tb\",\n\t\t\"name\": \"r1\"}]\n}";
 

@@ -157,7 +157,9 @@ class ChangePlanTest {
     assertThat(diff.entries().get(1).after()).containsEntry("address", "2001:db8:0:0:0:0:0:0/64");
     assertThat(diff.entries().get(2).before()).containsEntry("address", "192.0.2.3");
     assertThat(diff.warnings())
-        .containsExactly("Devices whose secret another device has too: r1, r4.");
+        .containsExactly(
+            "Devices whose secret another device has too: r1, r4.",
+            "There is nothing of this name to remove: device never-there.");
   }
 
   @Test
@@ -544,6 +546,20 @@ class ChangePlanTest {
     apply(job, "0".repeat(64));
 
     assertThatThrownBy(() -> apply(job, "1".repeat(64))).hasMessageContaining("cannot change");
+  }
+
+  @Test
+  void theRemovalOfWhatIsNotThereIsWarnedOf() {
+    apply("'devices': [%s]", R1);
+
+    assertThat(apply("'remove': {'devices': ['r1', 'rl']}").warnings())
+        .containsExactly("There is nothing of this name to remove: device rl.");
+  }
+
+  @Test
+  void aNewSecretWithALineBreakIsRefused() {
+    assertThatThrownBy(() -> apply("'devices': [%s]", R1.replace("'s'", "'s\\n'")))
+        .hasMessageContaining("line break");
   }
 
   @Test

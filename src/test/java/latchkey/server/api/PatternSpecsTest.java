@@ -15,6 +15,8 @@ class PatternSpecsTest {
         "write\terase",
         "write\u00a0erase",
         "re\u200bload",
+        "\u201creload\u201d",
+        "erase startup\u2013config",
         "reload ",
         " reload",
         "write  erase"

@@ -1,0 +1,12 @@
+# Four slips that `apply` took in silence
+
+**Found by** model testers of clients and connectors. Each input was valid, meant something else than its author did, and was saved with no word.
+
+| Slip | What happened | Now | Test | Script |
+|---|---|---|---|---|
+| A job's only key is deleted, and `keys:` stays | YAML's blank is a null, which keeps the keys | Refused. Taking it for an empty list would let a broken template revoke keys for good | `EstateFilesTest` | `security-last-key-taken-out-of-a-file-still-works.py` |
+| A deny has curly quotes or a long dash | It matched nothing | Refused in a new or changed role | `PatternSpecsTest` | `permit-deny-from-a-word-processor-never-matches.py` |
+| A secret is a YAML block | It kept its line break, and no login worked | Refused, unless it is stored already | `ChangePlanTest` | `denial-secret-in-a-yaml-block-keeps-its-line-break.py` |
+| A name under `remove` is mistyped | It counted as unchanged | Warned of. A refusal would stop a file from being applied twice | `ChangePlanTest` | `report-removal-of-a-mistyped-name-is-saved.py` |
+
+The cost is that a file with one of the first three must be corrected.
