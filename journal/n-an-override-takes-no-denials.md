@@ -9,7 +9,8 @@
 | Was a deposed leader's, with changes at its end that were never committed | The lost members had saved other changes at those indexes. The directory took every index up to its own for heard, so saved locks were lifted | The basis is now the index of 20 log entries earlier, since a leader has at most 16 in flight. The directory keeps the chains since then, so a witness that was merely behind hands over nothing |
 | Was from before the commit of level 4 | An override at level 3 leaves no note, so there was nothing to compare with | The entry by which a witness brings the level back makes the note. Its basis is the last index that the pruning of marks had seen |
 
-**Cost.** Both bases are lower than need be. So a witness that is ahead may lock a device that was renamed or moved shortly before the disk's end: about 10 s in the first case, and 10 minutes in the second.
+**A bug in the fix.** Both bases are lower than need be, so at first a witness that was ahead locked devices whose moves the disk had kept. A model tester of the fix saw that. The directory now notes its own moves since the basis
+(`aMoveThatAnOverrideKeepsLocksNothingThoughAWitnessIsAhead`).
 
 **What is left.** The chains are forgotten at a further override or restore.
 

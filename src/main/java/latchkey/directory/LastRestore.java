@@ -48,7 +48,7 @@ final class LastRestore {
   /** An override loses changes as a restore does. A restored view has no index until now. */
   void enterEra(long era, View before, long[] tail) {
     if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {
-      begin(Restore.of(era, before.index() - tail.length, before).withTail(tail));
+      begin(Restore.ofOverride(era, before.index() - tail.length, before, tail));
     }
   }
 
@@ -56,7 +56,7 @@ final class LastRestore {
   void noteOverride(long basis, View view) {
     long era = Eras.of(view.index());
     if (Eras.of(basis) < era && state.restore().filter(it -> it.era() == era).isEmpty()) {
-      begin(Restore.of(era, basis, view));
+      begin(Restore.ofOverride(era, basis, view, new long[0]));
     }
   }
 

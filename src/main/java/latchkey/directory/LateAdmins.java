@@ -7,6 +7,8 @@ import latchkey.directory.Restore.Known;
 import latchkey.feed.Eras;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Mark;
+import latchkey.model.Principal;
 import latchkey.model.Subject;
 
 /**
@@ -37,6 +39,7 @@ record LateAdmins(List<Known> taken) {
       return List.of();
     }
     return late.admins().stream()
+        .map(admin -> withKeysThatStillWork(admin, late, view))
         .filter(admin -> ChangeRules.isUsableAdmin(admin, view))
         .filter(admin -> isUntouched(admin.principal().name(), restore, view))
         .toList();
@@ -46,6 +49,23 @@ record LateAdmins(List<Known> taken) {
     List<Known> added = admins.stream().map(Known::of).toList();
     Stream<Known> others = taken.stream().filter(it -> named(it.name(), added).hash().isEmpty());
     return new LateAdmins(Stream.concat(others, added.stream()).toList());
+  }
+
+  /** A job's own keys may have been set since the restore, so they stay if any will work. */
+  private static Account withKeysThatStillWork(Account admin, LateDenials late, View view) {
+    String name = admin.principal().name();
+    Account own = view.estate().accounts().get(name);
+    if (own == null || admin.principal().kind() != Principal.Kind.JOB) {
+      return admin;
+    }
+    boolean anyWorks =
+        own.keys().stream()
+            .map(key -> Subject.key(name, key.serial()))
+            .anyMatch(
+                key ->
+                    !view.marks().isRevokedForGood(key)
+                        && !late.marks().contains(Mark.revoke(key)));
+    return anyWorks ? new Account(admin.principal(), Optional.empty(), own.keys()) : admin;
   }
 
   /** Whether no admin has had its say on this name since the restore. A removal leaves a mark. */

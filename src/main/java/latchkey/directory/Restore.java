@@ -2,6 +2,7 @@ package latchkey.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,7 @@ import latchkey.wire.Since;
  * @param grants those that it restored
  * @param devices the {@link DevicePrints} of those that it restored
  * @param tail the chains of the further changes that it has, which may never have been committed
+ * @param moves the sorted hashes of the moves that it has from after the basis
  */
 public record Restore(
     long era,
@@ -41,7 +43,8 @@ public record Restore(
     List<Known> accounts,
     List<Known> grants,
     @Since(4) Optional<long[]> devices,
-    @Since(4) long[] tail) {
+    @Since(4) long[] tail,
+    @Since(4) long[] moves) {
   /** An account or a grant, with a hash of all that it allows. One that is gone has none. */
   public record Known(String name, Optional<Digest> hash) {
     /** The hash leaves out keys, since one that is taken away leaves a mark for good. */
@@ -91,19 +94,25 @@ public record Restore(
             .toList(),
         estate.policy().grants().keySet().stream().map(name -> Known.grant(name, estate)).toList(),
         devicesOf(restored),
+        new long[0],
         new long[0]);
   }
 
   Restore from(long otherBasis) {
-    return new Restore(era, otherBasis, accounts, grants, devices, new long[0]);
+    return new Restore(era, otherBasis, accounts, grants, devices, new long[0], new long[0]);
   }
 
-  Restore withTail(long[] chains) {
-    return new Restore(era, basis, accounts, grants, devices, chains);
+  /** For an override, whose view may have changes from after the basis. */
+  static Restore ofOverride(long era, long basis, View view, long[] tail) {
+    Restore it = of(era, basis, view);
+    long[] moves =
+        movesIn(view.estate().lineages(), basis).mapToLong(Restore::hashOf).sorted().toArray();
+    return new Restore(era, basis, it.accounts, it.grants, it.devices, tail, moves);
   }
 
   Restore withDevicesOf(View view) {
-    return new Restore(era, basis, accounts, grants, devices.or(() -> devicesOf(view)), tail);
+    return new Restore(
+        era, basis, accounts, grants, devices.or(() -> devicesOf(view)), tail, moves);
   }
 
   private static Optional<long[]> devicesOf(View view) {
@@ -128,7 +137,7 @@ public record Restore(
                     earlier.estate().accounts().get(known.name()) != null
                         || Math.max(marks.horizon(), marks.newestOnSignIns(known.name())) > since)
             .toList();
-    return new Restore(now.era, since, notAddedSince, now.grants, now.devices, now.tail)
+    return new Restore(now.era, since, notAddedSince, now.grants, now.devices, now.tail, now.moves)
         .denialsIn(earlier)
         .applyTo(mirror);
   }
@@ -149,7 +158,10 @@ public record Restore(
             .filter(known -> !known.equals(Known.account(known.name(), estate)))
             .map(known -> Known.account(known.name(), estate))
             .toList();
-    List<Lineage.Origin> moves = movesIn(estate.lineages(), since).toList();
+    List<Lineage.Origin> lostMoves =
+        movesIn(estate.lineages(), since)
+            .filter(it -> Arrays.binarySearch(moves, hashOf(it)) < 0)
+            .toList();
     return new LateDenials(
         late.index(),
         lastingMarks(marks, since).toList(),
@@ -158,13 +170,13 @@ public record Restore(
             .filter(it -> it.hash().isEmpty() && marks.newestOnSignIns(it.name()) > since)
             .map(Known::name)
             .toList(),
-        moves.stream().map(origin -> origin.from().place().name()).distinct().toList(),
+        lostMoves.stream().map(origin -> origin.from().place().name()).distinct().toList(),
         grants.stream()
             .filter(known -> !known.equals(Known.grant(known.name(), estate)))
             .map(known -> Known.grant(known.name(), estate))
             .toList(),
         devices.stream().flatMap(new DevicePrints(estate)::notAmong).toList(),
-        moves.stream().map(Lineage.Origin::boxes).distinct().toList(),
+        lostMoves.stream().map(Lineage.Origin::boxes).distinct().toList(),
         false,
         estate
             .accounts()
@@ -172,6 +184,10 @@ public record Restore(
             .filter(account -> ChangeRules.isUsableAdmin(account, late))
             .sorted(Comparator.comparing(account -> account.principal().name()))
             .toList());
+  }
+
+  private static long hashOf(Lineage.Origin move) {
+    return Digest.of(move.from().id() + ' ' + move.boxes() + ' ' + move.leftAt()).high();
   }
 
   /** Other revocations end only credentials, and the restore has ended all of those. */

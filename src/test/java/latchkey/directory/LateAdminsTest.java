@@ -120,6 +120,19 @@ class LateAdminsTest {
     assertThat(admins()).isEmpty();
   }
 
+  @Test
+  void aKeyThatWasSetSinceTheOverrideIsNotReplaced() throws IOException {
+    overrideWith(job("first", 1));
+    var regrouped = new Principal("first", Principal.Kind.JOB, List.of("noc"), true);
+    lose(new Account(regrouped, Optional.empty(), job("first", 2).keys()));
+    state.mirror().step(new Delta.Edited(job("first", 3).edits()));
+
+    handOver(lost.view());
+
+    assertThat(admins())
+        .containsExactly(new Account(regrouped, Optional.empty(), job("first", 3).keys()));
+  }
+
   @KnownIssue
   @Test
   void anAdminRemainsThoughItsUnlockWasLost() throws IOException {

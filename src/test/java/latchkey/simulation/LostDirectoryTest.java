@@ -394,6 +394,19 @@ class LostDirectoryTest {
   }
 
   @InWorlds
+  void aMoveThatAnOverrideKeepsLocksNothingThoughAWitnessIsAhead(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    assertThat(west.apply(new Edit.PutDevice(switchIn(CENTRAL)))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+
+    loseByAnOverride(world, () -> west.lock(Subject.principal(BOB)));
+
+    assertThat(lateDenials(world)).containsExactly("lock principal:" + BOB);
+    assertThat(west.logIn(BACKUP, switchIn(CENTRAL)).name()).isEqualTo(BACKUP);
+  }
+
+  @InWorlds
   void anOverrideThatLosesTheLastAdminsNewKeyTakesItFromAWitness(long seed) {
     var world = World.threeRegions(seed);
     JobKey old = Population.keyOf("admin");
