@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """A region is cut off, and serves. It misses over 8 MiB of changes, so it needs an image. Then one of its two
-links comes back: the one to the region that does not lead the directory, while revocations go on. Its witness now hears two directory
-members, so it is no longer cut. But it takes no image until two members have come as far, and its own member
-hears no leader and stays behind. The region denies every good command and mint until the other link is back
-(P7, P10, B7; the runbook's "a heal to any region"). With `--control` the link to the leader's region comes back.
-`--earlier` runs release 0.3.0. Found by a model tester."""
+links comes back: the one to the region that does not lead the directory, while revocations go on. Its witness
+now hears two directory members, so it is no longer cut. But it takes no image until two members have come as
+far, and its own member hears no leader and stays behind. The region denies every good command and mint until
+the other link is back (P7, P10, B7; the runbook's "a heal to any region"). With `--control` the link to the
+leader's region comes back. It is a race with the first round after the heal, so the witness is restarted at
+the heal, unless `--no-restart` is given. `--earlier` runs release 0.3.0. Found by a model tester."""
 
 import contextlib
 import sys
@@ -50,8 +51,12 @@ def scenario(lab):
     stop = threading.Event()
     for _ in range(5):
         threading.Thread(target=keep_revoking, args=(lab, lab.server(leads), stop)).start()
+    store = [it["id"] for it in lab.regions[victim]["stores"]]
+    if "--no-restart" not in sys.argv:
+        lab.do("kill", *store)
     typist, healed = Typist(server, shell), now()
     lab.do("heal", names[victim], "--peer", names[leads if "--control" in sys.argv else other])
+    lab.do("start", *store)
     time.sleep(5)
     stop.set()
     time.sleep(25)

@@ -98,8 +98,21 @@ public final class DirectoryClient {
   }
 
   /**
-   * The same in one round trip from any region, for a caller that does not need the newest index.
-   * An answer from another region shows by itself that this one is not cut off.
+   * For a witness, an index that a majority has reached. At level 3 the leader may be of a release
+   * that tells it only beside a restore, of which the highest index lacks none.
+   */
+  public CompletableFuture<Long> indexOfAMajority() {
+    return level.get() == Feature.BACKUPS.level()
+        ? read(
+                new DirectoryRequest.FindRestore(Long.MAX_VALUE, 0),
+                DirectoryRequest.FoundRestore.class)
+            .thenApply(DirectoryRequest.FoundRestore::index)
+        : checkMajority().thenApply(Majority::index);
+  }
+
+  /**
+   * As {@link #checkMajority}, in one round trip from any region, for a caller that does not need
+   * the newest index. An answer from another region shows by itself that this one is not cut off.
    */
   public CompletableFuture<Majority> checkReach() {
     return Feature.SHORT_WAY_TO_THE_LEADER.isOnAt(level.get())

@@ -205,10 +205,10 @@ final class Rounds {
     BooleanSupplier agreed = () -> agreedIndex >= index || misses >= MISSES_FOR_A_CUT;
     if (anySilent && !agreed.getAsBoolean()) {
       directory
-          .checkMajority()
+          .indexOfAMajority()
           .thenAccept(
-              majority -> {
-                agreedIndex = Math.max(agreedIndex, majority.index());
+              reached -> {
+                agreedIndex = Math.max(agreedIndex, reached);
                 if (agreedIndex >= index) {
                   unbacked.remove(source);
                 }

@@ -8,14 +8,18 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
+import latchkey.model.Settings;
 import latchkey.model.Standing;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 
 /** One source that hangs holds up nobody's marks (P12). */
 class ImagesTest {
@@ -76,7 +80,18 @@ class ImagesTest {
   /** Its own directory member hears from no leader, so only the third has come as far. */
   @InWorlds
   void aWitnessThatCannotReachTheLeadersRegionTakesTheThirdsImage(long seed) {
-    var world = World.threeRegions(seed);
+    assertTheThirdsImageIsTaken(World.threeRegions(seed));
+  }
+
+  @InWorlds
+  void soItDoesBeforeTheUpgrade(long seed) {
+    var world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    world.foundAt(Feature.BACKUPS.level());
+    world.boot();
+    assertTheThirdsImageIsTaken(world);
+  }
+
+  private static void assertTheThirdsImageIsTaken(World world) {
     Region leading = world.leaderOf(world.directory()).region();
     Region far = leading.others().getFirst();
     world.network().cut(leading.number(), far.number());
