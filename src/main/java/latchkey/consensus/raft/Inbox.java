@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Inbox implements Service {
   static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
   static final Codec<Condition> CONDITIONS = Codec.of(Condition.class);
+  static final int LEVEL_OF_A_WHOLE_CONDITION = 3;
 
   private final Floor floor;
   private final Storage storage;

@@ -320,7 +320,8 @@ public final class RaftLog implements ReplicatedLog, Closeable {
 
     @Override
     public CompletableFuture<Condition> ask(String peer, long timeoutMs) {
-      int level = link.levelOf(peer);
+      // The peer may have gone back to an earlier release since it was last heard.
+      int level = Math.min(link.levelOf(peer), Inbox.LEVEL_OF_A_WHOLE_CONDITION);
       if (level < Level.of(Rpc.HealthQuestion.class)) {
         return CompletableFuture.failedFuture(new UnsupportedOperationException());
       }
