@@ -10,3 +10,5 @@
 | A name under `remove` is mistyped | It counted as unchanged | Warned of. A refusal would stop a file from being applied twice | `ChangePlanTest` | `report-removal-of-a-mistyped-name-is-saved.py` |
 
 The cost is that a file with one of the first three must be corrected.
+
+The same tester left three smaller leads, which we mended from the code. An empty pattern is refused. An inventory's "Cisco IOS eXR" is `iosxr`, and "Enterasys EOS" is no platform (`EstateFilesTest`). An empty `LATCHKEY_HOME` counts as unset, where it put the sign-in in the current folder; that has no test.

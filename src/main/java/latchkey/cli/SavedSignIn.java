@@ -32,7 +32,8 @@ record SavedSignIn(
   static Path file() {
     String home = System.getenv("LATCHKEY_HOME");
     String userHome = requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
-    Path folder = home != null ? Path.of(home) : Path.of(userHome, ".config", "latchkey");
+    Path folder =
+        home != null && !home.isEmpty() ? Path.of(home) : Path.of(userHome, ".config", "latchkey");
     return folder.toAbsolutePath().resolve("sign-in.json");
   }
 

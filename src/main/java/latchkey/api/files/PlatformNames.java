@@ -15,12 +15,12 @@ final class PlatformNames {
       Pattern.compile(
           "|cisco|arista|juniper|networks?|nokia|huawei|aruba|fortinet|paloalto|f5|os|v?[0-9]\\w*");
 
-  private static final Pattern IOS_XR = Pattern.compile("\\bios ?xr");
+  private static final Pattern IOS_XR = Pattern.compile("\\bios ?e?xr");
 
   /** A version may touch a name. */
   private static final List<Known> KNOWN =
       List.of(
-          known("", "apple|iphone|ipad|android|screenos|aireos|srl|sr linux"),
+          known("", "apple|iphone|ipad|android|screenos|aireos|enterasys|srl|sr linux"),
           known("asa", "asav?"),
           known("sros", "sr ?os|timos"),
           known("vrp", "vrpv?|huawei$"),
@@ -28,7 +28,7 @@ final class PlatformNames {
           known("fortios", "fortios|fortigate|fortinet$"),
           known("panos", "pan ?os|palo ?alto$"),
           known("bigip", "big ?ip|tmos|f5 (ltm|tmsh)"),
-          known("iosxr", "(ios ?)?xr[vd]?"),
+          known("iosxr", "(ios ?e?)?xr[vd]?"),
           known("nxos", "nx ?osv?|nexus"),
           known("ios", "ios( ?xe|v)?|xe|catalyst"),
           known("eos", "[cv]?eos|arista$"),

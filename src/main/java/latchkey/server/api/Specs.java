@@ -268,6 +268,9 @@ final class Specs {
 
   /** For a new or changed role. A stored one is matched without such text. */
   static void checkCanMatch(String pattern) {
+    if (pattern.isEmpty()) {
+      throw Refused.invalid("A pattern is empty, which no command is. For every command, write .*");
+    }
     String outsideClasses = CLASS_OR_ESCAPE.matcher(pattern).replaceAll("x");
     if (outsideClasses.chars().anyMatch(Character::isISOControl)) {
       throw Refused.invalid(

@@ -319,6 +319,8 @@ class EstateFilesTest {
     "Junos or EOS,",
     "Cisco IOS 15.2 (Catalyst 2960-XR),",
     "Apple iOS,",
+    "Enterasys EOS,",
+    "Cisco IOS eXR, iosxr",
     "Juniper ScreenOS,"
   })
   void aPlatformIsKnownByItsUsualNames(String name, @Nullable String platform) {

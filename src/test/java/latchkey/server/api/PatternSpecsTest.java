@@ -3,6 +3,7 @@ package latchkey.server.api;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,6 +25,11 @@ class PatternSpecsTest {
   void aPatternThatNeedsWhatNoCommandHoldsIsRefused(String pattern) {
     assertThatThrownBy(() -> Specs.checkCanMatch(pattern))
         .hasMessageContaining("which no command does");
+  }
+
+  @Test
+  void soIsAnEmptyOne() {
+    assertThatThrownBy(() -> Specs.checkCanMatch("")).hasMessageContaining("is empty");
   }
 
   @ParameterizedTest
