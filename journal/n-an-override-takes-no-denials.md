@@ -9,10 +9,10 @@
 | Was a deposed leader's, with changes at its end that were never committed | The lost members had saved other changes at those indexes. The directory took every index up to its own for heard, so saved locks were lifted | The basis is now the index of 20 log entries earlier, since a leader has at most 16 in flight. The directory keeps the chains since then, so a witness that was merely behind hands over nothing |
 | Was from before the commit of level 4 | An override at level 3 leaves no note, so there was nothing to compare with | The entry by which a witness brings the level back makes the note. Its basis is the last index that the pruning of marks had seen |
 
-**A bug in the fix.** Both bases are lower than need be, so at first a witness that was ahead locked devices whose moves the disk had kept. A model tester of the fix saw that. The directory now notes its own moves since the basis
+**A bug in the fix.** Both bases are lower than need be, so at first a witness that was ahead locked devices whose moves the disk had kept. A model tester of the fix showed that with `denial-override-locks-a-device-whose-move-it-kept.py`. The directory now notes its own moves since the basis
 (`aMoveThatAnOverrideKeepsLocksNothingThoughAWitnessIsAhead`).
 
-**What is left.** The chains are forgotten at a further override or restore.
+**What is left.** The lower basis and the chains outlast a further override, but not a restore. A witness that stays cut off through both is then heard only beyond the deposed leader's last index.
 
 **Tests.** `LostDirectoryTest.norDoesOneOnADeposedLeaderWhoseLastChangesWereNeverCommitted`, `norDoesOneOnADiskFromBeforeTheUpgrade`, and `aWitnessThatMissedTheLastChangesBeforeAnOverrideBringsNothingBack` for the opposite case.
 

@@ -48,7 +48,14 @@ final class LastRestore {
   /** An override loses changes as a restore does. A restored view has no index until now. */
   void enterEra(long era, View before, long[] tail) {
     if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {
-      begin(Restore.ofOverride(era, before.index() - tail.length, before, tail));
+      long basis = before.index() - tail.length;
+      // A witness may have missed an earlier override too.
+      long[] tails = both(state.restore().map(Restore::tail).orElse(new long[0]), tail);
+      state =
+          new State(
+              Optional.of(Restore.ofOverride(era, basis, before, tails)),
+              both(state.heard(), basis),
+              List.of());
     }
   }
 
@@ -73,14 +80,14 @@ final class LastRestore {
    * that witness's era, if an earlier restore or override noted one.
    */
   Optional<Restore> lacking(long index, View view) {
-    long kept = Eras.newestBeside(index, view.lost().kept());
-    boolean isHeard =
-        LongStream.of(state.heard()).anyMatch(it -> index <= it && Eras.of(index) == Eras.of(it));
+    long noted = Eras.newestBeside(index, view.lost().kept());
+    long heard = Eras.newestBeside(index, state.heard());
+    // The view's note of an override includes changes that may never have been committed.
+    long kept = heard != 0 ? heard : noted;
     return state
         .restore()
-        .filter(restore -> !isHeard && Eras.of(index) < restore.era())
-        .filter(it -> kept == 0 || index > kept || Eras.of(index) == Eras.of(it.basis()))
-        .map(it -> kept == 0 || Eras.of(index) == Eras.of(it.basis()) ? it : it.from(kept));
+        .filter(restore -> Eras.of(index) < restore.era() && (kept == 0 || index > kept))
+        .map(it -> noted == 0 || Eras.of(index) == Eras.of(it.basis()) ? it : it.from(kept));
   }
 
   /** Each index is heard once, so that a late copy does not undo an admin's unlock. */
@@ -101,14 +108,15 @@ final class LastRestore {
       mirror.step(new Delta.Edited(needed.stream().flatMap(it -> it.edits().stream()).toList()));
     }
     state =
-        new State(
-            state.restore(),
-            LongStream.concat(LongStream.of(state.heard()), LongStream.of(late.index())).toArray(),
-            admins.with(needed).taken());
+        new State(state.restore(), both(state.heard(), late.index()), admins.with(needed).taken());
     return Stream.concat(
             needed.stream().map(it -> "take admin principal:" + it.principal().name()),
             late.applyTo(mirror).stream())
         .toList();
+  }
+
+  private static long[] both(long[] first, long... second) {
+    return LongStream.concat(LongStream.of(first), LongStream.of(second)).toArray();
   }
 
   FrozenPart freeze() {

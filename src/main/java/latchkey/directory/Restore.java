@@ -99,7 +99,7 @@ public record Restore(
   }
 
   Restore from(long otherBasis) {
-    return new Restore(era, otherBasis, accounts, grants, devices, new long[0], new long[0]);
+    return new Restore(era, otherBasis, accounts, grants, devices, tail, new long[0]);
   }
 
   /** For an override, whose view may have changes from after the basis. */

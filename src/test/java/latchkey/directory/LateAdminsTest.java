@@ -133,6 +133,24 @@ class LateAdminsTest {
         .containsExactly(new Account(regrouped, Optional.empty(), job("first", 3).keys()));
   }
 
+  @Test
+  void aWitnessThatMissedTwoOverridesEndsAnAdminAtAnIndexThatTheFirstGaveToAnotherChange()
+      throws IOException {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    state.mirror().step(new Delta.Edited(job("second", 2).edits()));
+    View behind = state.mirror().view();
+    lost.jumpTo(behind);
+    state.mirror().step(new Delta.Marked(List.of()));
+    state.enterEra(1);
+    state.enterEra(2);
+
+    lost.step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.principal("second"), 0))));
+
+    assertThat(state.lastRestore().lacking(behind.index(), state.mirror().view()))
+        .hasValueSatisfying(restore -> assertThat(restore.hasPassed(behind)).isTrue());
+    assertThat(handOver(lost.view())).containsExactly("lock principal:second");
+  }
+
   @KnownIssue
   @Test
   void anAdminRemainsThoughItsUnlockWasLost() throws IOException {
