@@ -8,7 +8,7 @@ A page's name stands for the page in `docs/`.
 
 | | What became of it | Test or proof |
 |---|---|---|
-| C1 | Servers' extra weight is deleted. The load keeps four shares, which is harder for the cluster than the first one share. No full-scale drill has run since | `DrillIT` |
+| C1 | Servers' extra weight is deleted. The load keeps four shares, which is harder for the cluster than the first one share. At full scale `half-failures.json` then denied no good command, and failed on refused mints (k47-a-stall-taken-for-the-capacity.md) | `DrillIT` |
 | C2 | `MaintenanceIT` ends in an assertion. **Not put back:** the skips below 12 CPUs outside CI. What fails there is the known issue of a full machine | `MaintenanceIT`, `denial-drills-on-a-full-machine.py` |
 | C3 | **Not put back:** jobs keep 16 or 24 CPUs, and small machines the quick compiler. The same known issue | `denial-drills-on-a-full-machine.py` |
 | C4 | Put back: full CPUs excuse no refusal under P7, P10 or P12, and the set-up excuses none. A restarted server's first 10 s still do. A denial with no verdict stays a wrong denial, which fails the run | `drill.check.OverloadTest` |
@@ -21,6 +21,8 @@ A page's name stands for the page in `docs/`.
 | C11 | The early wake was reviewed and stands: the fault had ended, and no check changed. The admin checks only the listed box again (42ea5a7) | `Machine.setCpuShare`, `Closers` |
 | C12 | The 1% is deleted. `RestoreIT` demands the whole verdict (its load is 90 s, was 25). The independent check has two scenarios for P15. Not done: separate machines, the 30-minute run, hardware, a real 4-hour ceiling. The set-up's audit records are still not searched. Random runs had Linux already. They now have Junos, requests from a second address, and a directory restore after the faults. Still none: a restore during faults, a shard's restore, RADIUS, a Linux or Junos box that changes platform. `RandomRunsTest` keeps fixed seeds, so that CI is repeatable; fresh ones are the sweeps' job | `ReportTest`, `RestoreCheckTest`, `RestoreIT`, `scenarios/local_locks.py`; `RandomRunsTest`, planted `a-stop-empties-a-junos-line`, `a-restore-ignores-lost-moves` |
 | Failed, then passed | `JdkTlsIT` runs the JDK's TLS. `RestoreIT` starved (three labs on 4 CPUs) fails by overload in the load's first 30 s, the full-machine issue; the old failures' logs are gone, so that they had this cause is a guess. **No cause found** for `PlatformsIT` and `UserCommandsIT`: each passed beside two other labs on 4 CPUs and alone on 1 CPU. A guessed race of `revoke` with the cut of the leader's region did not show in 25 tries | `JdkTlsIT` |
+
+c-an-independent-check-of-the-excuses.md has the verdicts of a model tester who wrote none of these changes. It found several of them looser than before, and put those back.
 
 ## Limits
 
@@ -40,7 +42,7 @@ A page's name stands for the page in `docs/`.
 | L12 | A limit of devices: the hidden shell's requests are the new login's once the plain name is back. Retiring the name breaks SHELL-2 and cures only a mark that comes first. Proof in shells.md, "Why a hidden shell cannot be stopped" | `RevivedShellsTest.aRevokedConnectionWithNoShellOpensNoneBesideANewerLogin` (expected to fail) |
 | L13 | A limit of devices: an open shell and one whose stop was lost send the same records, and so do a shared port and an ended shell. Proof in shells.md, "Other limits of devices". A close no longer forgets unrevoked logins. Late copies past a million records are an open bug with a price | `ClosesTest`; `RevivedShellsTest.copiesWithNoTimes...` (expected to fail) |
 | L14 | The commit is a limit: upgrading.md, "Feature levels". Logins that expired under 0.1.0 are K42, in the README. The upgrade's denial was K59, fixed | `RevivedShellsTest` (expected to fail), `ShellsInDoubtTest` |
-| L15 | A limit of devices: a command names no login. Proof in the same table. The 5 s are the price of the line cache. The logout on a crowded line stays open | `ShellRightsTest`; `RevivedShellsTest.aLogoutReachesAShell...` (expected to fail) |
+| L15 | A limit of devices: a command names no login. Proof in the same table. The 5 s are the price of the line cache. The logout on a crowded line is fixed up to 256 runs that are signed in at once | `ShellRightsTest`; `RevivedShellsTest.alsoIfHundredsOfRunsWereSignedInAtOnce` (expected to fail) |
 | L16 | A limit of devices: good and revoked shells send the same commands, and an idle shell sends nothing. Proof in the same table. Coarsening is the price of bounded memory | `RevokedShellsTest`; `DeniedShellsTest` (expected to fail) |
 | L17 | Physics: a held-up request has the same bytes as a fresh one. Its sender was told `unknown`, and a retry by its id makes the late copy harmless | api.md, "Requests that arrive late" |
 | L18 | A limit: architecture.md, "Why a region sometimes refuses", first row | `SnapshotsTest` |
@@ -80,7 +82,7 @@ A page's name stands for the page in `docs/`.
 | a stop over 10 minutes after a close | Reproduced on a lab (new in 0.4.0), and fixed (4) | `ClosesTest.alsoHoursAfterTheClose`, `denial-stop-long-after-a-close.py` |
 | API: an admin's own `apply` shuts every admin out | Real; fixed earlier with K14 | `LastAdminTest` |
 | API: a change held in a cut link | Real; fixed earlier with K17, in the directory **(4)** | `GuardedChangesTest.aPlanUndoesNoNewerEnrolment`, `aRenameLiftsNoNewerLock` |
-| API: marks on tokens that never existed | Repeated on a lab (8,000 of 8,000 saved); fixed | `MarkingTest`, `security-job-marks-made-up-tokens.py` |
+| API: marks on tokens that never existed | Repeated on a lab (8,000 of 8,000 saved). Open: a ration was built, and undone because it could hold back a real revocation | `MarkingTest`, `security-job-marks-made-up-tokens.py` (expected to fail) |
 | API: parallel 256 MiB bodies | Fixed earlier | `HttpsListenerTest.largeBodiesShareTheirRoomThoughOneAloneMayExceedIt`, `report-large-body-with-no-room-is-unknown.py` |
 | API: `get` warns of a cut only on its first page | Fixed earlier | `ListPagesTest` |
 | API: a code sign-in with an unknown outcome | Fixed earlier | `LocalLockIT` |
