@@ -47,6 +47,8 @@ final class CommandLine {
   private static final Pattern QUOTED_OR_ESCAPED =
       Pattern.compile("'[^']*+'?|\"(?:\\\\.|[^\"\\\\]++)*+\"?|\\\\.");
 
+  private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$'[^']*\\\\'");
+
   private static final Pattern FILE = Pattern.compile("/|[A-Za-z][\\w-]{0,30}(?::|\\.[a-z])");
 
   private static final Pattern GLOB =
@@ -60,7 +62,7 @@ final class CommandLine {
   private final Grammar grammar;
   private final List<String> parts = new ArrayList<>();
 
-  private boolean hasPiped;
+  private boolean hasCalledAShell;
 
   /** A Unix shell reads the rest of the line, and knows no descriptions or patterns. */
   private boolean leftToAShell;
@@ -137,9 +139,10 @@ final class CommandLine {
   private int afterSign(int at) {
     char sign = text.charAt(at);
     boolean pipes = (sign == '|' && charAt(at + 1) != '|') || sign == '>' || sign == '<';
-    boolean devicesOwn = pipes || (sign == ';' && !hasPiped && !grammar.sendsArgumentLists());
+    boolean devicesOwn =
+        pipes || (sign == ';' && !hasCalledAShell && !grammar.sendsArgumentLists());
     leftToAShell |= grammar.has(UNIX_PIPES) && !devicesOwn;
-    hasPiped |= pipes;
+    hasCalledAShell |= sign == '>' || sign == '<';
     return switch (sign) {
       case '>', '<' -> add("", at, nextSign(at + 1));
       case '$' -> command(at + 2);
@@ -181,6 +184,7 @@ final class CommandLine {
     Filter filter = grammar.filter(name);
     if (filter == null
         || (nameAt != start && (filter.shortens() || filter.arguments().isEmpty()))) {
+      hasCalledAShell = true;
       String writer = grammar.writer(first);
       return writer == null
           ? add("", pastDo(text, start), nextSign(start))
@@ -193,6 +197,7 @@ final class CommandLine {
                 || !filter.shortens()
                 || leftToAShell
                 || grammar.sendsArgumentLists());
+    hasCalledAShell |= inShell;
     int end = endOfPattern(rest, inShell);
     String arguments = text.substring(rest, end).stripTrailing();
     boolean mayNameFiles = inShell && GLOB.matcher(arguments).lookingAt();
@@ -219,7 +224,13 @@ final class CommandLine {
   private boolean opensAShellsQuote(int at) {
     if (shellQuotes == null) {
       var starts = new BitSet();
-      QUOTED_OR_ESCAPED.matcher(text).results().forEach(it -> starts.set(it.start()));
+      // Shells disagree about whether an escaped quote ends one that follows a dollar.
+      int sure = DOLLAR_QUOTE.matcher(text).find() ? 0 : text.length();
+      QUOTED_OR_ESCAPED
+          .matcher(text)
+          .region(0, sure)
+          .results()
+          .forEach(it -> starts.set(it.start()));
       shellQuotes = starts;
     }
     return shellQuotes.get(at);

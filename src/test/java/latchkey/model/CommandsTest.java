@@ -281,6 +281,7 @@ class CommandsTest {
                 "show version | grep . && description $(reboot)",
                 "show version | grep . && show clock | include x|reboot",
                 "show version | grep x\" | grep \"a|reboot #\"",
+                "show version | grep $'\\'x '|reboot #'",
                 "bash echo section x|reboot",
                 "bash echo x | include x|reboot",
                 "bash echo x\" section \"a|reboot #\"",
@@ -290,6 +291,8 @@ class CommandsTest {
             List.of(
                 "show clock ; description a & b",
                 "show run section a|b",
+                "show version | include Soft ; show log | include up|down",
+                "show log | grep 'a|b$' | grep 'c|d'",
                 "show log | grep 'a|b' | include up|down",
                 "bash echo x | grep \"a|b\""))
         .allMatch(line -> permits("eos " + line, role));
