@@ -8,3 +8,5 @@ Both verbs now count with every mode. NETCONF counts if the role permits any sta
 
 A role that permits NETCONF and no statement still gets no limits: they would blind a job that only reads, and Junos has no attribute for that. Its template's class must forbid changes. The cost is that the others see only what they may change.
 `JunosPatternsTest.soDoesOneThatEntersByAnyOtherWay` shows it.
+
+A model tester of the fix found two roles that only read, and were blinded (`denial-junos-read-only-netconf-role-sees-no-configuration.py`). `set cli( .*)?` passed for a statement, and so did a `.*` after a deny of all statements. Neither counts now.

@@ -196,8 +196,19 @@ final class Translation {
 
   /** Limits on paths also hide them, so a role that only reads by NETCONF must get none. */
   private boolean permitsAStatement() {
+    int lastUseful = Math.max(firstDenyOfEvery("set "), firstDenyOfEvery("delete "));
     return Stream.concat(allowed.stream(), holes.stream())
+        .filter(it -> !Statements.isOperational(it.branch().start() + " "))
+        .filter(it -> it.rule() < lastUseful)
         .anyMatch(it -> Statements.pathIn(it.branch()) != null);
+  }
+
+  private int firstDenyOfEvery(String start) {
+    return denies.stream()
+        .filter(it -> it.branch().isOpen() && start.startsWith(it.branch().start()))
+        .mapToInt(Numbered::rule)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private List<String> deniedCommands() {

@@ -223,7 +223,11 @@ class JunosPatternsTest {
       assertThat(JunosPatterns.of(List.of(role)).denyConfiguration()).as(way).containsExactly(".*");
       assertThat(JunosPatterns.of(List.of(role("+exit"), role)).lets(way)).as(way).isFalse();
     }
-    assertThat(patterns("+netconf", "+show .*", "+set cli .*").denyConfiguration()).isEmpty();
+    assertThat(
+            List.of(
+                patterns("+netconf", "+show .*", "+set cli( .*)?", "+set date.*"),
+                patterns("+netconf", "-(configure|edit|set|delete)( .*)?", "+.*")))
+        .allMatch(readOnly -> readOnly.denyConfiguration().isEmpty());
   }
 
   @Test
