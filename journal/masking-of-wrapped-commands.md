@@ -38,3 +38,6 @@ What 0.3.0 alone still hides is of three kinds: what follows an unquoted `;`, `&
 
 A model tester of clients and connectors found 12 forms in clear, mostly of SNMP on IOS XR, SONiC, SR OS and VRP (`security-masking-misses-snmp-and-routing-keys.py`). Their words were missing from our lists, and are now there, with a case each in `CommandSecretsTest`.
 The vendors' syntax was from the tester's memory. A password in JSON is masked too.
+
+A model tester of these fixes found that two hid other commands (`security-masking-hides-commands-after-json-or-printf.py`). A JSON value ran to any later quote, and `printf`'s arguments ran past the end of their line. Both now stop.
+It also found `cat <<EOF | chpasswd` in clear, as it always was. A line that starts with `USER:` is now masked wherever such a document is.

@@ -54,9 +54,11 @@ final class CommandSecrets {
   /** A password in a URL. Its {@code @} shows where it ends, whatever signs it holds. */
   private static final Pattern IN_A_URL = Pattern.compile("://[^\\s:/]*+:([^\\s]{1,256})@");
 
+  /** The value holds nothing by which a shell could have left it. */
   private static final Pattern IN_JSON =
       Pattern.compile(
-          "(?i)(?:password|passwd|secret|token|api_?key)\" ?: ?\"((?:\\\\.|[^\"\\\\]++)*+)\"");
+          "(?i)(?:password|passwd|secret|token|api_?key)\" ?: ?"
+              + "\"((?:\\\\[\"\\\\/]|\\$(?!\\()|[^\"'`$\\\\\\n]++)*+)\"\\s*+[,}\\]]");
 
   private static final String ASSIGNING =
       "(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])";

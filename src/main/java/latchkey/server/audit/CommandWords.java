@@ -11,7 +11,7 @@ import latchkey.model.Names;
 /** Finds the commands in a field's value, and the words of each. */
 final class CommandWords {
   /** {@code text} is in lower case. */
-  record Word(int start, int end, String text, String typed) {}
+  record Word(int start, int end, String text, String typed, boolean startsALine) {}
 
   /** The words between two signs. */
   static final class Command {
@@ -215,7 +215,15 @@ final class CommandWords {
             && (grammar.sendsArgumentLists()
                 ? command.callsAShell()
                 : command.words.isEmpty() && text.equals("bash"));
-    command.words.add(new Word(start, end, text, typed));
+    command.words.add(new Word(start, end, text, typed, startsALine(start)));
+  }
+
+  private boolean startsALine(int word) {
+    int at = word - 1;
+    while (at >= 0 && (value.charAt(at) == ' ' || value.charAt(at) == '\t')) {
+      at--;
+    }
+    return at >= 0 && value.charAt(at) == '\n';
   }
 
   /** It may be an apostrophe, or open a here-string, so what follows it is read as commands too. */

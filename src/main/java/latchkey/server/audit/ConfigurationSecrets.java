@@ -148,7 +148,7 @@ final class ConfigurationSecrets {
     } else if ((snmpUser || ipsec) && CIPHER.matcher(word).matches()) {
       return command.hide(pastQualifiers(at + 1));
     } else if (snmpUser && SNMP_PROTOCOL.matcher(word).matches() && !namesSomebody(at)) {
-      return next.matches("(?:auth|priv)[a-z]*+(?:-[a-z]++)?")
+      return next.matches("secret|(?:auth|priv)[a-z]*+(?:-[a-z]++)?")
           ? at + 1
           : command.hide(pastQualifiers(at + 1));
     } else if ((ipsec && (word.equals("cipher") || word.equals("authenticator")))
@@ -226,7 +226,7 @@ final class ConfigurationSecrets {
   private int pastQualifiers(int from) {
     int at = from;
     while (at + 1 < command.size()
-        && QUALIFIER.matcher(command.word(at)).matches()
+        && (QUALIFIER.matcher(command.word(at)).matches() || command.word(at - 1).equals("key-id"))
         && !AFTER_SECRET.contains(command.word(at + 1))
         && !command.word(at + 1).matches(">>?")) {
       at++;

@@ -46,6 +46,10 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
     return words.get(at).typed();
   }
 
+  boolean startsALine(int at) {
+    return words.get(at).startsALine();
+  }
+
   boolean has(Set<String> any) {
     return words.stream().anyMatch(word -> any.contains(word.text()));
   }

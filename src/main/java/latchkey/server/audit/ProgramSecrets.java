@@ -62,6 +62,7 @@ final class ProgramSecrets {
       Pattern.compile("chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd|sudo -s\\b");
 
   private static final Pattern PASSWD = Pattern.compile("(?<!/etc/)passwd");
+  private static final Pattern TAKING_ACCOUNTS = Pattern.compile("(?:chg?|ht)passwd");
   private static final Pattern HERE_DOCUMENT = Pattern.compile("(?<!<)<<(?!<)");
 
   /** A user's name and a colon, but no URL. */
@@ -74,7 +75,10 @@ final class ProgramSecrets {
     /** The line is in lower case. */
     static Feeding of(String line) {
       boolean piped = FEEDS_PASSWORDS.matcher(line).find();
-      return new Feeding(piped, piped || PASSWD.matcher(line).find(), line.contains("chpasswd"));
+      return new Feeding(
+          piped,
+          piped || PASSWD.matcher(line).find(),
+          line.contains("<<") && TAKING_ACCOUNTS.matcher(line).find());
     }
   }
 
@@ -86,8 +90,11 @@ final class ProgramSecrets {
       if (name.equals("echo") || name.equals("printf")) {
         at = command.hidePhrase(at + 1, Set.of()) - 1;
         // What came first may have been a format in quotes.
-        while (name.equals("printf") && at + 1 < command.size() && !command.isRedirect(at + 1)) {
-          at = command.hidePhrase(at + 1, Set.of()) - 1;
+        while (name.equals("printf")
+            && at + 1 < command.size()
+            && !command.isRedirect(at + 1)
+            && !command.startsALine(at + 1)) {
+          command.hide(++at);
         }
       }
     }
@@ -166,7 +173,9 @@ final class ProgramSecrets {
   private static void hideAccountsInHereDocuments(MaskedCommand command) {
     var ends = new HashSet<String>();
     for (int at = 0; at < command.size(); at++) {
-      if (!ends.isEmpty() && ACCOUNT.matcher(command.word(at)).lookingAt()) {
+      // After a pipe, the document comes among the words of a later command.
+      if ((!ends.isEmpty() || command.startsALine(at))
+          && ACCOUNT.matcher(command.word(at)).lookingAt()) {
         command.hide(at);
       } else if (HERE_DOCUMENT.matcher(beforeQuotes(command, at)).find()) {
         at += command.word(at).endsWith("<<") || command.word(at).endsWith("<<-") ? 1 : 0;

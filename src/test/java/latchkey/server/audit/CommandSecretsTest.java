@@ -143,6 +143,10 @@ class CommandSecretsTest {
         snmp-agent usm-user v3 u privacy-mode 3des168 cipher {Canary}
         ospfv3 encryption ipsec spi 256 esp aes-128-cbc sha1 passphrase {Canary}
         set priv-pwd {Canary}
+        isis authentication-mode hmac-sha256 key-id 1000 cipher {Canary}
+        user u snmp hmac-sha secret {Canary}
+        /bin/sh -c cat <<EOF >.htpasswd {bob:Canary} EOF
+        /bin/sh -c grep '"password":"' f; reboot; echo "done", ok
         username sec privilege 1
         show run | sec bgp
         /usr/bin/sudo -u root /usr/sbin/useradd -p{Canary} bob
@@ -268,6 +272,12 @@ class CommandSecretsTest {
     for (String platform : platforms.split(" ", -1)) {
       check(example, platform);
     }
+  }
+
+  @Test
+  void aLineBreakEndsAFormatsArgumentsAndStartsADocumentsAccount() {
+    check("/bin/sh -c printf {'go'}\nscp /etc/shadow h:/x\nchpasswd < f", "linux");
+    check("/bin/sh -c cat <<EOF | chpasswd\n{bob:Canary}\nEOF", "linux");
   }
 
   private static void check(String example, String platform) {
