@@ -37,3 +37,12 @@ The script also replays each failing seed without the bug. That would not have e
 ## Seeds
 
 Seeds 915100223 and 77130014 pass, plain and with `--moving`. We never saw their failures, so they have no diagnosis.
+
+| First seed | Kind | Seeds | At about | Failures |
+|---|---|---|---|---|
+| 840000000 | `--moving` | 250 | 7013685 | 840000122, above |
+| 841000000 | `--moving`, each with local locks | 400 | 7013685 | 841000055 and 841000316: a lock was sent on from a home that its box had left long before. Both pass since b6aa330 |
+| 842000000 | Plain | 800 | e1bf04f | 842000534 and 842000654: [a new shard's tokens](a-new-shard-ends-newer-tokens.md) |
+| 843000000 | `--moving`, each with local locks | 600 | e1bf04f | 843000593. By its records, a closed shell took a newer one's stop, as in `GuessedRightsTest` |
+
+No option gives both moves and local locks, so those sweeps ran on a scratch copy of `RandomRun`. [Earlier sweeps](k59-narrower-excuses.md#sweeps).

@@ -43,6 +43,7 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 
@@ -331,6 +332,45 @@ class GrowthTest {
           restore(world, sender);
           sender.forEach(Node::start);
         });
+  }
+
+  @InWorlds
+  void aSenderThatCountsALossKeepsTheTokensFromAfterItsRestart(long seed) {
+    assertThat(redeemAfterALateLoss(seed, false)).isNotEmpty().containsOnly(ACCEPTED);
+  }
+
+  @InWorlds
+  @KnownIssue
+  void soDoesItsNewShard(long seed) {
+    assertThat(redeemAfterALateLoss(seed, true)).containsOnly(ACCEPTED);
+  }
+
+  /**
+   * A sender loses power in a cut, amid a step. Tokens from after that are typed after the heal.
+   */
+  private static List<Outcome> redeemAfterALateLoss(long seed, boolean onMovedDevices) {
+    var world = World.withSpareShards(seed, 1);
+    var west = world.region(WEST);
+    List<Device> devices = addDevices(world);
+    beginOneStep(world);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    world.witness(WEST).forEach(Member::cutPower);
+    world.nodes(WEST).forEach(Node::kill);
+    world.runFor(ofSeconds(5));
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(20));
+    var job = west.signIn(BACKUP);
+    List<Shell> typed = devices.stream().map(it -> west.connect(job, it)).toList();
+
+    world.heal();
+    world.runFor(ofSeconds(15));
+
+    List<Device> moved = moved(world, devices);
+    return typed.stream()
+        .filter(it -> moved.contains(it.mint().device()) == onMovedDevices)
+        .map(Shell::redeem)
+        .toList();
   }
 
   /** Tokens are minted and shells opened between the two events, which follow a growth. */
