@@ -8,10 +8,11 @@
 
 **Fix.** From level 4 a witness also sends its admins. Where its denials would leave none, the directory first takes those that nobody has changed, locked or removed since the override. No mark is lifted.
 The directory remembers what it took, since a witness that comes later compares only with what was restored, and would not notice that such an admin was removed again.
-A job keeps its own keys if any still works. At first the witness's replaced those that had been set since the override, as a model tester of the fix saw.
+A job keeps its own keys if any still works. At first the witness's replaced those that had been set since the override, as a model tester of the fix showed with `revocation-late-witness-undoes-an-admins-new-key.py`.
+Keeping them then made an admin's key of one that a plain job was given (`security-late-witness-promotes-a-plain-jobs-key.py`), so such a job is now not taken.
 
 **Cost, and what is left.** An admin that was taken may have been ended by a still later change that no witness has, like any other lost revocation.
-A lost unlock is not taken, nor is an admin whom an earlier witness has locked while another remained. Those can still leave none, and [a restore](../docs/members.md#the-override) is then the way out.
+A lost unlock is not taken, nor is an admin whom an earlier witness has locked while another remained, nor a promoted job that has been given a key since. Those can still leave none, and [a restore](../docs/members.md#the-override) is then the way out.
 
 **Tests.** `LateAdminsTest`, and `LostDirectoryTest.anOverrideThatLosesTheLastAdminsNewKeyTakesItFromAWitness`.
 

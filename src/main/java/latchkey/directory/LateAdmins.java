@@ -7,6 +7,7 @@ import latchkey.directory.Restore.Known;
 import latchkey.feed.Eras;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.JobKey;
 import latchkey.model.Mark;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
@@ -39,7 +40,7 @@ record LateAdmins(List<Known> taken) {
       return List.of();
     }
     return late.admins().stream()
-        .map(admin -> withKeysThatStillWork(admin, late, view))
+        .flatMap(admin -> withKeysThatStillWork(admin, late, view))
         .filter(admin -> ChangeRules.isUsableAdmin(admin, view))
         .filter(admin -> isUntouched(admin.principal().name(), restore, view))
         .toList();
@@ -51,21 +52,27 @@ record LateAdmins(List<Known> taken) {
     return new LateAdmins(Stream.concat(others, added.stream()).toList());
   }
 
-  /** A job's own keys may have been set since the restore, so they stay if any will work. */
-  private static Account withKeysThatStillWork(Account admin, LateDenials late, View view) {
+  /**
+   * A job's own keys may have been set since the restore, so they stay if any will work. One that
+   * only a plain job was given must not become an admin's, so such a job is not taken.
+   */
+  private static Stream<Account> withKeysThatStillWork(Account admin, LateDenials late, View view) {
     String name = admin.principal().name();
     Account own = view.estate().accounts().get(name);
     if (own == null || admin.principal().kind() != Principal.Kind.JOB) {
-      return admin;
+      return Stream.of(admin);
     }
-    boolean anyWorks =
+    List<JobKey.Stored> working =
         own.keys().stream()
-            .map(key -> Subject.key(name, key.serial()))
-            .anyMatch(
-                key ->
-                    !view.marks().isRevokedForGood(key)
-                        && !late.marks().contains(Mark.revoke(key)));
-    return anyWorks ? new Account(admin.principal(), Optional.empty(), own.keys()) : admin;
+            .filter(key -> !view.marks().isRevokedForGood(Subject.key(name, key.serial())))
+            .filter(key -> !late.marks().contains(Mark.revoke(Subject.key(name, key.serial()))))
+            .toList();
+    if (working.isEmpty()) {
+      return Stream.of(admin);
+    }
+    return own.principal().admin() || admin.keys().containsAll(working)
+        ? Stream.of(new Account(admin.principal(), Optional.empty(), own.keys()))
+        : Stream.empty();
   }
 
   /** Whether no admin has had its say on this name since the restore. A removal leaves a mark. */

@@ -151,6 +151,18 @@ class LateAdminsTest {
     assertThat(handOver(lost.view())).containsExactly("lock principal:second");
   }
 
+  @Test
+  void norDoesOneThatWasSetForAPlainJobBecomeAnAdmins() throws IOException {
+    var plain = new Principal("job", Principal.Kind.JOB, List.of(), false);
+    overrideWith(job("first", 1), new Account(plain, Optional.empty(), job("job", 2).keys()));
+    lose(job("job", 2));
+    lose(new Edit.RemovePrincipal("first"));
+    state.mirror().step(new Delta.Edited(List.of(new Edit.PutKeys("job", job("job", 3).keys()))));
+
+    assertThat(handOver(lost.view())).noneMatch(line -> line.startsWith("take"));
+    assertThat(admins()).isEmpty();
+  }
+
   @KnownIssue
   @Test
   void anAdminRemainsThoughItsUnlockWasLost() throws IOException {
