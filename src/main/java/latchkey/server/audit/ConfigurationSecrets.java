@@ -148,9 +148,10 @@ final class ConfigurationSecrets {
     } else if ((snmpUser || ipsec) && CIPHER.matcher(word).matches()) {
       return command.hide(pastQualifiers(at + 1));
     } else if (snmpUser && SNMP_PROTOCOL.matcher(word).matches() && !namesSomebody(at)) {
-      return next.matches("secret|(?:auth|priv)[a-z]*+(?:-[a-z]++)?")
-          ? at + 1
-          : command.hide(pastQualifiers(at + 1));
+      if (!next.matches("secret|(?:auth|priv)[a-z]*+(?:-[a-z]++)?")) {
+        command.hide(pastQualifiers(at + 1));
+      }
+      return at + 1; // What it took for the key may be a keyword.
     } else if ((ipsec && (word.equals("cipher") || word.equals("authenticator")))
         || (word.equals("trap") && command.word(0).equals("rmon"))) {
       return command.hide(at + 1);

@@ -145,6 +145,8 @@ class CommandSecretsTest {
         set priv-pwd {Canary}
         isis authentication-mode hmac-sha256 key-id 1000 cipher {Canary}
         user u snmp hmac-sha secret {Canary}
+        snmp-server user u hmac-sha {key-string} {Canary}
+        snmp-server user u hmac-sha password {two Canaries}
         /bin/sh -c cat <<EOF >.htpasswd {bob:Canary} EOF
         /bin/sh -c grep '"password":"' f; reboot; echo "done", ok
         username sec privilege 1
