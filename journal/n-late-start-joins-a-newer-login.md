@@ -36,3 +36,11 @@ shell's start and the shard's clock, and is never earlier than that stop.
 runs that fast, so it still fails without a pause. The same records would come from a revoked shell with a late start, so we deny.
 
 **Tests.** `ShellsInDoubtTest.alsoAnOldLoginAndBesideOneFromAnyAddress` and `butNotIfEveryShellBeganAfterItsLineHadEmptied`. `DeniedShellsTest` has what is left.
+
+## A late start on a line that is still empty
+
+A model tester of the record found, with `denial-late-start-never-gets-its-rights-back.py`, that a further session whose start came just after the first's stop was denied for good. The ended logins came back only beside a newer one.
+They now come back on an empty line too, with their rights, if the start's time is from before the line emptied. It costs nothing. The test is `ShellsInDoubtTest.aLateStartOnAnEmptiedLineGetsItsRightsUnlessItsUserHasAMark`.
+
+The shell still counts as that of any credential, so an earlier mark on its user bars it, and it has an unnamed row beside the live one. Dropping that would revive a revoked shell whose login the line had not named.
+So the script asks for a live row, where it asked for only that row. A line whose shells all had an exec, and an unasked line, keep no ended logins, and are as before.

@@ -247,6 +247,33 @@ class ShellsInDoubtTest {
     assertThat(stolen.command()).isPresent();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateStartOnAnEmptiedLineGetsItsRightsUnlessItsUserHasAMark(boolean marked) {
+    Session first = shard.logIn("alice", leaf).start();
+    Session further = shard.mint("alice", leaf);
+    shard.runFor(2000);
+    first.stop();
+    if (marked) {
+      shard.revoke(shard.mint("alice", leaf).token());
+    }
+
+    further.start();
+
+    assertThat(further.command().isPresent()).isEqualTo(marked);
+    shard.runFor(Shard.LIFETIME_MS);
+    assertThat(further.command()).isPresent();
+  }
+
+  @Test
+  void butNotIfItsSessionBeganAfterwards() {
+    Session first = shard.logIn("alice", leaf).start();
+    first.stop();
+    shard.runFor(2000);
+
+    assertThat(shard.mint("alice", leaf).start().command()).isPresent();
+  }
+
   @Test
   void aLogoutEndsAShellsRightsHoweverManyRunsCameAfterIt() {
     Session left = run().start();

@@ -188,7 +188,24 @@ public record LineState(
     if (hasLogins() || !after.hasShells()) {
       return after;
     }
-    return kind == LineKind.OWN_PORT ? this : after.with(LineLogins.NONE.withAnyToken());
+    if (kind == LineKind.OWN_PORT) {
+      return this;
+    }
+    // It gets the rights that it would have had on time. Any mark bars it, as it may be another's.
+    LineLogins back =
+        start.times().madeS() == 0 ? LineLogins.NONE : ended.possiblyAmong(after.count);
+    long untilMs =
+        back.named().stream()
+            .mapToLong(LineLogins.Named::expiresAtMs)
+            .reduce(expiresAtMs, Math::max);
+    return new LineState(
+        back.withAnyToken(),
+        count.start(start, untilMs, here(kind, doubts)),
+        untilMs,
+        lastMint,
+        after.grewAtMs,
+        after.setAside,
+        after.ended);
   }
 
   /** With no times, a start whose task id has been used before looks like a copy. */
