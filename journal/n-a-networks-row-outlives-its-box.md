@@ -13,6 +13,9 @@ If a record has moved since the listing's first page, the rows stay, because the
 
 **What is left.** The copy is hidden and not dropped. If the box returns to its network, or to no record, it is listed again until a close.
 
+**A fault of this fix.** A model tester of it found that a mark on the hidden copy cost the network its plain name, and that no close could reach the line (`denial-networks-hidden-line-cannot-be-closed.py`).
+Such a bar now costs no name (`ListingTest.aBarCostsANetworkItsPlainNameOnlyWhileItHoldsThatBox`), and a listing that names the network shows the copy.
+
 **Cost.** One look-up in the inventory for each row of a network.
 
 **Test.** `ListingsTest.aBoxThatHasLeftItsNetworkIsListedOnlyUnderItsOwnRecord`.

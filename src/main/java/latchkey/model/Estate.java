@@ -102,6 +102,12 @@ public final class Estate {
     return device != null && device.name().equals(name);
   }
 
+  /** Whether the line is a network's, on a box that another record now holds. */
+  public boolean hasLeftItsNetwork(Line line) {
+    Device holder = line.box().isEmpty() ? null : deviceAt(Prefix.parse(line.box()));
+    return holder != null && !holder.name().equals(line.device());
+  }
+
   /** Null if either is unknown, or the one has no role on the other. */
   public @Nullable Rights rights(String principal, String device) {
     Account who = accounts.get(principal);

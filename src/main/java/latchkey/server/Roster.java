@@ -22,7 +22,6 @@ import latchkey.model.Line;
 import latchkey.model.Lineages;
 import latchkey.model.Need;
 import latchkey.model.Place;
-import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.LoginPage;
@@ -251,7 +250,8 @@ public final class Roster {
                   (page, failure) ->
                       failure == null
                           ? parts.put(
-                              place, new Part(region, withoutLeftBoxes(page, cursor.beganAt())))
+                              place,
+                              new Part(region, withoutLeftBoxes(page, query, cursor.beganAt())))
                           : unanswered.add(region),
                   core.loop));
     }
@@ -279,18 +279,15 @@ public final class Roster {
 
   /**
    * A network keeps the lines of a box that has gone to another record, which has inherited them
-   * and gets their stop records. After an edit, that record's shard may have been read too early.
+   * and gets their stop records. After an edit, that record's shard may have been read too early. A
+   * listing of the network itself shows them, so that they can be closed.
    */
-  private LoginPage withoutLeftBoxes(LoginPage page, long sinceIndex) {
-    if (sinceIndex == 0 || wasEditedSince(sinceIndex)) {
+  private LoginPage withoutLeftBoxes(LoginPage page, LoginQuery query, long sinceIndex) {
+    if (!query.device().isEmpty() || sinceIndex == 0 || wasEditedSince(sinceIndex)) {
       return page;
     }
     Estate estate = core.view().estate();
-    return page.keeping(
-        line -> {
-          Device holder = line.box().isEmpty() ? null : estate.deviceAt(Prefix.parse(line.box()));
-          return holder == null || holder.name().equals(line.device());
-        });
+    return page.keeping(line -> !estate.hasLeftItsNetwork(line));
   }
 
   private boolean wasEditedSince(long index) {

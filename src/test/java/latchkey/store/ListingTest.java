@@ -175,6 +175,19 @@ class ListingTest {
   }
 
   @Test
+  void aBarCostsANetworkItsPlainNameOnlyWhileItHoldsThatBox() {
+    Device ring = shard.put("ring", "198.51.100.0/24", EOS);
+    shard.revoke(shard.logIn("alice", ring).start().token());
+
+    shard.handOverTo(shard.put("own", shard.boxInNetwork, EOS));
+    assertThat(shard.mint("alice", ring).given).isZero();
+
+    shard.edit(new Edit.RemoveDevice("own"));
+    shard.handOverTo(ring);
+    assertThat(shard.mint("alice", ring).given).isEqualTo(1);
+  }
+
+  @Test
   void aRevokedShellOnARemovedLinuxSwitchCannotBeStopped() {
     shard.logIn("alice", shard.put("switch", "192.0.2.1", LINUX)).start();
     shard.edit(new Edit.RemoveDevice("switch"));

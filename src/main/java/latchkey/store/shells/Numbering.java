@@ -226,7 +226,8 @@ final class Numbering {
       Line line = tracked.line();
       if (line.number() == free
           && line.kind() == LineKind.SHARED
-          && table.stateOf(tracked).isBarred()) {
+          && table.stateOf(tracked).isBarred()
+          && !hasLeftItsNetwork(line)) {
         free++;
       }
     }
@@ -238,6 +239,12 @@ final class Numbering {
       device.freeNumbers.remove(principal);
     }
     return free;
+  }
+
+  /** No login of the network's can be on that box, so its bar costs no name. */
+  private boolean hasLeftItsNetwork(Line line) {
+    return table.has(Feature.WHOLE_LISTINGS)
+        && table.mirror.view().estate().hasLeftItsNetwork(line);
   }
 
   /** The last number of a block stays unused, so that no record can raise anybody into the next. */
