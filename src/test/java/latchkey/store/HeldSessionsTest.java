@@ -78,6 +78,37 @@ class HeldSessionsTest {
     assertThat(owed()).extracting(Login::number).containsExactly(stolen.serial);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneWhoseFurtherSessionStartsAfterItsFirstHasStopped(boolean besideAnother) {
+    Session stolen = logIn(0, false).start();
+    stolen.stop();
+    if (besideAnother) {
+      logIn(0, false).start();
+    }
+    furtherSessionOf(stolen).start();
+
+    shard.revoke(stolen.token());
+
+    assertThat(owed()).extracting(Login::number).containsExactly(stolen.serial);
+    shard.handOverTo(box);
+    LoginPage after = shard.page(LoginQuery.UNSTOPPABLE, 0, 9);
+    assertThat(after.logins().size() + after.unnamed().size()).isOne();
+  }
+
+  @Test
+  void anEarlierFurtherSessionStandsForNoLostStart() {
+    Session ended = logIn(0, false).start();
+    furtherSessionOf(ended).start().stop();
+    ended.stop();
+    Session stolen = logIn(0, false);
+    logIn(0, false).start().stop();
+
+    shard.revoke(stolen.token());
+
+    assertThat(owed()).extracting(Login::number).containsExactly(stolen.serial);
+  }
+
   @Test
   void andAHeldStartGivesItsSession() {
     Session stolen = logIn(0, true).start();
@@ -95,6 +126,12 @@ class HeldSessionsTest {
     assertThat(shell.redeem(line).refusal()).isEmpty();
     shell.task = RadiusSession.task(repeatsClass ? shell.token().id() : "", "S" + shell.serial);
     return shell;
+  }
+
+  private Session furtherSessionOf(Session login) {
+    Session further = shard.mint("alice", box);
+    further.line = login.line;
+    return further;
   }
 
   private List<Login> owed() {

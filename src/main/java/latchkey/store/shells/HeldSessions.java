@@ -28,17 +28,21 @@ final class HeldSessions {
         counts.stream().flatMap(it -> it.shells().stream()).filter(Shell::counts).toList();
     open = new ArrayList<>(counted.stream().filter(Shell::started).toList());
     boolean tracked = counts.stream().allMatch(it -> it.untracked() == 0);
-    int starts = 0;
+    int filled = 0;
     for (HeldRecord record : held) {
       Report report = record.report();
       long nowMs = report.arrivedAtMs();
+      long places =
+          counted.stream().filter(it -> !it.started() && it.openedAtMs() <= nowMs).count();
       if (record.kind() == HeldRecord.Kind.START) {
         open.add(Shell.opened(report.id(), nowMs, 0).startedBy(report, 0));
-        starts++;
-      } else if (takeOff(report) && open.isEmpty() && tracked) {
-        long owed =
-            counted.stream().filter(it -> !it.started() && it.openedAtMs() <= nowMs).count();
-        emptiedAtMs = starts >= owed ? nowMs : emptiedAtMs;
+        if (filled < places) {
+          filled++;
+        } else {
+          emptiedAtMs = 0; // No login explains it, so it may be a session of any earlier one.
+        }
+      } else if (takeOff(report) && open.isEmpty() && tracked && filled == places) {
+        emptiedAtMs = nowMs;
       }
     }
   }
