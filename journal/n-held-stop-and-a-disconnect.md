@@ -12,7 +12,7 @@ The hand-over drops those logins from the line, since a mark would otherwise end
 **Weighed and dropped.** Sending nothing without an id while any stop is held would leave a revoked shell open for as long as the cut lasts, if its neighbour had ended.
 Counting such records at once would take them from the shells that the hand-over brings.
 
-**A fault of this fix.** A model tester of it found that a login stayed hidden though a further session had started after its first had stopped, so that a revoked shell got no request (`revocation-held-records-hide-a-further-session.py`).
+**A fault of this fix.** A model tester of it found that a login stayed hidden though a further session had started after its first had stopped, so that a revoked shell got no request (`revocation-held-records-hide-a-further-session.py`). The hand-over then forgot that login for good (`revocation-hand-over-forgets-a-login-with-a-further-session.py`).
 A start that no login explains now brings back every earlier login, and stands for no later login's start.
 
 **Cost.** A listing groups the held records of each waiting device, at most 4,096.
