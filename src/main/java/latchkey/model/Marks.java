@@ -164,7 +164,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   /** The index of the newest mark on the principal, or on any of its keys or sign-ins; or 0. */
   public long newestOnSignIns(String principal) {
     return Math.max(
-        revokedAt(Subject.principal(principal)), credentials.indexOf(ownerId(principal, "")));
+        revokedAt(Subject.idOfPrincipal(principal)), credentials.indexOf(ownerId(principal, "")));
   }
 
   /**
@@ -184,7 +184,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
 
   /** The index of the newest mark on the principal itself or the device itself; or 0. */
   public long newestOnEveryLogin(String principal, String device) {
-    return Math.max(revokedAt(Subject.principal(principal)), revokedAt(Subject.device(device)));
+    return Math.max(revokedAt(Subject.idOfPrincipal(principal)), revokedAt(Subject.device(device)));
   }
 
   /** Notes whose credentials the marks name, for shards that no longer know them one by one. */
@@ -274,7 +274,11 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   }
 
   private long revokedAt(Subject subject) {
-    Standing standing = standings.get(subject.id());
+    return revokedAt(subject.id());
+  }
+
+  private long revokedAt(String subjectId) {
+    Standing standing = standings.get(subjectId);
     return standing == null ? 0 : standing.revokedAt();
   }
 

@@ -74,10 +74,15 @@ public record Subject(Kind kind, String principal, String device, long serial) {
     return HexFormat.fromHexDigitsToLong(hex);
   }
 
+  /** For any name that a device may send, though no principal can have it. */
+  static String idOfPrincipal(String name) {
+    return Kind.PRINCIPAL.word + ':' + Names.fold(name);
+  }
+
   /** Unique among all subjects, and no secret. */
   public String id() {
     return switch (kind) {
-      case PRINCIPAL -> kind.word + ':' + principal;
+      case PRINCIPAL -> idOfPrincipal(principal);
       case DEVICE -> kind.word + ':' + device;
       case KEY, SIGN_IN -> kind.word + ':' + HexFormat.of().toHexDigits(serial) + ':' + principal;
       case TOKEN ->

@@ -13,6 +13,9 @@ import latchkey.feed.Page;
 import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Line;
+import latchkey.model.LoginName;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Refusal;
@@ -177,6 +180,37 @@ class CountedLinesTest {
     UnnamedRow device = shard.page(ALL, 0, 100).unnamed().getLast();
     shard.state.apply(new StoreCommand.Close(device.line(), Scope.DEVICE, device.seen()));
     assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
+  }
+
+  /** A refusal that is thrown would fail every line that is read along with this one. */
+  @Test
+  void afterALossOfStateANameThatNoPrincipalCanHaveJustHasNoLogin() {
+    shard.logIn("alice", leaf);
+    shard.state.enterEra(1);
+
+    for (String typed : List.of("corp\\bob", "svc$", "")) {
+      assertThat(shard.state.lines().summary(lineOf(leaf, typed), shard.nowMs).refusal())
+          .contains(Refusal.NO_LOGIN);
+    }
+  }
+
+  @Test
+  void theRecordsOfSuchANameAreTakenWhileAHandOverIsDue() {
+    Session local = shard.logIn("alice", leaf);
+    Device renamed = shard.put("new", "192.0.2.1", Platform.NXOS, new Edit.RemoveDevice("leaf-1"));
+    local.movedTo(renamed).line = lineOf(renamed, "corp\\bob");
+
+    local.start().stop();
+    shard.handOverTo(renamed);
+
+    assertThat(shard.page(ALL, 0, 100).logins())
+        .extracting(it -> it.login().line().user())
+        .containsExactly("alice");
+  }
+
+  private static Line lineOf(Device device, String typed) {
+    var name = LoginName.parse(typed);
+    return Line.of(device.name(), device.platform().lineKind(), "", name, Shard.JUMP_HOST, "");
   }
 
   @Test
