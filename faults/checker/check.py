@@ -103,11 +103,14 @@ class Judge:
         return due
 
     def in_a_cut(j, e, after=0):
-        return any(c.on + after < e.t0 and e.t1 < c.undoing for c in j.cuts[region(e.srv)])
+        return any(
+            c.on + after < e.t0 and e.t1 < c.undoing and not c.how.startswith("blips")
+            for c in j.cuts[region(e.srv)]
+        )
 
     def is_stale(j, e, where=None):
         return any(
-            c.on + j.life.ceiling + 0.3 < e.t0 and e.t1 < c.undoing
+            c.on + j.life.ceiling + 0.3 < e.t0 and e.t1 < c.undoing and "blips" not in c.how
             for c in j.cuts[where or region(e.srv)]
         )
 
@@ -355,7 +358,10 @@ class Judge:
             for f in near
         ):
             return "~across a cut"
-        if any(f.do == "power" and region(f.targets[0]) in where for f in near):
+        if any(
+            (f.do == "power" or f.how.startswith("region")) and region(f.targets[0]) in where
+            for f in near
+        ):
             return "~region without power"
         if j.may_be_stale(e, *where):
             return "~past the ceiling"
@@ -667,6 +673,7 @@ class Judge:
             if not j.edited(s.box, e) and j.setting(e) not in (
                 "~server down",
                 "~server starve",
+                "~server stutter",
                 "~region without power",
             ):
                 if e.t1 - e.t0 >= 2 and j.stalled(e):

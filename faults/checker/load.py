@@ -487,6 +487,19 @@ class World:
                 await sleep(0.15 + w.R.random() * 0.3)
             await (shell.close() if shell else sleep(1))
 
+    async def typist(w, region):
+        """Its commands are over 5 s apart, so that each needs the shard."""
+        await sleep(w.R.random() * 10)
+        while not w.stop:
+            who = await w.kept(w.R.choice(w.good_jobs), region)
+            shell = who and await w.log_in(who, w.asking_box(region))
+            until, era = now() + w.R.uniform(0.3, 1) * min(120, w.settings["login"]), w.era
+            while shell and not w.stop and now() < until and era == w.era:
+                for server in w.by[region]:
+                    w.go(shell.ask(server, "show version"))
+                await sleep(5.1 + w.R.random())
+            await (shell.close() if shell else sleep(3))
+
     async def code(w):
         R, person, step = w.R, w.people[0], int(time.time() // 30) + w.R.choice((0, 0, 0, 1))
         w.people.rotate(-1)
@@ -753,6 +766,8 @@ class World:
             w.go(w.every(3, lambda server=server: w.status(server)))
         for region in w.regions * (2 if scale >= 1 else 1):
             w.go(w.canary(region))
+        for region in w.regions * int(os.environ.get("TYPISTS", 0)):
+            w.go(w.typist(region))
         for job in w.policy_jobs[: 0 if quiet else 3 if scale >= 1 else 1]:
             w.go(w.policy(job))
 

@@ -597,6 +597,177 @@ class Nemesis:
         await n.fault("cut", [region], begin, undo, seconds, how=way)
         n.busy.discard("wan")
 
+    def pid(n, name):
+        return json.loads((n.w.lab / "control" / f"{name}.pid.json").read_text())["number"]
+
+    async def in_bursts(n, do, targets, args, seconds, **notes):
+        child = []
+
+        async def begin():
+            script = Path(__file__).with_name("bursts.py")
+            child.append(
+                await asyncio.create_subprocess_exec(
+                    sys.executable, script, *map(str, args), stdin=subprocess.PIPE
+                )
+            )
+
+        async def undo():
+            child[0].stdin.close()
+            if await child[0].wait():
+                n.w.log("bug", now(), what="bursts.py failed")
+
+        return await n.fault(do, targets, begin, undo, seconds, **notes)
+
+    async def stutter(n, what=None, region=None):
+        """One process, the processes of one machine, or a whole region, run only in bursts."""
+        R, region = n.R, region or n.R.choice(n.w.regions)
+        what = what or R.choices(("store", "directory", "server", "machine"), (5, 2, 2, 3))[0]
+        seen = await n.picture(None if what == "directory" else region)
+        among = [
+            p
+            for p in seen.values()
+            if p["role"] == ("store" if what in ("machine", "region") else what)
+            and (what == "directory" or p["id"].startswith(region))
+        ]
+        leaders = [p for p in among if p["state"] == "leader"]
+        if not among:
+            return await sleep(1)
+        chosen = R.choice(leaders if leaders and R.random() < 0.75 else among)
+        names, claims = [chosen["id"]], {"directory" if what == "directory" else region + what}
+        if what in ("machine", "region"):
+            mine, claims = n.processes(region), {"directory", region + "store", region + "server"}
+            names = [p for p in mine if what == "region" or p[-2:] == chosen["id"][-2:]]
+            names += [region + "-directory"] * (what == "machine")
+        if claims & n.busy:
+            return await sleep(1)
+        n.busy |= claims
+        bad = R.choice((100, 200, 300, 380, 480, 650, 900, 1400))
+        good, how = R.choice((3, 10, 25, 60, 150, 400)), R.choice(
+            os.environ.get("BURSTS", "stop stop stop hog").split()
+        )
+        if what == "region":
+            bad, good, how = R.choice((600, 1200, 2200, 3500, 8000)), 4000, "stop"
+        await n.in_bursts(
+            "stutter",
+            names,
+            [how, bad, good, *map(n.pid, names)],
+            R.uniform(5, 9),
+            was=chosen["state"],
+            how=f"{what} {how} {bad}/{good}",
+        )
+        n.busy -= claims
+
+    async def blips(n):
+        """A region's links pass traffic only in bursts. It counts as cut."""
+        R, region = n.R, n.R.choice(n.w.regions)
+        if "wan" in n.busy:
+            return await sleep(1)
+        n.busy.add("wan")
+        bad, good = R.choice((400, 700, 1000, 1300, 2000, 3000)), R.choice((25, 45, 80, 150, 400))
+        if "BLIPS" in os.environ:
+            choices = os.environ["BLIPS"].split(",")
+            bad, good = choices[n.number % len(choices)].split("/")
+        n.w.cut.add(region)
+        args = ["cut", bad, good, n.w.lab, region]
+        await n.in_bursts("cut", [region], args, R.uniform(12, 18), how=f"blips {bad}/{good}")
+        n.w.cut.discard(region)
+        n.busy.discard("wan")
+
+    async def machine(n):
+        """The processes that would share a machine are killed, rebooted, paused or isolated together."""
+        R, region = n.R, n.R.choice(n.w.regions)
+        claims = {"directory", region + "store", region + "server"}
+        seen = (await n.picture(region)).values()
+        leaders = [
+            p["id"]
+            for p in seen
+            if p["state"] == "leader" and p["id"].startswith(region + "-store")
+        ]
+        if claims & n.busy or not leaders:
+            return await sleep(1)
+        n.busy |= claims
+        end = R.choice(leaders)[-2:]
+        names = [p for p in n.processes(region) if p[-2:] == end] + [region + "-directory"]
+        do = R.choice(("kill", "reboot", "pause", "pause", "isolate", "hang"))
+        begin, undo = {
+            "kill": (("kill", *names), ("start", *names)),
+            "reboot": (("kill", *names, "--reboot"), ("start", *names)),
+            "pause": (("pause", *names), ("resume", *names)),
+            "isolate": (("isolate", *names, "--from", "all"), ("mend", *names)),
+            "hang": (("slow-disk", *names, "--sync-ms", -1), ("mend", *names)),
+        }[do]
+        kind = "kill" if do == "reboot" else do
+        await n.fault(
+            kind,
+            names,
+            lambda: n.lab(*begin),
+            lambda: n.lab(*undo),
+            R.uniform(2, 7),
+            how="machine " + do,
+        )
+        n.busy -= claims
+
+    async def quorum(n):
+        """Two or three members of a shard are out at once, and lose nothing. Service may stop, but no answer may be wrong."""
+        R, region = n.R, n.R.choice([*n.w.cut] * 3 + n.w.regions)
+        if region + "store" in n.busy:
+            return await sleep(1)
+        n.busy.add(region + "store")
+        stores = [p for p in n.processes(region) if "-store-" in p]
+        shard = R.choice(stores)[:-1]
+        names = R.sample([p for p in stores if p.startswith(shard)], R.choice((2, 2, 3)))
+        do = R.choice(("kill", "pause", "pause", "isolate", "hang"))
+        begin, undo = {
+            "kill": (("kill", *names), ("start", *names)),
+            "pause": (("pause", *names), ("resume", *names)),
+            "isolate": (
+                ("isolate", *names, "--from", R.choice(("peers", "all"))),
+                ("mend", *names),
+            ),
+            "hang": (("slow-disk", *names, "--sync-ms", -1), ("mend", *names)),
+        }[do]
+        await n.fault(
+            do,
+            names,
+            lambda: n.lab(*begin),
+            lambda: n.lab(*undo),
+            R.uniform(0, 6),
+            how="region quorum",
+        )
+        n.busy.discard(region + "store")
+
+    async def apart(n):
+        """No region has a majority: all three are cut apart, or two directory members are out."""
+        R, w = n.R, n.w
+        if n.busy & {"wan", "directory"}:
+            return await sleep(1)
+        n.busy |= {"wan", "directory"}
+        a, b, c = w.mixed(w.regions)
+        how, both = R.choice(("cut", "cut", "kill", "pause")), [a + "-directory", b + "-directory"]
+        numbers, t0 = dict(zip((a, b, c), range(n.number + 1, n.number + 4))), now()
+        n.number += 3
+        for args in [("cut", a), ("cut", b)] if how == "cut" else [(how, *both)]:
+            await n.lab(*args)
+        for region, number in numbers.items():
+            w.log("fault", t0, n=number, do="cut", targets=[region], how="apart " + how)
+        print(f"{now() - n.start:6.1f} apart {how} {a} {b}", flush=True)
+        w.cut |= {a, b, c}
+        await sleep(R.uniform(4, 12))
+        for healed in ([a, c], [b]) if how == "cut" else ([a, b, c],):
+            t0 = now()
+            if how == "cut":
+                await n.lab("heal", healed[0])
+            else:
+                await n.lab("start" if how == "kill" else "resume", *both)
+                w.cut -= {a, b, c}
+                await n.until_well(both)
+            w.cut -= {*healed}
+            for region in healed:
+                w.log("mended", t0, n=numbers[region])
+                w.log("well", now(), n=numbers[region], well=True)
+            await sleep(R.uniform(0, 8))
+        n.busy -= {"wan", "directory"}
+
     async def in_turn(n, *steps):
         for step in steps:
             await step()
@@ -748,6 +919,57 @@ class Nemesis:
                         lambda: n.loop(now() + 25, n.member, (1, 3)),
                     )
                 ],
+                "stutter": lambda: [n.loop(until, n.stutter, (1.5, 4))],
+                "chase": lambda: [n.loop(until, lambda: n.stutter("store", "west"), (0, 0.5))],
+                "freeze": lambda: [n.loop(until, lambda: n.stutter("region"), (3, 6))],
+                "blips": lambda: [n.loop(until, n.blips, (5, 8))],
+                "machines": lambda: [n.loop(until, n.machine, (2, 5))],
+                "stuttercut": lambda: [
+                    n.loop(until, lambda: n.cut(R.uniform(6, 20)), (2, 6)),
+                    n.loop(until, lambda: n.stutter(region=R.choice([*n.w.cut, None])), (0.5, 3)),
+                ],
+                "stuttergrow": lambda: [
+                    n.in_turn(lambda: n.grow_one("west"), lambda: n.grow_one("west", 3)),
+                    n.loop(
+                        until,
+                        lambda: n.stutter(
+                            R.choice(("store", "store", "directory", "machine")), "west"
+                        ),
+                        (1, 3),
+                    ),
+                ],
+                "stutterrestore": lambda: [
+                    n.in_turn(n.restore, lambda: n.restore("outside")),
+                    n.loop(until, lambda: n.stutter(R.choice(("store", "server"))), (3, 8)),
+                ],
+                "upstutter": lambda: [
+                    n.in_turn(
+                        n.power,
+                        lambda: n.roll(Path.cwd()),
+                        lambda: asyncio.gather(n.commit(), n.stutter("store")),
+                        lambda: n.cut(15, n.storm),
+                        n.power,
+                        lambda: n.loop(now() + 25, n.stutter, (1, 3)),
+                    )
+                ],
+                "quorum": lambda: [
+                    n.loop(until, n.quorum, (4, 8)),
+                    n.loop(until, lambda: n.cut(R.uniform(6, 15)), (15, 25)),
+                ],
+                "apart": lambda: [
+                    n.loop(until, n.apart, (4, 9)),
+                    n.loop(
+                        until,
+                        lambda: n.stutter("store") if R.random() < 0.5 else n.member(role="store"),
+                        (3, 8),
+                    ),
+                ],
+                "servers": lambda: [n.loop(until, lambda: n.stutter("server"), (1, 2))],
+                "all": lambda: [
+                    n.loop(until, lambda: R.choice((wan, wan, n.blips, n.flap))(), (2, 10)),
+                    n.loop(until, lambda: R.choice((n.member, n.stutter, n.machine))(), (0, 4)),
+                    n.loop(until, lambda: R.choice((n.member, n.stutter, n.power))(), (2, 8)),
+                ],
                 "flap": lambda: [n.loop(until, n.flap, (0, 6))],
                 "rewind": lambda: [n.loop(until, n.rewind, (10, 15))],
                 "restore": lambda: [
@@ -836,8 +1058,11 @@ async def play(lab, out, plan, seed, seconds, rate, settings):
     await w.set_up()
     stories = Stories(w, out)
     await stories.set_up(int(os.environ.get("BOXES", 1500)))
-    if plan.startswith(("growfire", "growcut", "upgrow", "uprestore", "growrestore")):
+    if plan.startswith(
+        ("growfire", "growcut", "upgrow", "uprestore", "growrestore", "stuttergrow")
+    ):
         idle = ballast(w.regions)
+        idle = idle[:6000] if plan.startswith("stutter") else idle
         for at in range(0, len(idle), 3000):
             await w.write("/v1/changes", {"devices": idle[at : at + 3000]}, [], insist=True)
     sleepers = Sleepers(w)

@@ -40,6 +40,7 @@ class Second:
         ]
         j.cuts = [f for f in j.faults if f["do"] == "cut"]
         j.commit = min((e["t1"] for e in j.of["commit"]), default=-INF)
+        j.failed = collections.defaultdict(collections.Counter)
         j.brief(), j.plain_shells()
         for rows in by(j.of["z"], lambda e: e["box"]).values():
             j.sleeper(by(rows, lambda e: e["do"]))
@@ -61,6 +62,7 @@ class Second:
         return any(
             c["targets"] == [at(e)] and c["t1"] < e["t0"] and e["t1"] < c["undo"]["t0"]
             for c in j.cuts
+            if "blips" not in c.get("how", "")
         )
 
     def near(j, e):
@@ -71,7 +73,11 @@ class Second:
         wan = [f["targets"] for f in near if f["do"] in ("cut", "link")]
         if any(e["srv"] in f["targets"] for f in near):
             setting = "~at a server that was itself faulted"
-        elif any(f["do"] == "power" and f["targets"][0].startswith(home) for f in near):
+        elif any(
+            (f["do"] == "power" or f.get("how", "").startswith("region"))
+            and f["targets"][0].startswith(home)
+            for f in near
+        ):
             setting = "~home without power"
         elif home != at(e) and any({home, at(e)} >= set(t) for t in wan):
             setting = "~across a cut"
@@ -82,6 +88,14 @@ class Second:
         late = e["t1"] - e["t0"] > 2
         outcome = {"PASS": "late" if late else "permitted", "FAIL": "denied", "ERROR": "error"}
         j.commands[setting[0] == "~", outcome.get(e["res"], "unanswered")] += 1
+        if e["res"] != "PASS" or late:
+            cause = " + ".join(
+                f"{f['do']} {f['targets'][0]} {f.get('was', '')} {f.get('how', '')} @{f['t1'] - j.zero:.0f}"
+                for f in near
+            )
+            j.failed[setting, cause][
+                f"{outcome.get(e['res'], 'unanswered')} {e['why'] or e['res']}"
+            ] += 1
         j.case(f"{setting}: a good command is permitted in 2 s", e["res"] == "PASS" and not late, e)
 
     def brief(j):
@@ -209,6 +223,12 @@ class Second:
             login = logins[e["login"]]
             if promise := owed(login, e["t0"], at(e)):
                 j.case(f"{promise} a revoked {kind} shell is denied", e["res"] != "PASS", e)
+            elif (
+                e["t1"] > login["t0"] + j.life["login"] - 1
+                or e["why"] == "stale"
+                and j.life["ceiling"] < 100
+            ):
+                continue  # check.py judges expiry and the ceiling.
             elif good(login, e["t1"]):
                 j.good_command(e, home)
                 j.case(
@@ -222,6 +242,7 @@ class Second:
                 good(login, e["t1"])
                 and login["user"] == login["given"]
                 and e["res"] in ("PASS", "FAIL")
+                and not (e["why"] == "stale" and j.life["ceiling"] < 100)
             ):
                 j.case("SHELL-2 the mint's name logs in", e["res"] == "PASS", e)
         for login in logins.values():
@@ -248,6 +269,8 @@ class Second:
             ):
                 j.case(f"SHELL-3 a {kind} box empties", not e["rows"], e)
             for login in map(logins.get, e["open"]):
+                if kind == "ios" and e["t1"] > login["t0"] + j.life["login"]:
+                    continue  # IOS ends it at the session time, and the manual takes it off the list.
                 j.case(
                     "SHELL-8 an open shell is listed",
                     {login["id"], None} & {r[0] for r in e["rows"]},
@@ -291,6 +314,8 @@ def main(*args):
                 "at a faulted server or across a cut" if reachable else "",
                 counts,
             )
+        for (setting, cause), counts in sorted(j.failed.items()):
+            print(f"   failed {setting} | {cause} | {dict(counts)}")
         cases.update(j.cases)
         for name, found in sorted(j.bad.items()):
             bad[name] += len(found)
