@@ -31,7 +31,7 @@ class RelayTest {
 
   @Test
   void aFollowerBringsBackTheLeadersReply() {
-    var reply = send(follower, server, relay(onlyForServers()));
+    var reply = send(follower, server, relay(forServersAndWitnesses()));
     world.runFor(Duration.ofSeconds(2));
 
     assertThat(Reply.open(reply.resultNow(), Majority.class, Level.NEWEST).index())
@@ -40,18 +40,20 @@ class RelayTest {
 
   @Test
   void bothTheFollowerAndTheLeaderJudgeTheFirstCaller() {
-    byte[] call = onlyForServers();
+    byte[] call = forServersAndWitnesses();
+    var other = new Identity("west-store-1-0", store.kind(), store.region());
 
-    assertThatThrownBy(() -> send(follower, store, relay(call)))
-        .hasMessageContaining(store.id() + " may not ask");
+    assertThatThrownBy(() -> send(follower, other, relay(call)))
+        .hasMessageContaining(other.id() + " may not ask");
     assertThatThrownBy(
-            () -> send(leader, follower.machine().identity(), new Call.Relayed(store, call)))
-        .hasMessageContaining(store.id() + " may not ask");
+            () -> send(leader, follower.machine().identity(), new Call.Relayed(other, call)))
+        .hasMessageContaining(other.id() + " may not ask");
   }
 
   @Test
   void onlyAMemberOfTheGroupMaySpeakForAnother() {
-    assertThatThrownBy(() -> send(leader, store, new Call.Relayed(server, onlyForServers())))
+    assertThatThrownBy(
+            () -> send(leader, store, new Call.Relayed(server, forServersAndWitnesses())))
         .hasMessageContaining("may not speak for");
   }
 
@@ -64,7 +66,7 @@ class RelayTest {
   }
 
   /** What a server sends in order to have the majority checked. */
-  private byte[] onlyForServers() {
+  private byte[] forServersAndWitnesses() {
     var sent = new CompletableFuture<byte[]>();
     Link noting =
         (_, _, call, _) -> {
