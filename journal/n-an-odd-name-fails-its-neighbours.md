@@ -7,6 +7,6 @@ Servers read lines in batches, so one such name denied every good command in its
 
 **The fix.** `Marks` looks a name up without checking it. No state changes at any level: the old code threw before it had changed anything, and the new one denies that line alone.
 
-**The tests** are `CountedLinesTest.afterALossOfStateANameThatNoPrincipalCanHaveJustHasNoLogin` and `theRecordsOfSuchANameAreTakenWhileAHandOverIsDue`, which both failed before, and `denial-odd-user-name-fails-its-neighbours.py`. The seed passes.
+**The tests** are `CountedLinesTest.afterALossOfStateANameThatNoPrincipalCanHaveJustHasNoLogin` and `theRecordsOfSuchANameAreTakenWhileAHandOverIsDue`, which both failed before, and `denial-odd-user-name-fails-its-neighbours.py`. On a lab, 21 of 30 good commands were denied before the fix, and none after it or in the control. The seed passes.
 
 **Wrong guesses.** We first blamed `Naming.requireProven`, the only place in a server that says `INVALID` by name. A trace showed the shard. The seed's odd name was a numbered one that a blank simulated server had read at level 1, which looked like a fault of the simulation alone. The random runs send no odd names otherwise.
