@@ -35,11 +35,19 @@ class RaftLogTest {
 
   @Test
   void aLeaderWhoseSnapshotIsDamagedStopsAndTheThirdMemberRefills() throws Exception {
+    for (String id : TestGroup.IDS) {
+      while (Files.exists(group.data(id).resolve("00000000000000000001.log"))) {
+        group.write(50);
+      }
+    }
+    // A newer snapshot would replace the damaged one, and another leader would offer its own.
+    group.kill("a", "b", "c");
+    group.compactAfterBytes = 1 << 20;
+    group.timing = Timing.WAN;
+    group.start("a", "b", "c");
+    group.assertNothingLost();
     var leader = group.leader();
     String fresh = others(leader.id).getFirst();
-    while (Files.exists(group.data(leader.id).resolve("00000000000000000001.log"))) {
-      group.write(50);
-    }
     group.kill(fresh);
     group.wipe(fresh);
     Path snapshot = group.data(leader.id).resolve("snapshot");

@@ -41,9 +41,13 @@ final class TestGroup implements AutoCloseable {
   /** Wraps the promise record of members that start from now on. */
   UnaryOperator<PromiseRecord> records = UnaryOperator.identity();
 
+  /** The timing of members that start from now on. */
+  Timing timing;
+
+  /** The least that members that start from now on log between two snapshots. */
+  long compactAfterBytes;
+
   private final Path root;
-  private final Timing timing;
-  private final long compactAfterBytes;
   private final Map<List<String>, Relay> relays = new HashMap<>();
   private final Map<String, TestMember> running = new ConcurrentHashMap<>();
   private int written;
