@@ -25,3 +25,11 @@ One more read of the snapshot for each copy. The group has no leader until the t
 ## The tests
 
 `RaftLogTest.aLeaderWhoseSnapshotIsDamagedStopsAndTheThirdMemberRefills`. The script exits 0.
+
+## The test failed now and then
+
+It failed once in CI, waiting for the leader to stop. With a print added, it failed in 3 runs of 50, and each time the file was no longer the damaged one. The writes that moved the log past its first
+segment had made the next snapshot due, and the check for that runs every 200 ms. So the leader replaced the damaged file, refilled the member from a good one, and rightly did not stop.
+I first suspected an election as well, but the term never moved.
+
+The test now restarts the group with a threshold that it cannot reach, and with the directory's longer time-out, before it damages the file. Its assertions are the same. It passed 100 runs of 100, four at once on 4 CPUs.
