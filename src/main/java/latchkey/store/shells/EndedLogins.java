@@ -1,6 +1,7 @@
 package latchkey.store.shells;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -8,18 +9,29 @@ import java.util.stream.Stream;
  * further session may have taken such a login's place in the count, while the start record of its
  * first is still on its way. They bar nothing unless a start comes that no login explains.
  *
+ * <p>Over RADIUS they are the logins whose sessions have all stopped. Each comes back only with a
+ * start that repeats its Class.
+ *
  * @param all oldest first
  */
 public record EndedLogins(List<Ended> all) {
   /**
-   * @param atMs when its line emptied
-   * @param atDeviceS the same by the device's clock, or {@link #UNKNOWN_S}
+   * @param atMs when it left its line
+   * @param atDeviceS the same by the device's clock, or {@link #UNKNOWN_S} or {@link #BY_CLASS}
    */
-  public record Ended(LineLogins.Named login, long atMs, long atDeviceS) {}
+  public record Ended(LineLogins.Named login, long atMs, long atDeviceS) {
+    boolean awaitsItsClass() {
+      return atDeviceS == BY_CLASS;
+    }
+  }
 
   public static final EndedLogins NONE = new EndedLogins(List.of());
 
   private static final long UNKNOWN_S = Long.MAX_VALUE;
+
+  /** Before any start, so that no time brings the login back. */
+  private static final long BY_CLASS = -1;
+
   private static final int MOST = 64;
 
   boolean isEmpty() {
@@ -46,7 +58,23 @@ public record EndedLogins(List<Ended> all) {
             .reduce(record.times().madeS(), Math::max);
     long nowMs = record.arrivedAtMs();
     List<Ended> more = logins.named().stream().map(it -> new Ended(it, nowMs, atDeviceS)).toList();
-    return joining(new EndedLogins(more)).tidied(nowMs);
+    return joining(new EndedLogins(more)).tidied(nowMs, false);
+  }
+
+  /** With RADIUS logins that have no session left. */
+  EndedLogins plusStopped(List<LineLogins.Named> logins, long nowMs) {
+    return joining(
+        new EndedLogins(logins.stream().map(it -> new Ended(it, nowMs, BY_CLASS)).toList()));
+  }
+
+  /** The RADIUS ones. */
+  LineLogins stopped() {
+    return isEmpty() ? LineLogins.NONE : loginsOf(Lists.keeping(all, Ended::awaitsItsClass));
+  }
+
+  EndedLogins withoutStopped(Predicate<LineLogins.Named> leaving) {
+    return new EndedLogins(
+        Lists.keeping(all, it -> !(it.awaitsItsClass() && leaving.test(it.login()))));
   }
 
   EndedLogins joining(EndedLogins other) {
@@ -63,8 +91,13 @@ public record EndedLogins(List<Ended> all) {
                 .toList());
   }
 
-  EndedLogins tidied(long nowMs) {
-    List<Ended> recent = Lists.keeping(all, it -> nowMs - it.atMs() <= Shell.LATEST_START_MS);
+  EndedLogins tidied(long nowMs, boolean besideShells) {
+    List<Ended> recent =
+        Lists.keeping(
+            all,
+            it ->
+                nowMs - it.atMs() <= Shell.LATEST_START_MS
+                    || (besideShells && it.awaitsItsClass()));
     return recent.isEmpty() ? NONE : new EndedLogins(recent);
   }
 

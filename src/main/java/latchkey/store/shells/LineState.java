@@ -181,6 +181,11 @@ public record LineState(
   public LineState start(LineKind kind, Report start, Doubts doubts) {
     LineState after =
         recorded(count.start(start, expiresAtMs, here(kind, doubts)), start, kind, doubts);
+    LineLogins own = after.lacksTheLoginOf(kind, start) ? formerLoginOf(start) : LineLogins.NONE;
+    if (!own.isEmpty()) {
+      return startedWith(logins.joining(own), start, here(kind, doubts), after)
+          .with(ended.withoutStopped(own.named()::contains));
+    }
     if (!ended.isEmpty() && hasLogins() && after.count.open() > count.open()) {
       LineLogins back = ended.possiblyAmong(after.count);
       return back.isEmpty() ? after : after.with(back.joining(after.logins));
@@ -194,18 +199,41 @@ public record LineState(
     // It gets the rights that it would have had on time. Any mark bars it, as it may be another's.
     LineLogins back =
         start.times().madeS() == 0 ? LineLogins.NONE : ended.possiblyAmong(after.count);
+    return startedWith(back.withAnyToken(), start, here(kind, doubts), after);
+  }
+
+  /**
+   * Counts the start with the rights of logins that have come back.
+   *
+   * @param after as it would be without them
+   */
+  private LineState startedWith(LineLogins all, Report start, Doubts doubts, LineState after) {
     long untilMs =
-        back.named().stream()
+        all.named().stream()
             .mapToLong(LineLogins.Named::expiresAtMs)
             .reduce(expiresAtMs, Math::max);
     return new LineState(
-        back.withAnyToken(),
-        count.start(start, untilMs, here(kind, doubts)),
+        all,
+        count.start(start, untilMs, doubts),
         untilMs,
         lastMint,
         after.grewAtMs,
         after.setAside,
         after.ended);
+  }
+
+  /** The one that the start's Class names, if it has stopped or been set aside. */
+  private LineLogins formerLoginOf(Report start) {
+    Predicate<LineLogins.Named> other = login -> !RadiusSession.isOf(start.task(), login.token());
+    return ended.stopped().without(other).joining(setAside.logins().onlyNamed().without(other));
+  }
+
+  /** Whether this start is counted here, and its Class is that of no login which is named. */
+  boolean lacksTheLoginOf(LineKind kind, Report start) {
+    return kind == LineKind.UNASKED
+        && RadiusSession.namesAToken(start.task())
+        && count.shells().stream().anyMatch(it -> it.counts() && it.task().equals(start.task()))
+        && logins.named().stream().noneMatch(it -> RadiusSession.isOf(start.task(), it.token()));
   }
 
   /** With no times, a start whose task id has been used before looks like a copy. */
@@ -224,7 +252,9 @@ public record LineState(
     ShellCount left = before.count.stop(stop, expiresAtMs, here(kind, doubts));
     LineState after = before.recorded(left, stop, kind, doubts);
     if (kind == LineKind.UNASKED && RadiusSession.namesAToken(stop.task())) {
-      after = after.withoutLogins(login -> isEndedBy(stop, login, left));
+      Predicate<LineLogins.Named> stopped = login -> isEndedBy(stop, login, left);
+      after = after.with(after.logins.without(stopped));
+      after = doubts.exact() ? after.with(endedWith(stopped, stop.arrivedAtMs())) : after;
     }
     // A device that never asks has no bar for a wrong guess to lift.
     boolean mayEmpty =
@@ -235,9 +265,14 @@ public record LineState(
         : after;
   }
 
-  /** For those that are proven to have no shell. */
-  LineState withoutLogins(Predicate<LineLogins.Named> ended) {
-    return with(logins.without(ended));
+  /** For RADIUS logins that are proven to have no shell. */
+  LineState withoutLogins(Predicate<LineLogins.Named> stopped, long nowMs) {
+    return with(logins.without(stopped)).with(endedWith(stopped, nowMs));
+  }
+
+  /** Such a login may yet open a further session. */
+  private EndedLogins endedWith(Predicate<LineLogins.Named> stopped, long nowMs) {
+    return ended.plusStopped(Lists.keeping(logins.named(), stopped), nowMs);
   }
 
   /**
@@ -354,7 +389,7 @@ public record LineState(
   public LineState tidied(long nowMs) {
     ShellCount kept = count.tidied(nowMs);
     ClosedLogins closed = setAside.tidied(nowMs);
-    EndedLogins lately = ended.tidied(nowMs);
+    EndedLogins lately = ended.tidied(nowMs, hasShells());
     return kept.equals(count) && closed.equals(setAside) && lately.equals(ended)
         ? this
         : with(closed).with(lately).counted(kept, nowMs);
@@ -369,7 +404,7 @@ public record LineState(
         lastMint,
         grewAtMs,
         setAside,
-        ended);
+        ended.withoutStopped(login -> login.expiresAtMs() < beforeMs));
   }
 
   /**
@@ -416,7 +451,8 @@ public record LineState(
   public int weight() {
     int shells = Math.max(count.shells().size(), setAside.started().size());
     int records = shells + count.earlyStops().size();
-    return Math.max(1, Math.max(logins.named().size() + setAside.logins().named().size(), records));
+    int former = setAside.logins().named().size() + ended.stopped().named().size();
+    return Math.max(1, Math.max(logins.named().size() + former, records));
   }
 
   /**

@@ -12,6 +12,8 @@ import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.LoginName;
+import latchkey.model.Marks;
+import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.wire.Feature;
@@ -72,7 +74,8 @@ final class RecordCounter {
     sessions.forEach(
         (line, shown) -> {
           LineState state = table.stateOf(device, line);
-          LineState after = state.withoutLogins(shown::showEndOf);
+          LineState after =
+              state.withoutLogins(shown::showEndOf, due.getLast().report().arrivedAtMs());
           if (!after.equals(state) && !after.logins().isEmpty()) {
             table.put(device, line, after);
           }
@@ -148,6 +151,9 @@ final class RecordCounter {
       // The login that such a shell belongs to may have been revoked at any time.
       long horizon = table.mirror.view().marks().horizon();
       NewMarks all = table.marksSince(horizon, line.user(), line.device());
+      if (doubts.exact() && isOfAForgottenLogin(device, counting, after, start)) {
+        after = after.besideUnknownShells().after(all);
+      }
       table.put(device, counting, state.hasLogins() ? after : after.after(all));
       if (!state.hasLogins() && after.hasShells()) {
         new LookUps(table, numbering).endPrompt(line, start.arrivedAtMs());
@@ -158,6 +164,23 @@ final class RecordCounter {
         && table.hasShells(known, line)) {
       table.change(known, line, state -> state.maybeStarted(start));
     }
+  }
+
+  /**
+   * Whether the start's Class shows that the line must become one of any credential. That would let
+   * an earlier mark on the principal or the device disconnect the line, though this shell's login
+   * may be newer than that mark.
+   */
+  private boolean isOfAForgottenLogin(
+      DeviceLines device, Line line, LineState after, Report start) {
+    if (after.logins().hasUnnamed() || !after.lacksTheLoginOf(line.kind(), start)) {
+      return false;
+    }
+    Marks marks = table.mirror.view().marks();
+    TrackedLine tracked = table.lines.get(device, line);
+    return tracked == null
+        || marks.newestOnEveryLogin(line.user(), line.device()) <= tracked.sinceIndex()
+        || marks.namesToken(RadiusSession.tokenIn(start.task()));
   }
 
   private void countStop(DeviceLines known, HeldRecord record) {
