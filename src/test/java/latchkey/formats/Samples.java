@@ -20,14 +20,27 @@ public final class Samples {
 
   /** One that is written now, and then every release's. A test must not change them. */
   public static List<Path> of(String kind, Writer writer) throws IOException {
-    Path fresh = Files.createDirectories(FRESH.resolve(kind));
-    for (Path old : filesIn(fresh)) {
-      Files.delete(old);
-    }
+    Path fresh = emptyFolder(kind);
     writer.writeTo(fresh);
     var samples = new ArrayList<>(List.of(fresh));
     filesIn(RELEASES).forEach(release -> samples.add(release.resolve(kind)));
     return samples;
+  }
+
+  static Path releasedFolder(int level, String kind) {
+    return RELEASES.resolve("level-" + level).resolve(kind);
+  }
+
+  static Path freshFolder(String kind) {
+    return FRESH.resolve(kind);
+  }
+
+  static Path emptyFolder(String kind) throws IOException {
+    Path fresh = Files.createDirectories(freshFolder(kind));
+    for (Path old : filesIn(fresh)) {
+      Files.delete(old);
+    }
+    return fresh;
   }
 
   public static List<Path> filesIn(Path folder) throws IOException {

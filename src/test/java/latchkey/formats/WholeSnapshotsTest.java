@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import latchkey.model.Layout;
-import latchkey.model.Place;
 import latchkey.simulation.log.SameState;
 import latchkey.simulation.random.RandomRun;
-import latchkey.simulation.world.Member;
 import latchkey.simulation.world.World;
 import latchkey.wire.Level;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,15 +33,18 @@ class WholeSnapshotsTest {
     var world = (World) Release.field(run, "world");
     List<Log> logs = Log.allIn(world);
     for (int at = 0; at < logs.size(); at++) {
-      compare(world, world.groups().get(at).getFirst(), logs.get(at), new SplittableRandom(seed));
+      compare(
+          Seat.of(world.groups().get(at).getFirst(), world),
+          logs.get(at),
+          new SplittableRandom(seed));
     }
   }
 
-  private static void compare(World world, Member member, Log log, SplittableRandom chance)
+  private static void compare(Seat seat, Log log, SplittableRandom chance)
       throws ReflectiveOperationException {
-    Replay plain = start(world, member, log);
-    Replay restarted = start(world, member, log);
-    Replay lagging = start(world, member, log);
+    Replay plain = seat.start();
+    Replay restarted = seat.start();
+    Replay lagging = seat.start();
     boolean lags = false;
     for (Log.Entry entry : log.entries()) {
       String where = "entry %d of %s".formatted(entry.index(), log.member());
@@ -57,11 +56,11 @@ class WholeSnapshotsTest {
       if (chance.nextInt(MEAN_ENTRIES_BETWEEN) == 0) {
         byte[] snapshot = plain.snapshot();
         for (Replay other : lags ? List.of(restarted) : List.of(restarted, lagging)) {
-          assertThat(SameState.is(snapshot, other.snapshot(), member.shard() == null))
+          assertThat(SameState.is(snapshot, other.snapshot(), seat.isDirectory()))
               .as("the same state after " + where)
               .isTrue();
         }
-        restarted = start(world, member, log);
+        restarted = seat.start();
         restarted.restore(snapshot);
         if (lags) {
           lagging.restore(snapshot);
@@ -69,17 +68,5 @@ class WholeSnapshotsTest {
         lags = !lags && chance.nextInt(4) == 0;
       }
     }
-  }
-
-  private static Replay start(World world, Member member, Log log)
-      throws ReflectiveOperationException {
-    Layout.Shard shard = member.shard();
-    if (shard == null) {
-      return new Replay(Release.THIS, log.group());
-    }
-    Layout.Region region = world.layout().regions().get(shard.region());
-    Predicate<Place> inRegion = place -> place.region().equals(region.name());
-    Object state = Release.THIS.make("store.StoreState", inRegion, shard, region.shards());
-    return new Replay(Release.THIS, log.group(), state);
   }
 }

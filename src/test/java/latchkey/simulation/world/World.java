@@ -22,6 +22,9 @@ import latchkey.wire.Level;
 
 /** A whole cluster of the real logic, on simulated machines. The same seed gives the same run. */
 public final class World {
+  /** While it is bound, it gains each world that this thread makes. */
+  public static final ScopedValue<List<World>> MADE = ScopedValue.newInstance();
+
   private static final int SERVERS_PER_REGION = 2;
   private static final long PATIENCE_MS = 60_000;
 
@@ -86,6 +89,9 @@ public final class World {
                             it.label(), layout.shardsIn(it.number()) + spares.applyAsInt(it)))
                 .toList());
     largest.shards().forEach(this::addShard);
+    if (MADE.isBound()) {
+      MADE.get().add(this);
+    }
   }
 
   /** Serving, with the default settings and the {@link Population}. */

@@ -1,0 +1,101 @@
+package latchkey.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.simulation.log.SameState;
+import latchkey.wire.Level;
+import latchkey.wire.Tap;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Samples from simulated scenarios, which hold all that a level added to logs and snapshots. */
+class StoredMomentsTest {
+  private static final String KIND = "moments";
+  private static final int FIRST_LEVEL_WITH_MOMENTS = 4;
+
+  private static final List<String> SCENARIOS =
+      List.of(
+          "LostDirectoryTest#aRegionThatWasCutOffDuringTheRestoreBringsItsDenialsBack",
+          "LostDirectoryTest#aDeviceThatOnlyTheCutRegionSawEditedIsLockedUnlessItWasAppliedAgain",
+          "LostDirectoryTest#norDoesOneOnADiskFromBeforeTheUpgrade",
+          "LostDirectoryTest#aMoveThatAnOverrideKeepsLocksNothingThoughAWitnessIsAhead",
+          "LostDirectoryTest#anOverrideThatLosesTheLastAdminsNewKeyTakesItFromAWitness",
+          "DivergenceTest#aRegionThatHasDivergedRefusesInACutTooWhoeverLeadsIt",
+          "GuardedChangesTest#norThroughAnEditOfAGrantThatItHad",
+          "MarkingTest#aKeyThatNoJobHasHadIsUnknown",
+          "MarkingTest#theRetryOfAGroupsLockLocksNobodyWhateverHasBecomeOfTheGroup",
+          "GrowthTest#shellsBarsTokensAndReceiptsAllMoveWithTheirDevices",
+          "GrowthTest#norAreTheyIfTheGrowthWasAtTheEarlierLevel",
+          "GrowthTest#aSenderThatCountsALossKeepsTheTokensFromAfterItsRestart",
+          "GrowthTest#aRenamedDeviceInheritsFromARecordThatHasMoved",
+          "HeldLocksTest#everyShardOfItsRegionHoldsALockAgainstAnotherRegionsServer",
+          "DepositsTest#aLoginWhoseReplyIsLostIsRecoveredWithTheOutcomeThatItsDeviceHeard",
+          "IntentsTest#aLogThatHangsStopsNoLock",
+          "GuessedRightsTest#soDoesOneWhoseStartLooksLikeACopy",
+          "ReusedTasksTest#aStopFromAShellsFirstSecondWaitsForItsStartBesideOneThatEndedLongBefore",
+          "FormerShellsTest#aShellThatWasDroppedOnOneBoxCastsNoDoubtOnAnother",
+          "SampleScenarios#aDeviceThatTakesDisconnectsIsRemoved",
+          "SampleScenarios#aLockedBoxFallsIntoItsNetwork",
+          "SampleScenarios#aGroupOfDevicesIsLocked",
+          "SampleScenarios#aClosedLineIsRevoked",
+          "SampleScenarios#aBoxWithAClosedLineAndNoTimesGetsOwnPorts",
+          "SampleScenarios#aLinuxPromptStaysOpen",
+          "SampleScenarios#aLineHasMoreLoginsThanItNames",
+          "SampleScenarios#aDeviceConfirmsAClose");
+
+  @BeforeAll
+  static void pickAfreshIfAsked() throws IOException, ReflectiveOperationException {
+    if (Boolean.getBoolean("pick")) {
+      var picker = new MomentPicker(Samples.emptyFolder(KIND));
+      for (String scenarios : SCENARIOS) {
+        picker.pickFrom(scenarios);
+      }
+    }
+  }
+
+  static IntStream levels() {
+    return IntStream.rangeClosed(FIRST_LEVEL_WITH_MOMENTS, Level.NEWEST);
+  }
+
+  @ParameterizedTest
+  @MethodSource("levels")
+  void allThatALevelAddedOpensWhole(int level) throws IOException, ReflectiveOperationException {
+    boolean fresh = Boolean.getBoolean("pick") && level == Level.NEWEST;
+    Path folder = fresh ? Samples.freshFolder(KIND) : Samples.releasedFolder(level, KIND);
+    var parts = new Parts();
+    for (Path file : Samples.filesIn(folder)) {
+      Moment moment = Moment.read(file);
+      Tap.during(() -> check(moment, level, file), parts::note);
+    }
+
+    assertThat(parts.addedBy(level))
+        .as("What no sample holds. See docs/formats.md.")
+        .isNotEmpty()
+        .filteredOn(part -> !parts.held().contains(part))
+        .isEmpty();
+  }
+
+  /** Whatever a release left unread, or read in another way, it could not write again. */
+  private static Replay check(Moment moment, int level, Path file)
+      throws ReflectiveOperationException {
+    Seat seat = moment.seat();
+    Replay replay = seat.startFrom(moment.before());
+    expectState(replay, moment.before(), seat, "before the entry of " + file);
+    assertThat(replay.apply(moment.entry(), level)).as("%s", file).isEqualTo(moment.answers());
+    expectState(replay, moment.after(), seat, "after the entry of " + file);
+    expectState(seat.startFrom(moment.after()), moment.after(), seat, "at the end of " + file);
+    return replay;
+  }
+
+  private static void expectState(Replay replay, byte[] stored, Seat seat, String when)
+      throws ReflectiveOperationException {
+    assertThat(SameState.is(stored, replay.snapshot(), seat.isDirectory()))
+        .as("the same state " + when)
+        .isTrue();
+  }
+}
