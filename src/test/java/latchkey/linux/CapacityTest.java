@@ -42,6 +42,7 @@ class CapacityTest {
   @CsvSource({"1024, 231", "4096, 922", "20000, 4500", "65536, 14746", "80000, 16384"})
   void oneAddressHasTheShareOfTheReleaseBeforeAndUnderHalfOfAll(int openFiles, int share) {
     Capacity capacity = new Capacity(openFiles, 4L << 30);
+    fill(capacity.https());
 
     assertThat(capacity.tacacsOfOne()).isEqualTo(share).isLessThan(capacity.tacacs().most() / 2);
   }
@@ -50,6 +51,7 @@ class CapacityTest {
   void aSmallHeapHoldsFewerHttpsConnections() {
     assertThat(new Capacity(1 << 20, 4L << 30).https().most()).isEqualTo(10_000);
     assertThat(new Capacity(1 << 20, 4L << 30).tacacs().most()).isEqualTo(65_536);
+    assertThat(new Capacity(1 << 20, 4L << 30).tacacsOfOne()).isEqualTo(16_384);
     assertThat(new Capacity(1 << 20, 256 << 20).https().most()).isEqualTo(2048);
   }
 }

@@ -73,7 +73,7 @@ class CrowdShareTest {
   }
 
   private static List<String> niceValues(String... launcher) throws Exception {
-    assumeTrue(Files.isWritable(SESSION));
+    assumeTrue(Files.isWritable(SESSION), "this kernel gives sessions no share of their own");
     var command = new ArrayList<>(List.of(launcher));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp"));
