@@ -64,6 +64,13 @@ def scenario(lab):
     for judge, way_in in ((control, "configure private"), (check, "edit private")):
         got = can_change(lab, way_in, [{"permit": "show .*"}], [{"permit": way_in}, *NARROW])
         judge(f"'{way_in}' in a second role: system login can be changed", got, False)
+    netconf, no_show = {"permit": "netconf"}, {"deny": "show configuration( .*)?"}
+    for roles in (
+        [[netconf]],
+        [[netconf, no_show, {"permit": "show .*"}]],
+        [[{"permit": "exit"}], [netconf]],
+    ):
+        check(f"{roles}: system login can be changed", can_change(lab, "netconf", *roles), False)
 
 
 run(scenario, "--servers", "1")

@@ -6,7 +6,22 @@ The attributes that limit statements also hide the configuration, so they are se
 
 Both verbs now count with every mode. NETCONF counts if the role permits any statement. A second role's way in is not sent, as was so for `configure`.
 
-A role that permits NETCONF and no statement still gets no limits: they would blind a job that only reads, and Junos has no attribute for that. Its template's class must forbid changes. The cost is that the others see only what they may change.
+The cost is that such roles see only what they may change.
 `JunosPatternsTest.soDoesOneThatEntersByAnyOtherWay` shows it.
 
 A model tester of the fix found two roles that only read, and were blinded (`denial-junos-read-only-netconf-role-sees-no-configuration.py`). `set cli( .*)?` passed for a statement, and so did a `.*` after a deny of all statements. Neither counts now.
+
+## NETCONF with no statement
+
+A model fixer's lead. Such a role got no limits, lest a job that only reads be blinded. But most of the reason was missing for a user who may not run `show configuration` either: it could read and change everything.
+That user now gets `deny-configuration=.*`, and `apply` names the rule. All of the user's roles count, both for the way in and for the right to see.
+`JunosPatternsTest.netconfOpensNoConfigurationToAUserWhoMayNotSeeIt` and the script's last three cases show it. The cost is that a backup job whose role has only `permit: netconf` must add `permit: show configuration`.
+
+A user who may see the configuration is still held only by the template's class (`aUserWhoMayOnlySeeItCannotChangeItByNetconf`, expected to fail). These were tried:
+
+| Option | Why not |
+|---|---|
+| `deny-configuration=.*` for that user too | It empties a backup in silence, which is the fault above |
+| A pattern for changes alone | Juniper's manual says that these patterns match paths, and cannot name `set` or `edit` |
+| The names of NETCONF's operations in `deny-commands` | We found nothing in the manuals that says Junos matches them, and have no device. Most such roles are sent `.*` there already |
+| Another template user | No device has it, so the login would fail |

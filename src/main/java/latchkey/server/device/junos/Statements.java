@@ -15,6 +15,8 @@ final class Statements {
                   Stream.of("", " private", " exclusive", " batch", " dynamic").map(verb::concat))
           .toList();
 
+  static final String SHOW = "show configuration";
+
   /** These leave the CLI for the XML protocols, which no pattern for commands binds. */
   static final List<String> PROTOCOLS = List.of("junoscript", "netconf", "xml-mode");
 

@@ -70,6 +70,8 @@ final class Translation {
   private final Map<Integer, Boolean> forWholeLines = new HashMap<>();
   private final JunosPatterns patterns;
   private boolean permitsTheRest;
+  private boolean configures;
+  private boolean showsTheConfiguration;
   private long work;
 
   private Translation(Role role) {
@@ -90,17 +92,38 @@ final class Translation {
   static JunosPatterns of(List<Role> roles) {
     Translation first = of(roles.getFirst());
     Attributes allow = first.allow.copy();
+    boolean byProtocol = first.protocolRules().findAny().isPresent();
+    boolean shows = first.showsTheConfiguration;
     long work = 0;
     for (int i = 1; i < roles.size() && work < MAX_WORK; i++) {
       Translation other = of(roles.get(i));
       work += other.work;
       boolean changes = other.permitsAStatement();
+      byProtocol |= !changes && other.protocolRules().findAny().isPresent();
+      shows |= other.showsTheConfiguration;
       other.allowed.stream()
           .filter(it -> !Statements.mayStartConfiguring(it.branch()))
           .filter(it -> !changes || !Statements.mayStartAProtocol(it.branch()))
           .forEach(it -> allow(allow, it.branch().term()));
     }
-    return first.patterns.allowing(allow.values());
+    JunosPatterns patterns = first.patterns.allowing(allow.values());
+    return byProtocol && !shows && !first.configures ? first.hidingAll(patterns) : patterns;
+  }
+
+  /** For a user who may neither see nor change the configuration, but has a protocol that can. */
+  private JunosPatterns hidingAll(JunosPatterns commands) {
+    return new JunosPatterns(
+        commands.allowCommands(),
+        commands.denyCommands(),
+        List.of(),
+        EVERYTHING,
+        Stream.concat(unsent.stream(), protocolRules()).distinct().sorted().toList());
+  }
+
+  private Stream<Integer> protocolRules() {
+    return allowed.stream()
+        .filter(it -> Statements.mayStartAProtocol(it.branch()))
+        .map(Numbered::rule);
   }
 
   /** Kept for as long as the role is, whatever else in the policy changes. */
@@ -181,10 +204,10 @@ final class Translation {
   private JunosPatterns patterns() {
     var commands =
         new JunosPatterns(allow.values(), deniedCommands(), List.of(), List.of(), List.of());
-    boolean configures =
+    configures =
         Statements.CONFIGURE.stream().anyMatch(commands::lets)
-            || (allowed.stream().anyMatch(it -> Statements.mayStartAProtocol(it.branch()))
-                && permitsAStatement());
+            || (protocolRules().findAny().isPresent() && permitsAStatement());
+    showsTheConfiguration = commands.lets(Statements.SHOW) || mayShowAPart();
     List<String> deniedPaths = configures ? deniedPaths() : List.of();
     return new JunosPatterns(
         commands.allowCommands(),
@@ -201,6 +224,13 @@ final class Translation {
         .filter(it -> !Statements.isOperational(it.branch().start() + " "))
         .filter(it -> it.rule() < lastUseful)
         .anyMatch(it -> Statements.pathIn(it.branch()) != null);
+  }
+
+  private boolean mayShowAPart() {
+    var part = new Branch(Statements.SHOW + " ", List.of(Branch.ANYTHING));
+    int lastUseful = firstDenyOfEvery(part.start());
+    return Stream.concat(allowed.stream(), holes.stream())
+        .anyMatch(it -> it.rule() < lastUseful && it.branch().mayOverlap(part));
   }
 
   private int firstDenyOfEvery(String start) {

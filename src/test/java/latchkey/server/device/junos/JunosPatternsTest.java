@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Shipped;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class JunosPatternsTest {
@@ -228,6 +229,47 @@ class JunosPatternsTest {
                 patterns("+netconf", "+show .*", "+set cli( .*)?", "+set date.*"),
                 patterns("+netconf", "-(configure|edit|set|delete)( .*)?", "+.*")))
         .allMatch(readOnly -> readOnly.denyConfiguration().isEmpty());
+  }
+
+  @Test
+  void netconfOpensNoConfigurationToAUserWhoMayNotSeeIt() {
+    for (JunosPatterns junos :
+        List.of(
+            patterns("+netconf"),
+            patterns("+(junoscript|xml-mode)( .*)?", "+show interfaces( .*)?"),
+            patterns("+netconf", "-show configuration( .*)?", "+show .*"),
+            patterns("+netconf", "-(configure|edit|set|delete|show conf).*", "+.*"))) {
+      assertThat(junos.denyConfiguration()).containsExactly(".*");
+      assertThat(junos.allowConfiguration()).isEmpty();
+      assertThat(junos.unsentRules()).contains(1);
+    }
+    JunosPatterns both = JunosPatterns.of(List.of(role("+exit"), role("+netconf")));
+    assertThat(both.denyConfiguration()).containsExactly(".*");
+    assertThat(both.lets("netconf")).isTrue();
+  }
+
+  @Test
+  void aUserWhoMaySeeItByAnyRoleStillDoes() {
+    for (String show :
+        List.of("show configuration", "show configuration snmp", "show [a-z]+ snmp")) {
+      assertThat(
+              List.of(
+                  patterns("+netconf", "+" + show),
+                  JunosPatterns.of(List.of(role("+netconf"), role("+" + show))),
+                  JunosPatterns.of(List.of(role("+" + show), role("+netconf")))))
+          .as(show)
+          .allMatch(junos -> junos.denyConfiguration().isEmpty());
+    }
+    assertThat(JunosPatterns.of(List.of(role("+.*"), role("+netconf"))).denyConfiguration())
+        .isEmpty();
+  }
+
+  /** The only pattern that forbids a change hides the statement too. */
+  @KnownIssue
+  void aUserWhoMayOnlySeeItCannotChangeItByNetconf() {
+    JunosPatterns junos = patterns("+netconf", "+show .*");
+
+    assertThat(Attributes.anyMatches(junos.denyConfiguration(), "system login user eve")).isTrue();
   }
 
   @Test
