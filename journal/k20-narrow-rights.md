@@ -52,3 +52,6 @@ Only the grant's name was compared. Another role, or a further device group, now
 
 A model tester of that fix suspected that it refuses a demotion, and it did. Another role is now taken if the help desk reaches it anyway, or if its rules show by their text that it is no more (`butItCanBeDemoted`).
 A lower privilege alone is not enough, since such a role may permit more commands. Any other lesser role is still refused, and the admin can remove the grant.
+
+A model tester suspected that such a demotion is a gain on Junos, and it was (`security-demotion-on-junos-overrides-the-class.py`). `.*` is sent as no pattern, so the template's class decides, while `start shell` is sent as an allow, which beats the class.
+Where the grant has a Junos device, `.*` no longer stands for the new role's permits (`thoughNotToAPermitThatWouldOverrideTheClassOnJunos`). The cost is that such a demotion needs a role that the help desk reaches, or a new invitation.

@@ -1,6 +1,7 @@
 package latchkey.model;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ public record Inviter(String name, List<String> groups) {
     Collection<Grant> all = after.policy().grants().values();
     List<Grant> edited =
         all.stream().filter(it -> !it.equals(before.policy().grants().get(it.name()))).toList();
+    var onJunos = new HashMap<Grant, Boolean>();
+    Predicate<Grant> isOnJunos =
+        grant -> onJunos.computeIfAbsent(grant, it -> isOnJunos(it, after));
     after
         .accounts()
         .values()
@@ -35,13 +39,18 @@ public record Inviter(String name, List<String> groups) {
               Account old = before.accounts().get(engineer.name());
               if (desk != null && old != null) {
                 Collection<Grant> grants = engineer.equals(old.principal()) ? edited : all;
-                desk.checkGain(old.principal(), engineer, grants, before, after);
+                desk.checkGain(old.principal(), engineer, grants, before, after, isOnJunos);
               }
             });
   }
 
   private void checkGain(
-      Principal was, Principal is, Collection<Grant> grants, Estate before, Estate after) {
+      Principal was,
+      Principal is,
+      Collection<Grant> grants,
+      Estate before,
+      Estate after,
+      Predicate<Grant> isOnJunos) {
     if (is.isPrivileged() && !was.isPrivileged()) {
       throw refusal(is, "admin rights");
     }
@@ -56,7 +65,7 @@ public record Inviter(String name, List<String> groups) {
       if (old == null
           || !old.covers(was)
           || !hasTheDevices(old, grant)
-          || !keepsOrLessens(old, grant, before, after, reached)) {
+          || !keepsOrLessens(old, grant, before, after, reached, isOnJunos)) {
         throw refusal(is, "the grant " + grant.name() + ", which is beyond its invite_groups");
       }
     }
@@ -64,23 +73,40 @@ public record Inviter(String name, List<String> groups) {
 
   /** A role that the help desk reaches on those devices anyway is no gain either. */
   private static boolean keepsOrLessens(
-      Grant old, Grant grant, Estate before, Estate after, Predicate<Grant> reached) {
+      Grant old,
+      Grant grant,
+      Estate before,
+      Estate after,
+      Predicate<Grant> reached,
+      Predicate<Grant> isOnJunos) {
     Role was = before.policy().roles().get(old.role());
     Role is = after.policy().roles().get(grant.role());
     return grant.role().equals(old.role())
-        || (was != null && is != null && isSurelyWithin(is, was))
+        || (was != null && is != null && isSurelyWithin(is, was, isOnJunos.test(grant)))
         || after.policy().grants().values().stream()
             .filter(it -> it.role().equals(grant.role()) && hasTheDevices(it, grant))
             .anyMatch(reached);
   }
 
-  /** Each permit is one of the other's before any deny, or the other permits everything. */
-  private static boolean isSurelyWithin(Role role, Role other) {
-    List<Role.Rule> sure = other.rules().stream().takeWhile(Role.Rule::permit).toList();
+  /**
+   * Each permit is one of the other's before any deny, or the other permits everything. On Junos
+   * that leaves the template's class to decide, which a narrower permit would override.
+   */
+  private static boolean isSurelyWithin(Role role, Role other, boolean onJunos) {
+    List<Role.Rule> first = other.rules().stream().takeWhile(Role.Rule::permit).toList();
+    int everything = first.indexOf(new Role.Rule(true, ".*"));
+    List<Role.Rule> sure = everything < 0 ? first : first.subList(0, everything + 1);
     return role.privilege() <= other.privilege()
         && role.additions().equals(other.additions())
-        && (sure.contains(new Role.Rule(true, ".*"))
+        && ((everything >= 0 && !onJunos)
             || role.rules().stream().filter(Role.Rule::permit).allMatch(sure::contains));
+  }
+
+  private static boolean isOnJunos(Grant grant, Estate estate) {
+    return estate
+        .devices()
+        .values()
+        .anyMatch(it -> grant.covers(it) && estate.platforms().of(it).junosPatterns());
   }
 
   private static boolean hasTheDevices(Grant grant, Grant ofOther) {

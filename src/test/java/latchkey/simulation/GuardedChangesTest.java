@@ -20,6 +20,7 @@ import latchkey.model.Grant;
 import latchkey.model.Invitation;
 import latchkey.model.Passwords;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Role;
 import latchkey.model.Subject;
@@ -126,6 +127,22 @@ class GuardedChangesTest {
     assertThat(west.apply(coreAlone("all", "a"))).isEqualTo(CONFLICT);
     assertThat(west.apply(coreAlone("viewer", "a"))).isEqualTo(SAVED);
     assertThat(west.apply(coreAlone("most", "a"))).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void thoughNotToAPermitThatWouldOverrideTheClassOnJunos() {
+    var shared = new Grant("g", List.of("noc", "core"), List.of("*"), "all");
+    west.apply(
+        new Edit.PutRole(new Role("all", 15, List.of(new Role.Rule(true, ".*")))),
+        new Edit.PutRole(new Role("shell", 1, List.of(new Role.Rule(true, "start shell")))),
+        new Edit.PutDevice(
+            Population.device("mx", Prefix.parse("192.0.2.77"), WEST, Platform.JUNOS)));
+    west.apply(helpDesk("noc"), new Edit.PutGrant(shared), engineer(false, "core"));
+    world.runFor(ofSeconds(2));
+    enrol(Invitee.invite(west.server(), west.signIn(DEPLOY).credential(), ALICE).awaitYes(), 0);
+
+    assertThat(west.apply(coreAlone("shell", "*"))).isEqualTo(CONFLICT);
+    assertThat(west.apply(coreAlone("shell", "no-junos"))).isEqualTo(SAVED);
   }
 
   private static Edit coreAlone(String role, String devices) {
