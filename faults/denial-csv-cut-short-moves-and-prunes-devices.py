@@ -33,6 +33,9 @@ def scenario(lab: Lab) -> None:
     right = ["sw-a 127.8.0.101", "sw-b 127.8.0.123", "sw-c 127.8.0.124"]
     control("the whole export", sync(WHOLE), right)
     check("the export cut inside sw-b's address", sync(WHOLE[: WHOLE.index("23/24")]), right)
+    plain = WHOLE.replace(",Tags", "").replace(",pci", "")
+    control("a whole export that ends in an address", sync(plain.strip()), right)
+    check("the same cut inside it", sync(plain[: plain.index("23/24")]), right)
 
 
 run(scenario, "--servers", "1")

@@ -16,7 +16,8 @@ A last row with fewer cells than the header and no line end refuses the file. Ot
 
 ## The cost, and what is left
 
-A cut inside the last column, or between rows, gives a valid table. Nothing in a CSV file shows that, and only the limit on pruning guards against it.
+A cut inside the last column, or between rows, gives a valid table. One such cut still shows, and it is the worst: a NetBox address in the last column that lacks the mask of the rows above. That is refused too (`soIsAnExportThatIsCutInsideItsLastAddress`).
+Any other has the bytes of a whole file, since RFC 4180 asks for no line end after the last row and 0.3.0 took such files. Only the limit on pruning guards against it, and `soIsATableThatIsCutInsideAnyOtherLastCell` is expected to fail.
 
 ## The tests
 

@@ -11,4 +11,11 @@
 
 The cost is that a file with one of the first three must be corrected.
 
-The same tester left three smaller leads, which we mended from the code. An empty pattern is refused. An inventory's "Cisco IOS eXR" is `iosxr`, and "Enterasys EOS" is no platform (`EstateFilesTest`). An empty `LATCHKEY_HOME` counts as unset, where it put the sign-in in the current folder; that has no test.
+The same tester left three smaller leads, which we mended from the code. An empty pattern is refused. An inventory's "Cisco IOS eXR" is `iosxr`, and "Enterasys EOS" is no platform (`EstateFilesTest`). An empty `LATCHKEY_HOME` counts as unset, where it put the sign-in in the current folder (`UserCommandsIT.anEmptyHomeCountsAsUnset`).
+
+## Two more
+
+Both were leads of model testers, and `permit-file-means-the-opposite-of-what-it-says.py` and `EstateFilesTest` show them.
+
+- `keys: null` kept a job's keys. We had let it pass as deliberate, but it is what a YAML library writes for the blank above. It is refused in YAML. JSON keeps the API's meaning, since an emptied list stays `[]` there.
+- The NetBox tag `!pci` lost its sign, so the device came under the grants for `pci`. A leading `!`, `~` or `¬` now gives `not-pci`. Refusing the file would stop a sync over a tag that its owner may not control. The cost is that a grant which relied on the old name must be edited.

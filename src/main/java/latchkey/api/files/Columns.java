@@ -20,6 +20,7 @@ final class Columns {
   private static final Pattern EXPORTED_NAME = Pattern.compile("[\\w .,:/#()+\\[\\]-]+");
   private static final Pattern BETWEEN_GROUPS = Pattern.compile("[,;|\\s]+");
   private static final Pattern BETWEEN_TAGS = Pattern.compile("\\s*,\\s*");
+  private static final Pattern NEGATION = Pattern.compile("^[!¬~]\\s*(?=[\\p{L}\\p{N}])");
 
   /** The columns that are read as they stand, by their names without punctuation. */
   private static final Map<String, String> VERBATIM =
@@ -68,6 +69,13 @@ final class Columns {
     return names.size();
   }
 
+  /** The last column's cell, if that column is for an address with its subnet's mask. */
+  Optional<String> addressAtTheEnd(List<String> row) {
+    return INTERFACE_ADDRESSES.contains(names.getLast())
+        ? cell(row, names.getLast())
+        : Optional.empty();
+  }
+
   List<String> faults() {
     return names.stream()
         .filter(name -> !name.isEmpty() && Collections.frequency(names, name) > 1)
@@ -111,7 +119,9 @@ final class Columns {
   /** A tag with no letter or digit names no group. */
   private Stream<String> exportedGroups(List<String> row) {
     return Stream.concat(
-            cell(row, "tags").stream().flatMap(BETWEEN_TAGS::splitAsStream),
+            cell(row, "tags").stream()
+                .flatMap(BETWEEN_TAGS::splitAsStream)
+                .map(tag -> NEGATION.matcher(tag).replaceFirst("not ")),
             GROUPED_BY.stream()
                 .flatMap(column -> cell(row, column).map(it -> column + " " + it).stream()))
         .map(this::slug)

@@ -29,6 +29,7 @@ final class CsvInventory {
   private int line = 1;
   private int rowsRead;
   private boolean lastRowIsShort;
+  private boolean rowsEndInMasks;
 
   private CsvInventory(Path file, EstateFiles estate) {
     this.file = file;
@@ -57,7 +58,7 @@ final class CsvInventory {
       if (lastRowIsShort && !endsWithLineEnd()) {
         estate.error(
             new Origin(file, line),
-            "The file seems cut short: its last row has fewer cells than the header, and no line end.");
+            "The file seems cut short: its last row has no line end, and lacks a cell or its address's mask.");
       }
     } catch (JacksonException e) {
       if (columns != null) {
@@ -88,9 +89,16 @@ final class CsvInventory {
     return cells;
   }
 
+  private boolean isShort(List<String> cells, Columns header) {
+    String address = header.addressAtTheEnd(cells).orElse("");
+    rowsEndInMasks |= address.contains("/");
+    return (cells.size() < header.count() && !cells.equals(BLANK_LINE))
+        || (rowsEndInMasks && !address.isEmpty() && !address.contains("/"));
+  }
+
   private void row(List<String> cells) {
     var origin = new Origin(file, line);
-    lastRowIsShort = columns != null && cells.size() < columns.count() && !cells.equals(BLANK_LINE);
+    lastRowIsShort = columns != null && isShort(cells, columns);
     if (columns == null) {
       columns = Columns.in(cells, estate);
       if (columns != null) {

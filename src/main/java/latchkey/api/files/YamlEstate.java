@@ -58,6 +58,7 @@ final class YamlEstate {
 
   private final Path file;
   private final EstateFiles estate;
+  private final boolean isJson;
   private final Iterator<Event> events;
   private final Map<String, JsonNode> anchors = new HashMap<>();
 
@@ -71,7 +72,7 @@ final class YamlEstate {
     this.estate = estate;
     var settings = LoadSettings.builder().setCodePointLimit(Integer.MAX_VALUE).build();
     Reader text = new YamlUnicodeReader(in);
-    boolean isJson = EstateFiles.ending(file).equals("json");
+    isJson = EstateFiles.ending(file).equals("json");
     events = new Parse(settings).parseReader(isJson ? new JsonWithoutTabs(text) : text).iterator();
   }
 
@@ -188,7 +189,6 @@ final class YamlEstate {
 
   private ObjectNode fields(int depth, String pointer) {
     ObjectNode fields = NODES.objectNode();
-    boolean blankKeys = false;
     for (Event key = next(); key.getEventId() != Event.ID.MappingEnd; key = next()) {
       String name = name(key);
       if (fields.has(name)) {
@@ -198,16 +198,16 @@ final class YamlEstate {
       }
       String part = pointer + "/" + name;
       partLines.put(part, line);
-      Event value = next();
-      blankKeys |=
-          name.equals("keys") && value instanceof ScalarEvent it && it.getValue().isEmpty();
-      fields.set(name, node(value, depth + 1, part));
+      fields.set(name, node(next(), depth + 1, part));
     }
     if (fields.get("<<") instanceof ObjectNode merged) {
       fields.remove("<<");
       merged.forEachEntry(fields::putIfAbsent);
     }
-    if (blankKeys && !fields.path("kind").asString("").equalsIgnoreCase("engineer")) {
+    // A program that rewrites YAML turns a blank into null. In JSON an emptied list stays a list.
+    if (!isJson
+        && fields.path("keys").isNull()
+        && !fields.path("kind").asString("").equalsIgnoreCase("engineer")) {
       line = partLines.getOrDefault(pointer + "/keys", line);
       throw new Misplaced(
           "'keys' has nothing under it. Write 'keys: []' to revoke them all, or delete the line to keep them.");

@@ -18,6 +18,7 @@ import latchkey.api.GrantSpec;
 import latchkey.api.Problem.Flaw;
 import latchkey.api.RoleSpec;
 import latchkey.api.Slugs;
+import latchkey.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,12 +72,44 @@ class EstateFilesTest {
   }
 
   @Test
+  void soIsAnExportThatIsCutInsideItsLastAddress() throws IOException {
+    String cut = "Name,Platform,Region,IP Address\nr1,ios,west,192.0.2.1/24\nr2,ios,west,192.0.2.2";
+
+    assertThat(errors("a.csv", cut)).singleElement().asString().contains("cut short");
+    assertThat(errors("a.csv", cut + "3/24")).isEmpty();
+    assertThat(errors("a.csv", cut + "\n")).isEmpty();
+    assertThat(errors("a.csv", cut.replace("/24", ""))).isEmpty();
+  }
+
+  /** These are also the bytes of a whole table, whose last line needs no end (RFC 4180). */
+  @KnownIssue
+  void soIsATableThatIsCutInsideAnyOtherLastCell() throws IOException {
+    assertThat(errors("a.csv", CSV.substring(0, CSV.length() - 2))).isNotEmpty();
+  }
+
+  @Test
   void aJobWhoseLastKeyWasDeletedFromItsFileIsRefused() throws IOException {
     String job = "principals:\n- name: j\n  keys:\n  kind: job\n";
 
     assertThat(errors("a.yaml", job)).singleElement().asString().startsWith("a.yaml:3: 'keys' has");
     assertThat(errors("a.yaml", job.replace("keys:", "keys: []"))).isEmpty();
-    assertThat(errors("a.yaml", job.replace("keys:", "keys: null"))).isEmpty();
+    assertThat(errors("a.yaml", job.replace("keys:", "keys: null"))).hasSize(1);
+    assertThat(errors("a.yaml", job.replace("keys:", "keys: ~"))).hasSize(1);
+    assertThat(errors("a.yaml", "principals: [{name: e, kind: engineer, keys: null}]")).isEmpty();
+    assertThat(
+            errors(
+                "a.json",
+                "{\"principals\": [{\"name\": \"j\", \"kind\": \"job\", \"keys\": null}]}"))
+        .isEmpty();
+  }
+
+  @Test
+  void aTagThatNegatesAnotherGivesAnotherGroup() throws IOException {
+    String export =
+        "Name,Platform,Region,IP Address,Tags\nr1,ios,west,192.0.2.1,\"!pci,~ Lab,!,#a\"";
+
+    assertThat(request("a.csv", export).devices().getFirst().groups())
+        .containsExactly("not-pci", "not-lab", "a");
   }
 
   @Test
