@@ -41,3 +41,10 @@ At a second prompt the script ends ssh. If it merely failed, ssh would send an e
   only "Permission denied", so the test takes the reason from the audit log.
 - As an ordinary user in its own user and mount namespaces, sshd runs PAM with private accounts and services. The test
   needs no root.
+
+## A late token with another name
+
+From a model tester's lead, shown by `denial-ssh-keeps-a-name-that-is-barred-meanwhile.py`. If a mark barred the user's line while `ssh` waited, the new token came with a numbered name, but `ssh` had already sent the old one. The good login was refused.
+SSH cannot change its user within a connection, so the command now ends `ssh` and starts again. Nothing has run by then. The cost is that a jump host asks again.
+
+The same script showed that a refused late token let `ssh` send an empty password. `ssh` is now ended first, and the command exits 1. `UserCommandsIT` has a test of each.

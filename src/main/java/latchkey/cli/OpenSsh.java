@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the system's {@code ssh}, with {@code askpass.sh} to answer its questions.
@@ -28,9 +31,11 @@ final class OpenSsh {
 
   private OpenSsh() {}
 
-  /** Returns ssh's exit status. Calls for the token at most once, when the device asks for it. */
-  static int run(List<String> arguments, Callable<String> token)
-      throws IOException, InterruptedException {
+  /**
+   * Returns ssh's exit status. Calls for the token at most once, when the device asks for it. If
+   * that throws, ssh is ended before it sends any password, and this throws the same.
+   */
+  static int run(List<String> arguments, Callable<String> token) throws Exception {
     String temporary =
         requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir"));
     Path folder = Files.createTempDirectory(Path.of(temporary).toAbsolutePath(), "latchkey-ssh");
@@ -44,11 +49,16 @@ final class OpenSsh {
         != 0) {
       throw new IOException("cannot make a pipe in " + temporary + ". Set TMPDIR to another place");
     }
-    Thread.ofPlatform().daemon().start(() -> offer(token, pipe));
 
     Process ssh = start(arguments, askpass);
     Runtime.getRuntime().addShutdownHook(new Thread(ssh::destroy));
-    return ssh.waitFor();
+    var failure = new AtomicReference<@Nullable Exception>();
+    Thread.ofPlatform().daemon().start(() -> offer(token, pipe, ssh, failure::set));
+    int status = ssh.waitFor();
+    if (failure.get() instanceof Exception noToken) {
+      throw noToken;
+    }
+    return status;
   }
 
   private static void install(Path askpass) throws IOException {
@@ -74,10 +84,18 @@ final class OpenSsh {
   }
 
   /** Opening the pipe waits until the script reads it. */
-  private static void offer(Callable<String> token, Path pipe) {
+  private static void offer(
+      Callable<String> token, Path pipe, Process ssh, Consumer<Exception> onFailure) {
     try (OutputStream out = Files.newOutputStream(pipe, StandardOpenOption.WRITE)) {
-      out.write((token.call() + "\n").getBytes(UTF_8));
-    } catch (Exception failure) {
+      try {
+        out.write((token.call() + "\n").getBytes(UTF_8));
+      } catch (Exception failure) {
+        onFailure.accept(failure);
+        // Once the pipe closes, ssh would try an empty password.
+        ssh.destroy();
+        ssh.waitFor();
+      }
+    } catch (IOException | InterruptedException failure) {
       Commands.report(failure);
     }
   }

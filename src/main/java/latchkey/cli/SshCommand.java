@@ -1,6 +1,5 @@
 package latchkey.cli;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,18 +49,36 @@ final class SshCommand implements Callable<Integer> {
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
+  /** The name to log in under is no longer the one that ssh has given the device. */
+  private static final class Renamed extends Exception {}
+
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws Exception {
     try (Connection connection = cluster.connect(TokenCommand::firstJobKey)) {
-      // Minted before ssh starts, so that a refusal is told plainly and troubles no device.
-      TokenReply first = connection.mint(device);
-      long mintedAt = System.nanoTime();
-      return OpenSsh.run(
-          arguments(first.user()),
-          () ->
-              (System.nanoTime() - mintedAt < FRESH.toNanos() ? first : connection.mint(device))
-                  .token());
+      while (true) {
+        try {
+          return logIn(connection);
+        } catch (Renamed _) {
+          System.err.println("latchkey: your login name there has changed. Connecting again.");
+        }
+      }
     }
+  }
+
+  private int logIn(Connection connection) throws Exception {
+    // Minted before ssh starts, so that a refusal is told plainly and troubles no device.
+    TokenReply first = connection.mint(device);
+    long mintedAt = System.nanoTime();
+    return OpenSsh.run(
+        arguments(first.user()),
+        () -> {
+          TokenReply fresh =
+              System.nanoTime() - mintedAt < FRESH.toNanos() ? first : connection.mint(device);
+          if (!fresh.user().equals(first.user())) {
+            throw new Renamed();
+          }
+          return fresh.token();
+        });
   }
 
   /** Where an option is given twice, ssh takes the first. */

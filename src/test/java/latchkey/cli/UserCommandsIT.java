@@ -13,6 +13,7 @@ import java.util.Map;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
+import latchkey.lab.demo.TestFleet;
 import latchkey.model.Totp;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -81,6 +82,59 @@ class UserCommandsIT {
     Files.write(saved, copy);
     assertThat(run(1, "token core-1").err()).contains("revoked");
     run(0, "logout");
+  }
+
+  @Test
+  void anEmptyHomeCountsAsUnset() throws Exception {
+    environment.putAll(Map.of("LATCHKEY_HOME", "", "HOME", home.toString()));
+
+    run(0, "login job-7 --lab LAB");
+
+    assertThat(home.resolve(".config/latchkey/sign-in.json")).exists();
+  }
+
+  @Test
+  void sshStartsAgainIfItsNameIsBarredBeforeThePrompt() throws Exception {
+    try (var fleet = new TestFleet(lab.file())) {
+      assertThat(fleet.logIn("job-16", fleet.device("west-eos-0"), "ssh")).isEqualTo("yes");
+    }
+
+    assertThat(sshAfter("revoke", "job-16", 0).out()).matches("job-16\\+1 \\w+\n");
+  }
+
+  @Test
+  void sshSendsNoPasswordIfItsLateTokenIsRefused() throws Exception {
+    Result result = sshAfter("lock", "job-17", 1);
+
+    assertThat(result.out()).isEmpty();
+    assertThat(result.err()).startsWith("latchkey: ");
+  }
+
+  /** With an ssh that prints its user and password. It first marks the job, and lets time pass. */
+  private Result sshAfter(String mark, String job, int exit) throws Exception {
+    String script =
+        """
+        #!/bin/sh
+        mkdir "$0.marked" 2>/dev/null && %s %s %s --lab %s >/dev/null 2>&1 && sleep 6
+        "$SSH_ASKPASS" "$2@box's password: " >"$0.password"
+        echo "$2 $(cat "$0.password")"
+        """
+            .formatted(Launcher.inShell(home), mark, job, labDir);
+    Files.setPosixFilePermissions(
+        Files.writeString(home.resolve("ssh"), script),
+        PosixFilePermissions.fromString("rwx------"));
+    environment.put("PATH", home + ":" + System.getenv("PATH"));
+    environment.put(
+        "LATCHKEY_KEY",
+        lab.file().jobs().stream()
+            .filter(it -> it.name().equals(job))
+            .findAny()
+            .orElseThrow()
+            .key());
+    return run(
+        exit,
+        "ssh west-eos-0 --ca %s --server %s"
+            .formatted(lab.file().ca(), lab.file().servers().getFirst().api()));
   }
 
   @Test
@@ -371,8 +425,8 @@ class UserCommandsIT {
             .redirectOutput(out.toFile())
             .redirectError(err.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("LATCHKEY_"));
-    builder.environment().putAll(environment);
     builder.environment().put("LATCHKEY_HOME", home.toString());
+    builder.environment().putAll(environment);
     var result =
         new Result(builder.start().waitFor(), Files.readString(out), Files.readString(err));
     assertThat(result.exit()).as("%s: %s", line, result).isEqualTo(exit);
