@@ -16,8 +16,12 @@ TACACS+ was allowed nine tenths of the limit and HTTPS a fixed 10,000, each as i
 
 ## The cost, and what is left
 
-Under a limit of 10,240, or beside many HTTPS connections, TACACS+ holds fewer connections than before: half of the limit at worst. A connection is counted just after it is accepted, so a burst can
-reach into the reserve for a moment.
+Under a limit of 10,240, or beside many HTTPS connections, TACACS+ holds fewer connections than before: half of the limit at worst.
+
+## A flood
+
+A model tester left the lead that a flood still takes every descriptor for a moment, and `denial-https-flood-takes-every-descriptor.py` showed it. One thread accepted, and others counted and closed later, with no bound on what lay between.
+The accepting thread now waits for the others once it is 128 connections past the port's room (`AcceptPaceTest`). The cost is that a full port takes a flood from the kernel's queue only as fast as it closes the surplus.
 
 ## What the fix broke
 

@@ -17,9 +17,11 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,6 +80,9 @@ public final class HttpsListener implements AutoCloseable {
             .group(acceptor, threads)
             .channelFactory((ChannelFactory<ServerSocketChannel>) Transport::newServerSocket)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new AcceptPace(
+                    () -> limits.connections().most() - connections.size(), this::awaitWorkers))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -106,6 +111,15 @@ public final class HttpsListener implements AutoCloseable {
     var watch = new Stalls(System::nanoTime);
     stalls.put(thread, watch);
     thread.scheduleWithFixedDelay(watch::tick, 0, Stalls.TICK_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Twice, since one thread may ask another to close a connection. */
+  private void awaitWorkers() {
+    for (int round = 0; round < 2; round++) {
+      var turns = new ArrayList<Future<?>>();
+      threads.forEach(thread -> turns.add(thread.submit(() -> {})));
+      turns.forEach(Future::awaitUninterruptibly);
+    }
   }
 
   private void accept(Channel channel) {
