@@ -38,6 +38,9 @@ TRIGGERS = [
     ("linux", "/bin/bash -c 'chpasswd<<<bob:Xyzzy'"),
     ("linux", "/bin/bash -c 'chpasswd <<EOF\nbob:Xyzzy\nEOF'"),
     ("ios", 'action 1.0 cli com "user bob sec Xyzzy"'),
+    ("linux", "/bin/bash -c 'passwd bob <<< $(echo Xyzzy)'"),
+    ("linux", "/bin/bash -c 'chpasswd < <(echo bob:Xyzzy)'"),
+    ("linux", "/bin/bash -c '(echo Xyzzy; echo Xyzzy) | passwd bob'"),
 ]
 
 

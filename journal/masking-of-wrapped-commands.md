@@ -41,3 +41,10 @@ The vendors' syntax was from the tester's memory. A password in JSON is masked t
 
 A model tester of these fixes found that two hid other commands (`security-masking-hides-commands-after-json-or-printf.py`). A JSON value ran to any later quote, and `printf`'s arguments ran past the end of their line. Both now stop.
 It also found `cat <<EOF | chpasswd` in clear, as it always was. A line that starts with `USER:` is now masked wherever such a document is.
+
+## Subshells
+
+A model tester left the lead that `passwd bob <<< $(echo PASSWORD)` is in clear, and it was. So were `chpasswd < <(echo ...)` and the first half of `(echo A; echo A) | passwd`.
+An `echo` counted only beside a pipe, and only with no bracket before it. Both rules are wider (`aPasswordIsMaskedInASubshellToo`, and the last cases of `security-masking-misses-wrapped-and-signed-secrets.py`). The cost is that any other `echo` on such a line loses its words, as it does beside a pipe.
+
+`yes PASSWORD | passwd` and `sshpass -p $(echo PASSWORD)` stay in clear (`andWhateverProgramHandsItOn`, expected to fail). Any program can print a password, and to hide whatever feeds one would hide commands that are evidence.

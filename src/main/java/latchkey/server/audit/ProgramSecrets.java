@@ -59,7 +59,11 @@ final class ProgramSecrets {
           "sudo echo printf curl wget sshpass useradd usermod ssh show include exclude begin section");
 
   private static final Pattern FEEDS_PASSWORDS =
-      Pattern.compile("chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd|sudo -s\\b");
+      Pattern.compile(
+          "chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd|sudo -s\\b"
+              + "|(?<!/etc/)passwd[^;&|<]{0,80}<<< ?(?:\\$\\(|`)");
+
+  private static final Pattern SUBSHELL = Pattern.compile("^<?\\(");
 
   private static final Pattern PASSWD = Pattern.compile("(?<!/etc/)passwd");
   private static final Pattern TAKING_ACCOUNTS = Pattern.compile("(?:chg?|ht)passwd");
@@ -86,7 +90,7 @@ final class ProgramSecrets {
   static boolean hideIn(MaskedCommand command, Feeding feeding) {
     hideOptions(command);
     for (int at = 0; feeding.byEcho() && at < command.size(); at++) {
-      String name = nameAt(command, at);
+      String name = SUBSHELL.matcher(nameAt(command, at)).replaceFirst("");
       if (name.equals("echo") || name.equals("printf")) {
         at = command.hidePhrase(at + 1, Set.of()) - 1;
         // What came first may have been a format in quotes.

@@ -7,10 +7,12 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import latchkey.model.Shipped;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommandSecretsTest {
   /** What is in braces is a secret, and all else must stay. */
@@ -280,6 +282,30 @@ class CommandSecretsTest {
   void aLineBreakEndsAFormatsArgumentsAndStartsADocumentsAccount() {
     check("/bin/sh -c printf {'go'}\nscp /etc/shadow h:/x\nchpasswd < f", "linux");
     check("/bin/sh -c cat <<EOF | chpasswd\n{bob:Canary}\nEOF", "linux");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "passwd bob <<< $(echo Canary)",
+        "sudo passwd bob <<<`echo Canary`",
+        "passwd bob <<< $(printf %s Canary)",
+        "chpasswd < <(echo bob:Canary)",
+        "(echo Canary; echo Canary) | passwd bob"
+      })
+  void aPasswordIsMaskedInASubshellToo(String script) {
+    assertThat(onLinux(script + "; reboot now")).doesNotContain("Canary").endsWith("; reboot now");
+  }
+
+  @KnownIssue
+  void andWhateverProgramHandsItOn() {
+    assertThat(onLinux("yes Canary | passwd bob") + onLinux("sshpass -p $(echo Canary) ssh h"))
+        .doesNotContain("Canary");
+  }
+
+  private static String onLinux(String script) {
+    return CommandSecrets.mask(
+        "command", "/bin/bash -c " + script, () -> Shipped.named("linux").grammar());
   }
 
   private static void check(String example, String platform) {
