@@ -48,3 +48,10 @@ A model tester left the lead that `passwd bob <<< $(echo PASSWORD)` is in clear,
 An `echo` counted only beside a pipe, and only with no bracket before it. Both rules are wider (`aPasswordIsMaskedInASubshellToo`, and the last cases of `security-masking-misses-wrapped-and-signed-secrets.py`). The cost is that any other `echo` on such a line loses its words, as it does beside a pipe.
 
 `yes PASSWORD | passwd` and `sshpass -p $(echo PASSWORD)` stay in clear (`andWhateverProgramHandsItOn`, expected to fail). Any program can print a password, and to hide whatever feeds one would hide commands that are evidence.
+
+## A command from the root
+
+A model tester of clients found SR OS's keys in clear after `/configure`, and masked after `configure` (`security-masking-takes-a-slash-command-for-a-program.py`). Any first word with a leading slash passed for a Unix program.
+A slash and one plain word is now a device's command. The platform does not decide, since a stored record must be masked alike when its device has gone. The cost is that a program in the root folder with no ending may lose more words after `password`.
+
+The same script showed an SNMP key such as `private` in clear after its protocol: any word that starts with `auth` or `priv` passed for a keyword. Those keywords are now listed. `CommandSecretsTest` has both.

@@ -23,6 +23,10 @@ final class ConfigurationSecrets {
       Pattern.compile(
           "hmac-(?:md5|sha)[-0-9]*+|(?:auth|encrypt)-(?:md5|sha|aes|des)|cfb128-aes-[0-9]++|cbc-des");
 
+  private static final Pattern AFTER_A_PROTOCOL =
+      Pattern.compile(
+          "secret|(?:auth|authentication|priv|privacy)(?:-(?:key|pass|password|pwd|protocol|mode))?");
+
   /** After a keyword, these show that the command only talks about passwords or keys. */
   private static final Set<String> NO_SECRET =
       setOf(
@@ -148,7 +152,7 @@ final class ConfigurationSecrets {
     } else if ((snmpUser || ipsec) && CIPHER.matcher(word).matches()) {
       return command.hide(pastQualifiers(at + 1));
     } else if (snmpUser && SNMP_PROTOCOL.matcher(word).matches() && !namesSomebody(at)) {
-      if (!next.matches("secret|(?:auth|priv)[a-z]*+(?:-[a-z]++)?")) {
+      if (at + 2 == command.size() || !AFTER_A_PROTOCOL.matcher(next).matches()) {
         command.hide(pastQualifiers(at + 1));
       }
       return at + 1; // What it took for the key may be a keyword.

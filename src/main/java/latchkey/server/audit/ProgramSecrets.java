@@ -58,6 +58,9 @@ final class ProgramSecrets {
       setOf(
           "sudo echo printf curl wget sshpass useradd usermod ssh show include exclude begin section");
 
+  /** A device's command such as SR OS's {@code /configure}. Programs are in folders. */
+  private static final Pattern FROM_THE_ROOT = Pattern.compile("/[a-z-]*+");
+
   private static final Pattern FEEDS_PASSWORDS =
       Pattern.compile(
           "chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd|sudo -s\\b"
@@ -211,7 +214,10 @@ final class ProgramSecrets {
   }
 
   private static boolean isAProgram(MaskedCommand command, int at) {
-    return command.word(at).startsWith("/") || KNOWN.contains(command.word(at));
+    String word = command.word(at);
+    return FROM_THE_ROOT.matcher(word).matches()
+        ? KNOWN.contains(word.substring(1))
+        : word.startsWith("/") || KNOWN.contains(word);
   }
 
   /** An option counts from its program's name on, and its value may touch it. */

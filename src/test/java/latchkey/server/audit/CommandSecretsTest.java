@@ -147,6 +147,15 @@ class CommandSecretsTest {
         set priv-pwd {Canary}
         isis authentication-mode hmac-sha256 key-id 1000 cipher {Canary}
         user u snmp hmac-sha secret {Canary}
+        /configure system security user u snmp authentication md5 {Canary} privacy des {Canary}
+        /configure system security snmp usm-community {Canary} group g
+        /conf router ospf area 0 interface a message-digest-key 1 md5 {Canary}
+        / configure system time ntp authentication-key 1 key {Canary}
+        /usr/bin/ssh r1 /configure system security snmp usm-community {Canary} group g
+        /show system security keychain key CORE
+        /backup.sh key {Canary} /etc/shadow
+        /usr/bin/nv set service snmp-server username u auth-sha {authCanary} encrypt-aes {private}
+        /usr/bin/nv set service snmp-server username u auth-sha {priv-canary} encrypt-aes {secret}
         snmp-server user u hmac-sha {key-string} {Canary}
         snmp-server user u hmac-sha password {two Canaries}
         /bin/sh -c cat <<EOF >.htpasswd {bob:Canary} EOF
