@@ -10,9 +10,12 @@
 The directory remembers what it took, since a witness that comes later compares only with what was restored, and would not notice that such an admin was removed again.
 A job keeps its own keys if any still works. At first the witness's replaced those that had been set since the override, as a model tester of the fix showed with `revocation-late-witness-undoes-an-admins-new-key.py`.
 Keeping them then made an admin's key of one that a plain job was given (`security-late-witness-promotes-a-plain-jobs-key.py`), so such a job is now not taken.
+A job that an operator had shut out by its keys since the override still counted as unchanged, and got the witness's. That was a lead by reading, which a model tester of the operator's tools showed with
+`security-late-witness-gives-a-key-to-a-job-that-was-stripped.py`. A job is now not taken if none of its keys works and it has a mark from the new era.
+The same tester showed that a locked key counted as one that works, so its successor was not taken (`denial-override-keeps-only-an-admins-locked-key.py`). Locks now count.
 
 **Cost, and what is left.** An admin that was taken may have been ended by a still later change that no witness has, like any other lost revocation.
-A lost unlock is not taken, nor is an admin whom an earlier witness has locked while another remained, nor a promoted job that has been given a key since. Those can still leave none, and [a restore](../docs/members.md#the-override) is then the way out.
+A lost unlock is not taken, nor is an admin whom an earlier witness has locked or left with no key while another remained, nor a promoted job that has been given a key since. Nor is a job with no working key once the horizon has moved in the new era, since its marks may have been dropped. Those can still leave none, and [a restore](../docs/members.md#the-override) is then the way out.
 
 **Tests.** `LateAdminsTest`, and `LostDirectoryTest.anOverrideThatLosesTheLastAdminsNewKeyTakesItFromAWitness`.
 

@@ -8,7 +8,7 @@ import latchkey.feed.Eras;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.JobKey;
-import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
 
@@ -40,6 +40,7 @@ record LateAdmins(List<Known> taken) {
       return List.of();
     }
     return late.admins().stream()
+        .filter(admin -> !hasLostItsLastKey(admin.principal().name(), restore, view))
         .flatMap(admin -> withKeysThatStillWork(admin, late, view))
         .filter(admin -> ChangeRules.isUsableAdmin(admin, view))
         .filter(admin -> isUntouched(admin.principal().name(), restore, view))
@@ -64,8 +65,8 @@ record LateAdmins(List<Known> taken) {
     }
     List<JobKey.Stored> working =
         own.keys().stream()
-            .filter(key -> !view.marks().isRevokedForGood(Subject.key(name, key.serial())))
-            .filter(key -> !late.marks().contains(Mark.revoke(Subject.key(name, key.serial()))))
+            .filter(key -> !isShutOut(name, key, view.marks()))
+            .filter(key -> !late.hasAMarkOn(Subject.key(name, key.serial())))
             .toList();
     if (working.isEmpty()) {
       return Stream.of(admin);
@@ -73,6 +74,22 @@ record LateAdmins(List<Known> taken) {
     return own.principal().admin() || admin.keys().containsAll(working)
         ? Stream.of(new Account(admin.principal(), Optional.empty(), own.keys()))
         : Stream.empty();
+  }
+
+  /** Whether a job may have been shut out by its keys since the restore. Its hash omits them. */
+  private static boolean hasLostItsLastKey(String name, Restore restore, View view) {
+    Account own = view.estate().accounts().get(name);
+    Marks marks = view.marks();
+    return own != null
+        && own.principal().kind() == Principal.Kind.JOB
+        && own.keys().stream().allMatch(it -> isShutOut(name, it, marks))
+        && Math.max(marks.horizon(), marks.newestOnSignIns(name))
+            > Eras.firstIndexOf(restore.era());
+  }
+
+  private static boolean isShutOut(String job, JobKey.Stored key, Marks marks) {
+    Subject subject = Subject.key(job, key.serial());
+    return marks.isRevokedForGood(subject) || marks.lockOn(subject) != 0;
   }
 
   /** Whether no admin has had its say on this name since the restore. A removal leaves a mark. */

@@ -84,6 +84,10 @@ record LateDenials(
         index, marks, others, removedAccounts, devices, grants, edited, movedBoxes, more, admins);
   }
 
+  boolean hasAMarkOn(Subject subject) {
+    return marks.stream().anyMatch(mark -> mark.subject().equals(subject));
+  }
+
   /** An account that is to be removed differs too, and so counts as locked. */
   boolean leavesAnAdminIn(View view) {
     Stream<Mark> locks = differingAccounts(view).map(LateDenials::lock);

@@ -52,6 +52,19 @@ class LateAdminsTest {
   }
 
   @Test
+  void andASecondKeyWhoseFirstWasLocked() throws IOException {
+    overrideWith(job("first", 1));
+    var keys = List.of(job("first", 1).keys().getFirst(), job("first", 2).keys().getFirst());
+    lose(new Edit.PutKeys("first", keys));
+    lost.step(lockOfKey("first", 1));
+
+    handOver(lost.view());
+
+    assertThat(admins()).singleElement().extracting(Account::keys).isEqualTo(keys);
+    assertThat(state.mirror().view().marks().lockOn(Subject.key("first", 1))).isPositive();
+  }
+
+  @Test
   void noneIsTakenWhileAnotherRemains() throws IOException {
     overrideWith(job("first", 1), job("second", 2));
 
@@ -118,6 +131,31 @@ class LateAdminsTest {
 
     assertThat(handOver(lost.view())).noneMatch(line -> line.startsWith("take"));
     assertThat(admins()).isEmpty();
+  }
+
+  @Test
+  void norDoesAJobWhoseKeysWereAllRevokedLockedOrTakenAway() throws IOException {
+    overrideWith(job("first", 1), job("revoked", 2), job("emptied", 3), job("locked", 7));
+    Stream.of(job("revoked", 4), job("emptied", 5), job("locked", 8)).forEach(this::lose);
+    lose(job("first", 6));
+    state.mirror().step(new Delta.Marked(List.of(Mark.revoke(Subject.key("revoked", 2)))));
+    state.mirror().step(lockOfKey("locked", 7));
+    state.mirror().step(new Delta.Edited(List.of(new Edit.PutKeys("emptied", List.of()))));
+
+    handOver(lost.view());
+
+    assertThat(admins()).containsExactly(job("first", 6));
+  }
+
+  @Test
+  void butOneWhoseKeyWasRevokedBeforeTheOverrideGetsItsNext() throws IOException {
+    state.mirror().step(new Delta.Marked(List.of(Mark.revoke(Subject.key("second", 2)))));
+    overrideWith(job("first", 1), job("second", 2));
+    lose(job("second", 3));
+
+    handOver(lose(new Edit.RemovePrincipal("first")));
+
+    assertThat(admins()).containsExactly(job("second", 3));
   }
 
   @Test
@@ -212,6 +250,10 @@ class LateAdminsTest {
         .values()
         .filter(it -> ChangeRules.isUsableAdmin(it, view))
         .toList();
+  }
+
+  private static Delta lockOfKey(String job, long key) {
+    return new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.key(job, key), 0)));
   }
 
   private static Account job(String name, long key) {
