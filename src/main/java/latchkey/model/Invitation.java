@@ -51,6 +51,18 @@ public record Invitation(SignIn invitee, long replaces, SignIn by) {
     }
   }
 
+  /** Whether one of these is on its engineer or its maker. It ends once that is saved or lifted. */
+  public boolean isUnder(LocalLocks locks) {
+    return locks.holds(user()) || locks.holds(by.principal());
+  }
+
+  /** Throws {@link Refused} if it {@link #isUnder} these. */
+  public void checkClearOf(LocalLocks locks) {
+    if (isUnder(locks)) {
+      throw closed("ended when its engineer, or the admin who made it, was locked");
+    }
+  }
+
   private static Refused closed(String why) {
     return new Refused(
         Refusal.BAD_INVITATION, "The invitation " + why + ". Ask an admin for another.");

@@ -123,7 +123,7 @@ public final class Enrolments {
           "There is no engineer " + name + ". Apply a principal of kind engineer first.");
     }
     Authority.of(now.view().estate(), by.principal()).checkMayInvite(account.principal());
-    if (now.view().marks().lockOn(Subject.principal(name)) != 0) {
+    if (core.localLocks().holds(name) || now.view().marks().lockOn(Subject.principal(name)) != 0) {
       throw new Refused(Refusal.CONFLICT, name + " is locked. Unlock first.");
     }
     long expiresAtMs = now.timeMs() + core.settings.signInLifetime().toMillis();
@@ -149,6 +149,7 @@ public final class Enrolments {
             own ->
                 own.map(CompletableFuture::completedFuture)
                     .orElseGet(() -> refuseShared(invitation)))
+        .thenCompose(enrolment -> unlessLockedHere(invitation, enrolment))
         .thenCompose(
             enrolment ->
                 core.directory
@@ -196,11 +197,29 @@ public final class Enrolments {
         .thenCompose(_ -> CompletableFuture.failedFuture(CodeSecrets.refusal()));
   }
 
+  /** The directory knows no local lock. A retry of an enrolment that it has saved is answered. */
+  private CompletableFuture<Enrolment> unlessLockedHere(
+      Invitation invitation, Enrolment enrolment) {
+    if (!invitation.isUnder(core.localLocks())) {
+      return CompletableFuture.completedFuture(enrolment);
+    }
+    return present()
+        .thenApply(
+            now -> {
+              Account account = now.view().estate().accounts().get(invitation.user());
+              if (account == null || account.enrolmentVersion() != enrolment.version()) {
+                invitation.checkClearOf(core.localLocks());
+              }
+              return enrolment;
+            });
+  }
+
   private CompletableFuture<Invitation> ifOpen(Invitation invitation) {
     return present()
         .thenApply(
             now -> {
               invitation.checkOpen(now.view().estate(), now.view().marks(), now.timeMs());
+              invitation.checkClearOf(core.localLocks());
               return invitation;
             });
   }

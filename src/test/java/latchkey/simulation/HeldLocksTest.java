@@ -2,11 +2,14 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.BAD_INVITATION;
+import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.SIGNED_IN;
+import static latchkey.simulation.world.Population.ALICE;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.ROUTER;
@@ -20,9 +23,11 @@ import java.util.stream.LongStream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.LineKind;
+import latchkey.model.Principal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Invitee;
 import latchkey.simulation.world.LockHere;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
@@ -179,6 +184,52 @@ class HeldLocksTest {
     lock.sendTo(server).awaitYes();
 
     assertThat(server.audit().kept).isEmpty();
+  }
+
+  @InWorlds
+  void anEngineerUnderAHeldLockIsNeitherInvitedNorEnrolled(long seed) {
+    var world = World.threeRegions(seed);
+    Server server = world.region(WEST).server();
+    var bob = Invitee.invitedAt(server, BOB);
+
+    holdInTheWest(world, BOB);
+
+    assertThat(bob.enrolAt(server, 0).await()).isEqualTo(BAD_INVITATION);
+    assertThat(Invitee.invite(server, BOB).await()).isEqualTo(CONFLICT);
+  }
+
+  @InWorlds
+  void norDoesAnInviterUnderOneEnrolAnybodyThoughARetryIsAnswered(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Server server = west.server();
+    var promoted = new Principal(BACKUP, Principal.Kind.JOB, List.of(), true);
+    assertThat(west.apply(new Edit.PutPrincipal(promoted))).isEqualTo(SAVED);
+    String inviter =
+        new SignIn(
+                BACKUP,
+                1,
+                Population.keyOf(BACKUP).stored().serial(),
+                server.view().index(),
+                world.scheduler().wallMs() + 600_000)
+            .credential(Population.KEYRING);
+    var alice = Invitee.choosing(world, Invitee.invite(server, inviter, ALICE).awaitYes(), 1);
+    var bob = Invitee.choosing(world, Invitee.invite(server, inviter, BOB).awaitYes(), 2);
+    assertThat(alice.enrolAt(server, 0).await()).isEqualTo(SAVED);
+
+    holdInTheWest(world, BACKUP);
+
+    assertThat(bob.enrolAt(server, 0).await()).isEqualTo(BAD_INVITATION);
+    assertThat(alice.enrolAt(server, 0).await()).isEqualTo(SAVED);
+  }
+
+  private static void holdInTheWest(World world, String principal) {
+    SignIn author = admin(world);
+    cutOff(world, WEST);
+    assertThat(world.region(EAST).revoke(author.subject())).isEqualTo(SAVED);
+    lock(world, WEST, Subject.principal(principal), author);
+    world.heal();
+    world.runFor(ofSeconds(15));
   }
 
   private static World withTwoShardsInTheEast(long seed) {
