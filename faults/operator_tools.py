@@ -1,5 +1,6 @@
 """The runbook's steps on a lab, for the scripts beside this file."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -7,12 +8,17 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
+import uuid
 from pathlib import Path
 
 from blackbox import Lab, seconds_until
+from core_kit import marks
 from shells import admin, call, faults, need
+
+SENDERS = 40
 
 
 def cli(*args, program="./latchkey", timeout=200):
@@ -235,3 +241,30 @@ def cut_off_east(lab):
 def unlock_device(lab, server, name):
     if call(lab, server, "GET", "/v1/locks?device=" + name, None, admin(lab, server))[1]["locks"]:
         return cli("unlock", "device:" + name, "--lab", lab.dir)[0]
+
+
+def cut_off_while_marking(lab, region):
+    """Gives the outcomes of the last mark of each sender."""
+    server, stop, last = lab.server(region), threading.Event(), {}
+    credential = admin(lab, server)
+
+    def send(n):
+        time.sleep(n / SENDERS)
+        while not stop.is_set():
+            token = f"token:{uuid.uuid4().hex[:16]}:job-19:west-ios-0"
+            with contextlib.suppress(OSError):
+                reply = marks(lab, server, [{"kind": "revoke", "token": token}], credential)[1]
+                last[n] = reply.get("outcome")
+
+    senders = [threading.Thread(target=send, args=(n,)) for n in range(SENDERS)]
+    for each in senders:
+        each.start()
+    time.sleep(3)
+    if "--control" in sys.argv:
+        stop.set()
+        time.sleep(3)
+    lab.do("cut", lab.regions[region]["name"])
+    stop.set()
+    for each in senders:
+        each.join()
+    return list(last.values())

@@ -6,19 +6,21 @@ witnesses, which all enforce the lock, hand over nothing, and it is lifted in ev
 "From level 4 each witness hands over what it denies"). With `--control` no mark is under way at the cut.
 Found by a model tester."""
 
-import contextlib
-import sys
-import threading
-import time
-import uuid
-
 from blackbox import redeem
-from core_kit import leader, marks, wait
-from operator_tools import await_state, directories, lose, must, say, signs_in, start_with, state
+from core_kit import leader, wait
+from operator_tools import (
+    await_state,
+    cut_off_while_marking,
+    directories,
+    lose,
+    must,
+    say,
+    signs_in,
+    start_with,
+    state,
+)
 from ops_kit import save
-from shells import admin, change, check, need, run
-
-SENDERS = 40
+from shells import change, check, need, run
 
 
 def logs_in(lab, server, job, device):
@@ -26,33 +28,6 @@ def logs_in(lab, server, job, device):
         return False
     minted = lab.mint(server, job, device)
     return "token" in minted and redeem(server, device, minted["user"], minted["token"]) == "PASS"
-
-
-def cut_off_while_marking(lab, region):
-    """Gives the outcomes of the last mark of each sender."""
-    server, stop, last = lab.server(region), threading.Event(), {}
-    credential = admin(lab, server)
-
-    def send(n):
-        time.sleep(n / SENDERS)
-        while not stop.is_set():
-            token = f"token:{uuid.uuid4().hex[:16]}:job-19:west-ios-0"
-            with contextlib.suppress(OSError):
-                reply = marks(lab, server, [{"kind": "revoke", "token": token}], credential)[1]
-                last[n] = reply.get("outcome")
-
-    senders = [threading.Thread(target=send, args=(n,)) for n in range(SENDERS)]
-    for each in senders:
-        each.start()
-    time.sleep(3)
-    if "--control" in sys.argv:
-        stop.set()
-        time.sleep(3)
-    lab.do("cut", lab.regions[region]["name"])
-    stop.set()
-    for each in senders:
-        each.join()
-    return list(last.values())
 
 
 def scenario(lab):

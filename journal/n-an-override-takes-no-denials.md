@@ -12,8 +12,9 @@
 **A bug in the fix.** Both bases are lower than need be, so at first a witness that was ahead locked devices whose moves the disk had kept. A model tester of the fix showed that with `denial-override-locks-a-device-whose-move-it-kept.py`. The directory now notes its own moves since the basis
 (`aMoveThatAnOverrideKeepsLocksNothingThoughAWitnessIsAhead`).
 
-**What is left.** The lower basis and the chains outlast a further override, but not a restore. A witness that stays cut off through both is then heard only beyond the deposed leader's last index.
+A second override forgot those moves, so a witness that had missed both still locked the devices. A model found that by reading. The moves are now carried over, as the chains are
+(`norDoesItIfThatWitnessMissedTwoOverrides`, `denial-second-override-locks-a-device-whose-move-was-kept.py`).
+
+**What is left.** The chains and moves outlast a further override, but [not a restore](n-a-restore-after-an-override-lifts-a-lock.md).
 
 **Tests.** `LostDirectoryTest.norDoesOneOnADeposedLeaderWhoseLastChangesWereNeverCommitted`, `norDoesOneOnADiskFromBeforeTheUpgrade`, and `aWitnessThatMissedTheLastChangesBeforeAnOverrideBringsNothingBack` for the opposite case.
-
-**What we considered.** Lowering the view's note of what was kept would have made a later restore replay edits that were never lost.

@@ -125,8 +125,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
    */
   @Override
   public void enterEra(long era) {
-    lastRestore.enterEra(era, view(), tail.chains());
-    mirror.jumpTo(view().renumbered(Math.max(view().index() + 1, Eras.firstIndexOf(era))));
+    long[] unsure = tail.chains();
+    long basis = view().index() - unsure.length;
+    lastRestore.enterEra(era, basis, view(), unsure);
+    mirror.jumpTo(view().renumbered(Math.max(view().index() + 1, Eras.firstIndexOf(era)), basis));
     bulks.clear();
     codes.spendAll(nowMs);
   }

@@ -46,14 +46,13 @@ final class LastRestore {
   }
 
   /** An override loses changes as a restore does. A restored view has no index until now. */
-  void enterEra(long era, View before, long[] tail) {
+  void enterEra(long era, long basis, View before, long[] tail) {
     if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {
-      long basis = before.index() - tail.length;
       // A witness may have missed an earlier override too.
-      long[] tails = both(state.restore().map(Restore::tail).orElse(new long[0]), tail);
+      Restore own = Restore.ofOverride(era, basis, before, tail);
       state =
           new State(
-              Optional.of(Restore.ofOverride(era, basis, before, tails)),
+              Optional.of(state.restore().map(own::after).orElse(own)),
               both(state.heard(), basis),
               List.of());
     }
@@ -82,7 +81,6 @@ final class LastRestore {
   Optional<Restore> lacking(long index, View view) {
     long noted = Eras.newestBeside(index, view.lost().kept());
     long heard = Eras.newestBeside(index, state.heard());
-    // The view's note of an override includes changes that may never have been committed.
     long kept = heard != 0 ? heard : noted;
     return state
         .restore()
@@ -115,7 +113,7 @@ final class LastRestore {
         .toList();
   }
 
-  private static long[] both(long[] first, long... second) {
+  static long[] both(long[] first, long... second) {
     return LongStream.concat(LongStream.of(first), LongStream.of(second)).toArray();
   }
 

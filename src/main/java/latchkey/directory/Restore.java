@@ -99,7 +99,7 @@ public record Restore(
   }
 
   Restore from(long otherBasis) {
-    return new Restore(era, otherBasis, accounts, grants, devices, tail, new long[0]);
+    return new Restore(era, otherBasis, accounts, grants, devices, tail, moves);
   }
 
   /** For an override, whose view may have changes from after the basis. */
@@ -108,6 +108,13 @@ public record Restore(
     long[] moves =
         movesIn(view.estate().lineages(), basis).mapToLong(Restore::hashOf).sorted().toArray();
     return new Restore(era, basis, it.accounts, it.grants, it.devices, tail, moves);
+  }
+
+  /** With what an earlier override kept from after its own basis. */
+  Restore after(Restore earlier) {
+    long[] allMoves = LongStream.of(LastRestore.both(earlier.moves, moves)).sorted().toArray();
+    return new Restore(
+        era, basis, accounts, grants, devices, LastRestore.both(earlier.tail, tail), allMoves);
   }
 
   Restore withDevicesOf(View view) {

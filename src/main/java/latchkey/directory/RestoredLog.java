@@ -22,7 +22,7 @@ public record RestoredLog(Standing standing, Position position, ReplicatedLog.Fr
     long term = restore.era() << Position.ERA_SHIFT;
     var position = new Position(term - 1, wallMs);
     var state = new DirectoryState();
-    state.mirror().jumpTo(view.renumbered(0));
+    state.mirror().jumpTo(view.renumbered(0, 0));
     state.lastRestore().begin(restore);
     return new RestoredLog(
         Standing.FORMATTED.withVote(term, null),

@@ -90,11 +90,13 @@ public record View(
   /**
    * The same state as the start of another history, in which no bulk change is under way. Marks up
    * to this index are forgotten, so every credential from before it is dead.
+   *
+   * @param keptIndex this view's changes are sure to have been committed up to it
    */
-  public View renumbered(long newIndex) {
+  public View renumbered(long newIndex, long keptIndex) {
     boolean endsAnEra = 0 < index && index < newIndex && Feature.CAUTIOUS_RESTORES.isOnAt(level);
     return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of())
-        .with(growths, endsAnEra ? lost.with(List.of(), index) : lost);
+        .with(growths, endsAnEra ? lost.with(List.of(), keptIndex) : lost);
   }
 
   View withChain(long newChain) {

@@ -26,6 +26,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 
 /** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
@@ -371,6 +373,87 @@ class LostDirectoryTest {
   }
 
   @InWorlds
+  void norDoesARestoreAfterThatWhileTheOnlyRegionThatKnowsIsCutOff(long seed) {
+    var world = World.threeRegions(seed);
+    Member survivor = world.leaderOf(world.directory());
+    Region home = survivor.region();
+    Region knowing = home.others().getFirst();
+    Region lost = home.others().getLast();
+    var backup = at(world, home).backUp();
+    List<Member> others = world.directory().stream().filter(it -> !it.equals(survivor)).toList();
+    for (int change = 0; change < 6; change++) {
+      survivor.propose(Population.adminSignIn(), Mark.revoke(Subject.principal(BOB)));
+    }
+    world.cutOff(home);
+    world.leaderOf(others);
+    takeAway(world.region(knowing));
+    world.runFor(ofSeconds(2));
+    others.forEach(Member::wipe);
+    survivor.kill();
+    rebuildBesideACut(world, lost, knowing);
+    survivor.startWithOverride();
+    world.directory().get(lost.number()).startWithOverride();
+    awaitNewEra(world, backup, knowing.others());
+
+    restoreBesideACut(world, knowing);
+    failIfEverLifted(world.servers(knowing));
+    world.heal();
+    awaitNewEra(world, backup, Region.ALL);
+    world.runFor(ofSeconds(2));
+
+    assertTakenAway(world);
+  }
+
+  @InWorlds
+  void aRegionThatWasMerelyBehindThroughAnOverrideAndARestoreBringsNothingBack(long seed) {
+    assertAnUnlockOutlastsAnOverrideAndARestore(seed, ofSeconds(12));
+  }
+
+  /** The view has only an index for what an override kept, and the disk's end is in doubt. */
+  @KnownIssue
+  @InWorlds
+  void evenIfItMissedTheLastSecondsOfTheOverriddenDisk(long seed) {
+    assertAnUnlockOutlastsAnOverrideAndARestore(seed, ofSeconds(1));
+  }
+
+  private static void assertAnUnlockOutlastsAnOverrideAndARestore(long seed, Duration quiet) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var backup = at(world, WEST).backUp();
+    long lock = west.lock(Subject.principal(DEPLOY));
+    world.runFor(ofSeconds(2));
+    cutOffEast(world);
+    assertThat(west.unlock(Subject.principal(DEPLOY), lock)).isEqualTo(SAVED);
+    world.runFor(quiet);
+    overrideBesideACut(world, WEST, EAST);
+
+    restoreBesideACut(world, EAST);
+    world.heal();
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(lateDenials(world)).isEmpty();
+    assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(SIGNED_IN);
+  }
+
+  /** Central loses every disk, and the region that is cut off loses its directory member's. */
+  private static void overrideBesideACut(World world, Region survivor, Region cut) {
+    long era = Eras.of(world.region(survivor).server().view().index());
+    world.directory().forEach(Node::kill);
+    survivor.others().forEach(it -> world.directory().get(it.number()).wipe());
+    rebuildBesideACut(world, CENTRAL, cut);
+    cut.others().forEach(it -> world.directory().get(it.number()).startWithOverride());
+    awaitEraAfter(world, era, cut.others());
+  }
+
+  private static void restoreBesideACut(World world, Region cut) {
+    Recovery recovery = at(world, cut.others().getFirst());
+    var backup = recovery.backUp();
+    world.directory().forEach(Member::wipe);
+    recovery.restore(backup, world.directory());
+    awaitNewEra(world, backup, cut.others());
+  }
+
+  @InWorlds
   void aWitnessThatMissedTheLastChangesBeforeAnOverrideBringsNothingBack(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
@@ -404,6 +487,26 @@ class LostDirectoryTest {
 
     assertThat(lateDenials(world)).containsExactly("lock principal:" + BOB);
     assertThat(west.logIn(BACKUP, switchIn(CENTRAL)).name()).isEqualTo(BACKUP);
+  }
+
+  @InWorlds
+  void norDoesItIfThatWitnessMissedTwoOverrides(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var backup = at(world, WEST).backUp();
+    assertThat(west.apply(new Edit.PutDevice(switchIn(CENTRAL)))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+    cutOffEast(world);
+    west.lock(Subject.principal(BOB));
+    world.runFor(ofSeconds(2));
+    overrideBesideACut(world, EAST, WEST);
+    overrideBesideACut(world, EAST, WEST);
+
+    world.heal();
+    world.directory().forEach(Node::start);
+    awaitNewEra(world, backup, Region.ALL);
+
+    assertThat(lateDenials(world)).containsExactly("lock principal:" + BOB);
   }
 
   @InWorlds
@@ -762,16 +865,20 @@ class LostDirectoryTest {
     change.run();
     world.runFor(ofSeconds(2));
     world.directory().forEach(Member::wipe);
-    world.nodes(CENTRAL).forEach(Node::kill);
-    world.servers(CENTRAL).forEach(server -> server.snapshots().files.clear());
+    rebuildBesideACut(world, CENTRAL, WEST);
+  }
+
+  private static void rebuildBesideACut(World world, Region lost, Region cut) {
+    world.nodes(lost).forEach(Node::kill);
+    world.servers(lost).forEach(server -> server.snapshots().files.clear());
     world.heal();
-    world.cutOff(WEST);
+    world.cutOff(cut);
     for (List<Member> shard : shards(world)) {
-      if (shard.getFirst().region() == CENTRAL) {
+      if (shard.getFirst().region() == lost) {
         rebuildEmpty(shard);
       }
     }
-    world.servers(CENTRAL).forEach(Node::start);
+    world.servers(lost).forEach(Node::start);
   }
 
   /** Returns once the other two have a leader. */
@@ -825,7 +932,10 @@ class LostDirectoryTest {
   }
 
   private static void awaitNewEra(World world, Backup.Contents backup, List<Region> regions) {
-    long old = Eras.of(backup.view().index());
+    awaitEraAfter(world, Eras.of(backup.view().index()), regions);
+  }
+
+  private static void awaitEraAfter(World world, long old, List<Region> regions) {
     world.runUntil(
         () ->
             regions.stream()

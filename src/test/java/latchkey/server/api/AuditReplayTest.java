@@ -209,7 +209,7 @@ class AuditReplayTest {
   }
 
   private void beginAnEra() {
-    restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7)));
+    restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7), restored.index()));
   }
 
   private List<Subject> locked() {
