@@ -55,7 +55,8 @@ final class OpenSsh {
     var failure = new AtomicReference<@Nullable Exception>();
     Thread.ofPlatform().daemon().start(() -> offer(token, pipe, ssh, failure::set));
     int status = ssh.waitFor();
-    if (failure.get() instanceof Exception noToken) {
+    Exception noToken = failure.get();
+    if (noToken != null) {
       throw noToken;
     }
     return status;
