@@ -235,6 +235,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   private void allowForLostShells(long markIndexBefore) {
+    tokens.doubtNames();
     transfers.stateLost();
     if (lines instanceof CountedLines counted) {
       counted.shells.stateLost(markIndexBefore, nowMs);

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard's tokens, each unspent or decided. The one place where a token is spent (P1, P2). */
 final class Tokens {
   /**
-   * @param nameNumber that of the login name which came with it
+   * @param nameNumber that of the login name which came with it, or {@link #NO_NAME}
    * @param misused the requests that showed it with the wrong user or device. An edit of the
    *     inventory could otherwise make a copy of one the right one.
    */
@@ -48,6 +48,10 @@ final class Tokens {
       var all = new ArrayList<>(misused);
       all.add(request);
       return new Unspent(hash, minted, number, expiresAtMs, nameNumber, List.copyOf(all));
+    }
+
+    Unspent withNoName() {
+      return new Unspent(hash, minted, number, expiresAtMs, NO_NAME, misused);
     }
   }
 
@@ -89,6 +93,9 @@ final class Tokens {
    * its requests on for as long as the other may have a receipt.
    */
   record Forwarded(Digest hash, int shard, Growth.Step step, long untilMs) {}
+
+  /** In place of a name that can no longer be taken to have been free at the mint. */
+  private static final long NO_NAME = -1;
 
   /** The promised minute, and time for the first answer to reach the device. */
   private static final long RECEIPT_LIFETIME_MS = 65_000;
@@ -231,6 +238,11 @@ final class Tokens {
   void dropUnspent() {
     unspent.clear();
     unspentHeld.clear();
+  }
+
+  /** For when shells may have been forgotten, whose names the mints have given out again. */
+  void doubtNames() {
+    unspent.replaceAll((_, token) -> token.withNoName());
   }
 
   private void keep(Unspent token) {

@@ -1,9 +1,11 @@
 package latchkey.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
 import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.NO_LEASE;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.NO_MAJORITY;
@@ -296,6 +298,40 @@ class RestoresTest {
           world.nodes(WEST).forEach(Node::start);
           world.runFor(ofSeconds(15));
         });
+  }
+
+  /** The shard waits a few seconds for the silent member, and mints meanwhile. */
+  @InWorlds
+  void norByATokenFromBeforeTheShardCountedItsLoss(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    List<Member> shard = world.homeOf(SWITCH);
+    shard.forEach(Member::backUp);
+    world.runFor(ofSeconds(2));
+    var forgotten = west.logIn(BACKUP, SWITCH);
+    assertThat(west.revoke(forgotten)).isEqualTo(SAVED);
+    var job = west.signIn(BACKUP);
+    shard.forEach(Member::cutPower);
+    shard.forEach(Member::rollBack);
+    shard.forEach(Member::giveUpLaterEntries);
+    world.directory().forEach(Node::restart);
+    world.runFor(ofSeconds(10));
+    directoryMemberOf(world, EAST).kill();
+    world.runFor(ofSeconds(10));
+    shard.forEach(Node::start);
+    while (west.tryMint(job, SWITCH) != MINTED) {
+      world.runFor(ofMillis(100));
+    }
+    Shell early = west.connect(job, SWITCH);
+    assertThat(early.name()).isEqualTo(BACKUP);
+    world.runFor(ofSeconds(10));
+
+    if (early.redeem() == ACCEPTED) {
+      early.exec();
+    }
+
+    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
+    assertThat(west.logIn(job, SWITCH).run("show version")).isEqualTo(PERMITTED);
   }
 
   @InWorlds
