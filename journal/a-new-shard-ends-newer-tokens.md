@@ -1,12 +1,21 @@
-# A new shard ends tokens from after its sender's restart
+# A new shard ends tokens from after a restart
 
-**Found by** a model that swept the simulation. Seeds 842000534 and 842000654 refused a good token as `unknown_token`. It was not tried on a lab.
+**Found by** a model that swept the simulation. Seeds 842000534, 842000654 and 920103014 refused a good token as `unknown_token`. It was not tried on a lab.
 
-**Cause.** A region is growing, and a sending shard loses power. It counts a loss of state some seconds later, or at the heal of a cut, and keeps the tokens that it has minted meanwhile.
-The new shard then allows for the same loss in `Transfers.distrust`, which drops all of its unspent tokens. Those that it minted itself after the restart cannot have been spent at the sender. Their users must mint again.
+**Cause.** A shard that loses power counts a loss of state some seconds later, or at the heal of a cut, and keeps the tokens that it has minted meanwhile. An added shard instead calls `Transfers.distrust`, which drops all of its unspent tokens.
+A scratch build that logged each dropped token, and who dropped it, showed three cases.
 
-**Open.** No fix was tried. One would have to tell those tokens from the ones that came in a parcel, and a mistake there lets a token work twice.
+| Seed | Case | Now | `GrowthTest` |
+|---|---|---|---|
+| 920103014 | The sender lost power after its step had left it | Fixed | `soDoesItsNewShard` |
+| 842000534 | The same, but the sender had also counted a loss before the growth. It tells of both as one, which begins at the earlier | Open | `alsoIfTheSenderHadCountedALossBeforeTheGrowth` |
+| 842000654 | The new shard counted a loss of its own, and dropped its tokens when its next step arrived | Open | `aNewShardThatHasLostPowerKeepsTheTokensThatComeAfterwards` |
 
-**Test.** `GrowthTest.soDoesItsNewShard` is expected to fail. Its control on the sender's own devices passes. No check excuses it, so those seeds still fail.
+**Fix.** At level 4 the new shard keeps its tokens if the sender's loss begins no earlier than the last step that arrived. The sender then still has that step's fence, and cannot have spent a token that left.
+The new shard's later checks on its senders already went by that rule. It costs nothing.
 
-**A wrong guess.** The first scenario lost power after the growth had finished, and passed. It takes a step that is still under way.
+**Open.** The two other tests are expected to fail, and no check excuses those seeds. Their users must mint again.
+The first needs each loss to be kept and sent by itself. The second needs a shard to know which parcels it may have had before. Neither was built, since a mistake there lets a token work twice.
+
+**Wrong guesses.** The first scenario lost power after the growth had finished, and passed. We then took all three seeds for one case, and a sender's loss for the cause of 842000654.
+We also thought that a step could begin while its sender was still in doubt, but the step before it waits for that doubt to end.

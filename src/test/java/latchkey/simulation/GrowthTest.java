@@ -336,20 +336,70 @@ class GrowthTest {
 
   @InWorlds
   void aSenderThatCountsALossKeepsTheTokensFromAfterItsRestart(long seed) {
-    assertThat(redeemAfterALateLoss(seed, false)).isNotEmpty().containsOnly(ACCEPTED);
+    assertThat(redeemAfterALateLoss(World.withSpareShards(seed, 1), false))
+        .isNotEmpty()
+        .containsOnly(ACCEPTED);
   }
 
   @InWorlds
-  @KnownIssue
   void soDoesItsNewShard(long seed) {
-    assertThat(redeemAfterALateLoss(seed, true)).containsOnly(ACCEPTED);
+    assertThat(redeemAfterALateLoss(World.withSpareShards(seed, 1), true)).containsOnly(ACCEPTED);
+  }
+
+  /** A shard tells of its losses as one, which begins where the earliest did. */
+  @InWorlds
+  @KnownIssue
+  void alsoIfTheSenderHadCountedALossBeforeTheGrowth(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    world.witness(WEST).forEach(Member::cutPower);
+    restartTheDirectory(world);
+    world.witness(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+
+    assertThat(redeemAfterALateLoss(world, true)).containsOnly(ACCEPTED);
+  }
+
+  /** It counts its loss while its own step waits for that of the shard before it. */
+  @InWorlds
+  @KnownIssue
+  void aNewShardThatHasLostPowerKeepsTheTokensThatComeAfterwards(long seed) {
+    var world = World.withSpareShards(seed, 2);
+    var west = world.region(WEST);
+    List<Device> devices = addDevices(world);
+    var job = west.signIn(BACKUP);
+    List<Member> first = world.shard(WEST, world.mostShardsIn(WEST) - 2);
+    List<Member> second = world.shard(WEST, world.mostShardsIn(WEST) - 1);
+    beginOneStep(world);
+    first.forEach(Node::kill);
+    world.runFor(ofSeconds(2));
+    second.forEach(Member::cutPower);
+    restartTheDirectory(world);
+    second.forEach(Node::start);
+    world.runFor(ofSeconds(15));
+    List<Device> waiting = moved(world, devices);
+    List<Shell> typed =
+        devices.stream()
+            .filter(it -> !waiting.contains(it))
+            .map(it -> west.connect(job, it))
+            .toList();
+
+    first.forEach(Node::start);
+    awaitTheEnd(world);
+
+    assertThat(typed.stream().map(Shell::redeem)).containsOnly(ACCEPTED);
+  }
+
+  /** Its members then have no note of a shard that is down. */
+  private static void restartTheDirectory(World world) {
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(Node::restart);
+    world.runFor(ofSeconds(10));
   }
 
   /**
    * A sender loses power in a cut, amid a step. Tokens from after that are typed after the heal.
    */
-  private static List<Outcome> redeemAfterALateLoss(long seed, boolean onMovedDevices) {
-    var world = World.withSpareShards(seed, 1);
+  private static List<Outcome> redeemAfterALateLoss(World world, boolean onMovedDevices) {
     var west = world.region(WEST);
     List<Device> devices = addDevices(world);
     beginOneStep(world);
