@@ -83,4 +83,8 @@ A coarse record knows neither the shell's token nor its port. A request by name 
 From level 4 the sweep leaves the RADIUS lines of a device that takes disconnects until the shard is 50,000 over its budget, and coarsens all others first. That costs up to about 7 MB on each member.
 `ListingTest.aRadiusShellStaysKnownPastTheBudgetIfItsDeviceTakesDisconnects` shows it. In `revocation-no-disconnect-for-a-forgotten-login.py`, the coarse shell's box now gets its `disconnect_port` after the coarsening, and a new case has a good login beside an old shell.
 
+We then tried the reserve for every RADIUS line, so that a device which gets its `disconnect_port` later would be covered. The lines that it kept held the shard over its budget, so a newer EOS line was coarsened in their place.
+That shell's stop then ended nothing, and a mark on its token barred the user's next shell, which is permitted without the change. We dropped it.
+`ListingTest.aCoarseRadiusShellOnAGoodOnesPortLooksLikeOneOnAnother` shows that the sender gets the same listing whichever port a coarse shell has.
+
 The bound has moved and is not gone, since a device that sends no stops adds lines for ever. `LedgerTest.itGetsOneBesideAGoodLoginOfItsUserToo` is still expected to fail.

@@ -31,7 +31,7 @@ Random runs also gained a Junos box, requests from a box's second address, and a
 
 **Fresh seeds.** Seed 810007075 of `--moving` met the [second address that came back](k56-good-shells-after-an-edit.md), and has passed since that was fixed. Seed 77130014 of `--moving` passed at each of six commits from f6d95aa to a1cbb11, so we never saw its failure.
 
-Seed 810004045 still fails. A shell on a box with no starts ran for 2 s, lost its stop, and was closed. A newer shell's stop, also of 2 s, was taken for the late one of the first, and the line kept its rights until they expired.
+Seed 810004045 fails at a48b576. It has since come to give another run, which is clean, so that is no sign of a fix. A shell on a box with no starts was counted for 2 s, lost its stop, and was closed. A newer shell's stop, also of 2 s, was taken for the late one of the first, and the line kept its rights until they expired.
 `GuessedRightsTest` plays both histories with the same records. The other answer would deny a good shell, so it stays a known issue, with no excuse.
 
 **The starved process that wakes early** (81e7329) was looked at again, and stands. The fault had ended, and a real process runs as soon as it has a CPU.

@@ -16,7 +16,7 @@ If the line has forgotten the login, the start makes the line one of any credent
 - Making the line one of any credential at every such start. That misses a mark on the sign-in, which is what an engineer's logout is.
 - Doing so for every forgotten login. If the user was marked while the line had shells, a good session from after that mark would be disconnected with the whole line. `butNotByOneFromBeforeItsLogin` shows that, so such a start changes nothing unless a mark names its token.
 
-**Cost.** A RADIUS line stays in memory for 2 minutes after its last stop. One that never empties keeps up to 64 more logins, which count toward `remembered_shells`.
+**Cost.** A RADIUS line stays in memory for 2 minutes after its last stop, as an NX-OS line does. One that never empties keeps up to 64 more logins, and both count toward `remembered_shells`.
 
 **Open.** A line forgets a stopped login once it is empty and 2 minutes have passed, or after 64 later ones. A mark on its sign-in then lists a further session and does not disconnect it.
 Nor does a mark on its user that came before that start. Two tests of `FurtherSessionsTest` are expected to fail on these.

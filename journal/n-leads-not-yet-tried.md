@@ -8,7 +8,7 @@ Model testers and fixers came on these by reading, or saw them once. None has be
 | Restore | A leader that starts from a snapshot between its restart and its catch-up may miss a restore from before level 4. Shells that a restored sender opened before the commit stay unknown to a grown shard |
 | Local locks | A lock on a whole network may be sent to its home when one box of the lock's region falls into it. An enrolment may ignore a local lock |
 | Leases | Just after the directory regained its majority, an isolated server permitted two revoked shells for under 3 s after "saved". P6 allows that, and a strict reading of 2 s does not |
-| Shells | A stop from before a box's restart ended a newer NX-OS login whose start was lost |
+| Shells | None is left. The stop from before a restart that ended a newer NX-OS login [fits two histories](n-late-records-from-before-a-restart.md), and is a known issue |
 | Rights | On Junos a narrower role's allow may beat the template's class where `.*` did not, so a help desk's engineer could gain by a demotion. A role that permits NETCONF and no statement gets no limits on configuration, which devices.md says and no test shows |
 | Files | The tag `!pci` becomes the group `pci`. A CSV that is cut inside its last cell is taken. `keys: null` keeps the keys with no warning |
 | Masking | A few rare forms are in clear, as in 0.3.0, such as `passwd bob <<< $(echo PW)` |

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import latchkey.model.Device;
 import latchkey.model.Platform;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Habits;
 import latchkey.simulation.world.Outcome;
@@ -97,6 +98,46 @@ class GuessedRightsTest {
     world.runFor(ofSeconds(2));
 
     (isTheClosedOnes ? closed : newer).stop();
+    world.runFor(ofSeconds(6));
+
+    return newer.run("show version");
+  }
+
+  @InWorlds
+  void aStopEndsItsShellThoughTheClockWasSetBackPastARestart(long seed) {
+    assertThat(commandAfterRecordsFromBeforeARestart(seed, true)).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  @KnownIssue
+  void theSameRecordsEndNoNewerShellIfTheyAreLate(long seed) {
+    assertThat(commandAfterRecordsFromBeforeARestart(seed, false)).isEqualTo(PERMITTED);
+  }
+
+  /**
+   * A start and a stop come after a new login, with times from before the box restarted. If they
+   * are not that login's, they are those of an earlier login's first session, and its own start is
+   * lost.
+   */
+  private static Outcome commandAfterRecordsFromBeforeARestart(long seed, boolean areTheNewOnes) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Box box = world.history().box(SWITCH);
+    box.setHabits(new Habits(true, true, true, true, false));
+    Shell first = openWithNoStart(west);
+    world.runFor(ofSeconds(2));
+    first.close();
+    first.another().start();
+    world.runFor(ofSeconds(2));
+    box.announce(box.restart(world), west.server()).awaitYes();
+    world.runFor(ofSeconds(2));
+    box.setClockError(areTheNewOnes ? first.openedMs() - world.scheduler().nowMs() : 0);
+    Shell newer = openWithNoStart(west);
+
+    Shell reported = areTheNewOnes ? newer : first;
+    reported.start();
+    world.runFor(ofSeconds(2));
+    reported.stop();
     world.runFor(ofSeconds(6));
 
     return newer.run("show version");

@@ -303,6 +303,31 @@ class ListingTest {
     assertThat(page.unnamed()).hasSize(disconnectPort == 0 ? 1 : 0);
   }
 
+  /** So no request can name the old shell's port, and one that names none ends the good shell. */
+  @Test
+  void aCoarseRadiusShellOnAGoodOnesPortLooksLikeOneOnAnother() {
+    assertThat(pageBesideACoarseShellOn("3")).isEqualTo(pageBesideACoarseShellOn("4"));
+  }
+
+  private static LoginPage pageBesideACoarseShellOn(String port) {
+    var shard = new Shard(Level.NEWEST);
+    shard.budget = 1;
+    Device device = shard.put("box", "192.0.2.1", JUNOS);
+    var old = shard.mint("alice", device);
+    old.redeem(Line.overRadius("box", "", old.line.loginName(), port));
+    old.start();
+    shard.runFor(3 * Shard.LIFETIME_MS);
+    shard.logIn("bob", device);
+    shard.runFor(1000);
+    var good = shard.mint("alice", device);
+    good.redeem(Line.overRadius("box", "", good.line.loginName(), "3"));
+    good.start();
+    shard.revoke(old.token());
+    LoginPage page = shard.page(ALICES, 0, 10);
+    assertThat(page.unnamed()).singleElement().matches(it -> it.revoked() && !it.hitWhileOpen());
+    return page;
+  }
+
   @Test
   @KnownIssue
   void aMarkOnAnUnspentTokenSparesTheLastShellOfUnnamedLogins() {
