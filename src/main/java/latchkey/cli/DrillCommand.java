@@ -142,7 +142,7 @@ final class DrillCommand implements Callable<Integer> {
     if (check != null) {
       History history = History.open(check.histories);
       if (check.cluster != null) {
-        history = history.with(List.of(AuditSearch.of(history.run(), LabFile.read(check.cluster))));
+        history = history.with(List.of(AuditSearch.of(history, LabFile.read(check.cluster))));
       }
       long startEpochUs = history.run().startEpochUs();
       return report(

@@ -13,17 +13,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAccumulator;
 import latchkey.api.AuditQuery;
 import latchkey.api.AuditReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
+import latchkey.drill.history.Change;
 import latchkey.drill.history.Clock;
+import latchkey.drill.history.History;
 import latchkey.drill.history.Run;
 import latchkey.drill.history.Search;
+import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Trace;
 import latchkey.lab.LabFile;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Searches a cluster's audit log for a run's records, as an admin would (P13). */
@@ -53,56 +56,80 @@ public final class AuditSearch {
   }
 
   /** A search that the cluster refuses comes back with no region answered. */
-  public static Search of(Run run, LabFile lab) throws IOException, InterruptedException {
+  public static Search of(History history, LabFile lab) throws IOException, InterruptedException {
+    Run run = history.run();
+    long setUpUs = setUpUsOf(history);
     var servers = lab.servers().stream().map(server -> URI.create(server.api())).toList();
     try (var transport = new HttpsTransport(Path.of(lab.ca()), 1)) {
       var client = new Client(transport, servers);
-      var search = once(run, client, lab);
+      var search = once(run, setUpUs, client, lab);
       for (int left = TRIES - 1; left > 0 && !search.unanswered().isEmpty(); left--) {
         Thread.sleep(BETWEEN_TRIES);
-        search = once(run, client, lab);
+        search = once(run, setUpUs, client, lab);
       }
       return search;
     }
   }
 
-  private static Search once(Run run, Client client, LabFile lab) {
+  /** A session needs a sign-in, so none comes first. */
+  private static long setUpUsOf(History history) {
+    var longest = new LongAccumulator(Math::max, 0);
+    history.forEach(
+        entry -> {
+          if (entry instanceof SignIn signIn) {
+            longest.accumulate(-signIn.calls().getFirst().dueUs());
+          } else if (entry instanceof Change change) {
+            longest.accumulate(-change.calls().getFirst().dueUs());
+          }
+        });
+    return longest.get();
+  }
+
+  private static Search once(Run run, long setUpUs, Client client, LabFile lab) {
     try {
-      return new AuditSearch(run, client, lab.adminKey()).search();
+      return new AuditSearch(run, client, lab.adminKey()).search(setUpUs);
     } catch (CompletionException refused) {
       System.err.println("The search failed: " + Client.unwrap(refused).getMessage());
-      return new Search(1, run.regions(), List.of());
+      return new Search(1, run.regions(), List.of(), setUpUs);
     }
   }
 
-  private Search search() {
+  private Search search(long setUpUs) {
+    Instant zero = secondBefore(0);
     int fleet = run.devices().size();
     int stride = 1;
-    if (!read(null, null, MOST_RECORDS)) {
+    if (!read(new AuditQuery(null, null, null, zero, null), MOST_RECORDS)) {
       found.clear();
       stride = Math.ceilDiv(fleet, SAMPLED_DEVICES);
-      EVENTS_OF_NO_DEVICE.forEach(event -> read(null, event, Integer.MAX_VALUE));
+      EVENTS_OF_NO_DEVICE.forEach(event -> readAll(new AuditQuery(null, null, event, zero, null)));
       for (int device = 0; device < fleet; device += stride) {
-        read(run.devices().get(device).name(), null, Integer.MAX_VALUE);
+        readAll(new AuditQuery(null, run.devices().get(device).name(), null, zero, null));
       }
     }
+    readAll(new AuditQuery(null, null, null, secondBefore(-setUpUs), zero));
     var list = new ArrayList<Search.Found>();
     found.forEach((trace, count) -> list.add(new Search.Found(trace, count)));
-    return new Search(stride, List.copyOf(unanswered), list);
+    return new Search(stride, List.copyOf(unanswered), list, setUpUs);
+  }
+
+  /** A server's clock may be a little behind the load's. */
+  private Instant secondBefore(long timeUs) {
+    return Instant.ofEpochSecond((run.startEpochUs() + timeUs) / Clock.SECOND - 1);
+  }
+
+  private void readAll(AuditQuery query) {
+    read(query, Integer.MAX_VALUE);
   }
 
   /** Returns whether it came to the end before it had read so many records in all. */
-  private boolean read(@Nullable String device, @Nullable String event, int most) {
-    // A server's clock may be a little behind the load's.
-    var since = Instant.ofEpochSecond(run.startEpochUs() / Clock.SECOND - 1);
-    var query = new AuditQuery(null, device, event, since, null);
+  private boolean read(AuditQuery query, int most) {
     String next = null;
     do {
       AuditReply page = client.audit(credential, query, next, AuditQuery.MAX_LIMIT).join();
       unanswered.addAll(page.unanswered());
       for (JsonNode record : page.records()) {
         // A device's search also finds the marks on it, which have a search of their own.
-        if (device == null || !EVENTS_OF_NO_DEVICE.contains(text(record, "event"))) {
+        if (query.device() == null || !EVENTS_OF_NO_DEVICE.contains(text(record, "event"))) {
           traceOf(record).ifPresent(trace -> found.merge(trace, 1, Integer::sum));
         }
       }

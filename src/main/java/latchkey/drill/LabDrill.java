@@ -76,7 +76,7 @@ public record LabDrill(
 
       History history = load.history();
       progress.accept("Searching the audit log");
-      observed.add(AuditSearch.of(history.run(), lab.file()));
+      observed.add(AuditSearch.of(history, lab.file()));
       try (var writer = new HistoryWriter(folder.resolve("lab.history"), history.run())) {
         for (Entry entry : observed) {
           writer.add(entry);

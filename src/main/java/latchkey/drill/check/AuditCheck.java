@@ -20,6 +20,7 @@ final class AuditCheck {
   private final Cluster cluster;
   private final Findings findings;
   private final int stride;
+  private final long setUpUs;
 
   /** The records that no acknowledgement has been matched with yet. */
   private final Map<Trace, Integer> unclaimed = new HashMap<>();
@@ -31,6 +32,7 @@ final class AuditCheck {
     this.cluster = cluster;
     this.findings = findings;
     stride = search.stride();
+    setUpUs = search.setUpUs();
     search.found().forEach(found -> unclaimed.put(found.trace(), found.records()));
     boolean faultRemains =
         cluster.faults.all().stream().anyMatch(fault -> fault.undoneUs() == Times.NEVER);
@@ -81,7 +83,7 @@ final class AuditCheck {
 
   private void expect(Trace trace, Timed request) {
     if (request.answer() != Answer.YES
-        || request.dueUs() < 0
+        || request.dueUs() < -setUpUs
         || outOfReach.contains(cluster.run.regions().get(cluster.regionOf(request)))) {
       return;
     }

@@ -66,6 +66,13 @@ class AuditCheckTest {
   }
 
   @Test
+  void aMissingRecordOfTheSetUpBreaksItToo() {
+    drill.mint("sign-in:0:backup", IOS, -0.5, YES);
+    search(1);
+    assertThat(drill.violations()).contains(P13);
+  }
+
+  @Test
   void aRegionMayFailToAnswerOnlyWhileAFaultLasts() {
     found.removeIf(it -> it.trace().kind() == Trace.Kind.ACCOUNT);
     search(1, "west");
@@ -80,6 +87,6 @@ class AuditCheckTest {
   }
 
   private void search(int stride, String... unanswered) {
-    drill.add(new Search(stride, List.of(unanswered), found));
+    drill.add(new Search(stride, List.of(unanswered), found, Script.us(60)));
   }
 }

@@ -52,7 +52,8 @@ class HistoryFileTest {
         new Search(
             3,
             List.of("east"),
-            List.of(new Search.Found(new Trace(Trace.Kind.MINT, "token:1"), 1)));
+            List.of(new Search.Found(new Trace(Trace.Kind.MINT, "token:1"), 1)),
+            5);
     assertThat(entries(History.open(List.of(write("a", 7, search))))).containsExactly(search);
   }
 
