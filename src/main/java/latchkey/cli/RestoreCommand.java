@@ -88,7 +88,7 @@ final class RestoreCommand implements Callable<Integer> {
       lines.add(
           "Wrote the members' data to " + out + ". Copy each to its machine, and start them.");
       lines.add(
-          "The key of the new admin %s is in %s. Remove that admin when you are done."
+          "The key of the new admin %s is in %s. Remove that admin once every region is current."
               .formatted(admin, folder.adminKey()));
       output.report(new Report(found, out.toString(), admin), String.join("\n", lines));
     }

@@ -35,8 +35,12 @@ record LateAdmins(List<Known> taken) {
 
   /** Those of the witness's admins that the directory should take before these denials. */
   List<Account> neededFrom(LateDenials late, Restore restore, View view) {
-    // A witness that missed an earlier restore too is behind, and has nothing newer.
-    if (Eras.of(late.index()) != Eras.of(restore.basis()) || late.leavesAnAdminIn(view)) {
+    // A witness is behind if it missed an earlier restore too, or a change that this one replayed.
+    boolean isAhead =
+        Eras.of(late.index()) == Eras.of(restore.basis())
+            && restore.newest() != 0
+            && late.index() >= restore.newest();
+    if (!isAhead || late.leavesAnAdminIn(view)) {
       return List.of();
     }
     return late.admins().stream()

@@ -36,6 +36,8 @@ import latchkey.wire.Since;
  * @param devices the {@link DevicePrints} of those that it restored
  * @param tail the chains of the further changes that it has, which may never have been committed
  * @param moves the sorted hashes of the moves that it has from after the basis
+ * @param newest it has no saved change from after this index, though the audit log may have given
+ *     it some from after the basis. 0 if that is not known
  */
 public record Restore(
     long era,
@@ -44,7 +46,8 @@ public record Restore(
     List<Known> grants,
     @Since(4) Optional<long[]> devices,
     @Since(4) long[] tail,
-    @Since(4) long[] moves) {
+    @Since(4) long[] moves,
+    @Since(4) long newest) {
   /** An account or a grant, with a hash of all that it allows. One that is gone has none. */
   public record Known(String name, Optional<Digest> hash) {
     /** The hash leaves out keys, since one that is taken away leaves a mark for good. */
@@ -81,7 +84,7 @@ public record Restore(
 
   private static final Codec<Hashed> HASHED = Codec.of(Hashed.class);
 
-  public static Restore of(long era, long basis, View restored) {
+  public static Restore of(long era, long basis, long newest, View restored) {
     Estate estate = restored.estate();
     return new Restore(
         era,
@@ -95,31 +98,39 @@ public record Restore(
         estate.policy().grants().keySet().stream().map(name -> Known.grant(name, estate)).toList(),
         devicesOf(restored),
         new long[0],
-        new long[0]);
+        new long[0],
+        newest);
   }
 
   Restore from(long otherBasis) {
-    return new Restore(era, otherBasis, accounts, grants, devices, tail, moves);
+    return new Restore(era, otherBasis, accounts, grants, devices, tail, moves, newest);
   }
 
   /** For an override, whose view may have changes from after the basis. */
   static Restore ofOverride(long era, long basis, View view, long[] tail) {
-    Restore it = of(era, basis, view);
+    Restore it = of(era, basis, basis, view);
     long[] moves =
         movesIn(view.estate().lineages(), basis).mapToLong(Restore::hashOf).sorted().toArray();
-    return new Restore(era, basis, it.accounts, it.grants, it.devices, tail, moves);
+    return new Restore(era, basis, it.accounts, it.grants, it.devices, tail, moves, basis);
   }
 
   /** With what an earlier override kept from after its own basis. */
   Restore after(Restore earlier) {
     long[] allMoves = LongStream.of(LastRestore.both(earlier.moves, moves)).sorted().toArray();
     return new Restore(
-        era, basis, accounts, grants, devices, LastRestore.both(earlier.tail, tail), allMoves);
+        era,
+        basis,
+        accounts,
+        grants,
+        devices,
+        LastRestore.both(earlier.tail, tail),
+        allMoves,
+        newest);
   }
 
   Restore withDevicesOf(View view) {
     return new Restore(
-        era, basis, accounts, grants, devices.or(() -> devicesOf(view)), tail, moves);
+        era, basis, accounts, grants, devices.or(() -> devicesOf(view)), tail, moves, newest);
   }
 
   private static Optional<long[]> devicesOf(View view) {
@@ -134,7 +145,7 @@ public record Restore(
    * @param since the mirror's history kept that era's changes up to this index, which may be 0
    */
   public static List<String> addDenials(View earlier, long since, Mirror mirror) {
-    Restore now = of(Eras.of(mirror.index()), since, mirror.view());
+    Restore now = of(Eras.of(mirror.index()), since, 0, mirror.view());
     Marks marks = earlier.marks();
     // A principal that was removed has left a mark, unless the horizon has passed it.
     List<Known> notAddedSince =
@@ -144,7 +155,8 @@ public record Restore(
                     earlier.estate().accounts().get(known.name()) != null
                         || Math.max(marks.horizon(), marks.newestOnSignIns(known.name())) > since)
             .toList();
-    return new Restore(now.era, since, notAddedSince, now.grants, now.devices, now.tail, now.moves)
+    return new Restore(
+            now.era, since, notAddedSince, now.grants, now.devices, now.tail, now.moves, 0)
         .denialsIn(earlier)
         .applyTo(mirror);
   }

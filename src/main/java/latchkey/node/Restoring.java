@@ -92,6 +92,7 @@ public final class Restoring implements AutoCloseable {
   private View backupView = View.EMPTY;
   private long backupTimeMs;
   private long completeUntilMs;
+  private long newestIndex;
 
   public Restoring(Path serverConfig) throws IOException {
     server = ServerConfig.read(serverConfig);
@@ -162,7 +163,9 @@ public final class Restoring implements AutoCloseable {
     around.random().nextBytes(standIn);
     var planner = new RecordedEdits(keyring, config.layout(), HexFormat.of().formatHex(standIn));
     var replay = new Replay(mirror, planner);
-    int replayed = replay.run(readAudit(basis, auditFiles));
+    LaterRecords later = readAudit(basis, auditFiles);
+    int replayed = replay.run(later);
+    newestIndex = later.newestIndex();
     notes.addAll(replay.notes());
     Instant until = Instant.ofEpochMilli(completeUntilMs);
     return new Findings(sources, basis.index(), replayed, until, Eras.of(basis.index()) > 0, notes);
@@ -178,7 +181,7 @@ public final class Restoring implements AutoCloseable {
   /** Writes each member's data directory and a new admin's key, and returns that admin's name. */
   public String write(Findings found, ClusterFolder out, String operator) throws IOException {
     requireNew(out);
-    Rebuilt rebuilt = Rebuilt.from(mirror, found.index(), backupTimeMs, around);
+    Rebuilt rebuilt = Rebuilt.from(mirror, found.index(), newestIndex, backupTimeMs, around);
     RestoredLog log = rebuilt.log();
     String admin = rebuilt.adminKey().subject().principal();
     String note =

@@ -80,6 +80,11 @@ public final class LaterRecords {
     }
   }
 
+  /** That of the newest change which these or the basis have. */
+  public long newestIndex() {
+    return byIndex.keySet().stream().reduce(basis.index(), Math::max);
+  }
+
   /** In the order in which they were saved. */
   List<Change> changes() {
     var changes = new ArrayList<Change>();

@@ -25,12 +25,14 @@ public record Rebuilt(RestoredLog log, long era, JobKey adminKey) {
    * Adds the admin to the mirror, and freezes it.
    *
    * @param basis the index up to which the mirror has every change of the lost directory
+   * @param newest that of the newest change which it has, by the audit log or otherwise
    * @param groupTimeMs one that the lost directory had reached
    */
-  public static Rebuilt from(Mirror mirror, long basis, long groupTimeMs, Surroundings around) {
+  public static Rebuilt from(
+      Mirror mirror, long basis, long newest, long groupTimeMs, Surroundings around) {
     long wallMs = around.loop().wallMs();
     long era = FloorOverride.eraAfter(Eras.of(basis), wallMs);
-    var restore = Restore.of(era, basis, mirror.view());
+    var restore = Restore.of(era, basis, newest, mirror.view());
     if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
       mirror.step(new Delta.Lost(List.of(), basis));
     }

@@ -201,6 +201,43 @@ class LateAdminsTest {
     assertThat(admins()).isEmpty();
   }
 
+  @Test
+  void aWitnessThatIsBehindWhatARestoreReplayedUndoesNoDemotion() throws IOException {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    lost.jumpTo(state.mirror().view());
+    long basis = lost.index();
+    View behind = lose(new Edit.RemoveRole("none"));
+    lose(new Edit.PutPrincipal(new Principal("first", Principal.Kind.JOB, List.of(), false)));
+    state.mirror().jumpTo(lost.view());
+
+    restoreWithAllReplayedSince(basis);
+
+    assertThat(handOver(behind)).noneMatch(line -> line.startsWith("take"));
+    assertThat(admins()).isEmpty();
+  }
+
+  @Test
+  void butOneThatHasAllOfItBringsTheKeyThatTheAuditLogLacks() throws IOException {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    lost.jumpTo(state.mirror().view());
+    long basis = lost.index();
+    lose(job("first", 2));
+    state.mirror().step(new Delta.Marked(List.of(Mark.revoke(Subject.key("first", 1)))));
+
+    restoreWithAllReplayedSince(basis);
+
+    handOver(lost.view());
+    assertThat(admins()).containsExactly(job("first", 2));
+  }
+
+  /** Its own admin has since been removed. */
+  private void restoreWithAllReplayedSince(long basis) {
+    View restored = state.mirror().view();
+    state.mirror().jumpTo(restored.renumbered(0, 0));
+    state.lastRestore().begin(Restore.of(1, basis, lost.index(), restored));
+    state.enterEra(1);
+  }
+
   @KnownIssue
   @Test
   void anAdminRemainsThoughItsUnlockWasLost() throws IOException {

@@ -47,7 +47,9 @@ public record Recovery(Server server) {
   }
 
   private void startOn(Mirror mirror, Backup.Contents backup, List<Member> members) {
-    var rebuilt = Rebuilt.from(mirror, mirror.index(), backup.heading().timeMs(), server.around());
+    var rebuilt =
+        Rebuilt.from(
+            mirror, mirror.index(), mirror.index(), backup.heading().timeMs(), server.around());
     for (Member member : members) {
       member.takeRestored(rebuilt.log());
       member.start();
