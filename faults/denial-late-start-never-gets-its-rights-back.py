@@ -28,7 +28,11 @@ def scenario(lab: Lab) -> None:
         for wait in (0, 6):
             time.sleep(wait)
             check(f"{what}: a command {wait} s later", t.ask("show version"), "PASS")
-        check(f"{what}: listed as live", "live" in [row["state"] for row in t.rows()], True)
+        states = [row["state"] for row in t.rows()]
+        # The second row is a known issue, which LateStartsTest shows.
+        check(f"{what}: listed as", states, ["live"], *([["live", "open"]] if late else []))
+        t.stop(further)
+        check(f"{what}: listed after its stop", t.rows(), [])
 
 
 run(scenario, "--servers", "1")

@@ -118,6 +118,7 @@ class GuardedChangesTest {
         new Edit.PutRole(new Role("all", 15, List.of(everything))),
         new Edit.PutRole(new Role("most", 15, List.of(new Role.Rule(false, "reload"), everything))),
         new Edit.PutRole(new Role("viewer", 1, List.of(new Role.Rule(true, "show .*")))),
+        new Edit.PutRole(new Role("high", 15, List.of())),
         new Edit.PutGrant(new Grant("viewers", List.of("noc"), List.of("*"), "viewer")));
     west.apply(helpDesk("noc"), new Edit.PutGrant(shared), engineer(false, "core"));
     world.runFor(ofSeconds(2));
@@ -127,6 +128,7 @@ class GuardedChangesTest {
     assertThat(west.apply(coreAlone("all", "a"))).isEqualTo(CONFLICT);
     assertThat(west.apply(coreAlone("viewer", "a"))).isEqualTo(SAVED);
     assertThat(west.apply(coreAlone("most", "a"))).isEqualTo(CONFLICT);
+    assertThat(west.apply(coreAlone("high", "a"))).as("a higher privilege").isEqualTo(CONFLICT);
   }
 
   @Test

@@ -195,10 +195,20 @@ final class LocalLockCheck {
     tally.check(EVERY_REFUSAL_HAS_A_CAUSE, moved, () -> heir + " comes of " + lock);
   }
 
-  /** A box whose own record is removed belongs to the network around it, whatever that is named. */
+  /**
+   * A box whose own record is removed belongs to the network around it, whatever that is named. It
+   * must then have left that network since the lock's author signed in.
+   */
   private boolean hasFallenUnder(LockHere lock, Box box) {
+    long leftMs =
+        movesAfter(lock)
+            .filter(move -> move.kind == Move.Kind.CARVE_OUT && move.boxes.contains(box))
+            .mapToLong(move -> move.change.firstSentMs())
+            .max()
+            .orElse(Long.MIN_VALUE);
     return history.moves.stream()
         .filter(move -> move.kind.removes() && move.boxes.contains(box))
+        .filter(move -> move.change.firstSentMs() <= leftMs)
         .map(move -> move.before.get(box).prefix())
         .anyMatch(
             left ->
