@@ -10,4 +10,8 @@
 
 **Test.** `LockedBoxesTest.norDoesOneLeaveItsEarlierHomesAgainWhenItIsRenamed`. It has not been shown on real processes.
 
-**A lead, by reading.** A lock on a whole network, taken outside its region, may be sent there when a box of the lock's region falls into that network.
+## A network's lock went with a box that fell into it
+
+A model found this by reading, and showed it with `denial-fallen-box-sends-its-networks-local-lock.py`. The east held a lock on one of the west's networks. When a box of the east's fell into that network, the whole network counted as
+having left the east, and the west refused all of it. A single box that falls in now counts only for a lock on that box. It costs nothing.
+`LockHeirsTest.aBoxThatFallsIntoAnotherRegionsNetworkTakesAlongOnlyItsOwnLock` shows it, and the next test the opposite case. A smaller network that falls in still counts, which errs toward denial.

@@ -89,12 +89,31 @@ public final class LockHeirs {
           && !heir.place().region().equals(region)
           && estate
               .lineages()
-              .placesLeftSince(heir, firstIndexes.getOrDefault(lock.by(), 0L))
+              .placesLeftSince(asLockedBy(lock, heir), firstIndexes.getOrDefault(lock.by(), 0L))
               .anyMatch(left -> left.region().equals(region))) {
         gone.computeIfAbsent(heir.place().region(), _ -> new ArrayList<>()).add(lock);
       }
     }
     return gone;
+  }
+
+  /** A box that has fallen into a network is under a lock of its own, if it was locked. */
+  private static Lineage asLockedBy(LocalLock lock, Lineage heir) {
+    Place own = heir.place();
+    if (lock.boxes().isPresent() || own.prefix().isHost()) {
+      return heir;
+    }
+    List<Lineage.Origin> others =
+        heir.origins().stream()
+            .filter(
+                origin -> {
+                  Place old = origin.from().place();
+                  return old.name().equals(own.name())
+                      || !old.prefix().isHost()
+                      || !own.prefix().contains(old.prefix());
+                })
+            .toList();
+    return new Lineage(own, heir.generation(), heir.incarnation(), heir.succeeded(), others);
   }
 
   /**

@@ -3,6 +3,8 @@ package latchkey.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,42 @@ class LockHeirsTest {
     }
     assertThat(LockHeirs.leavingTheirRegion(List.of(put("box", "192.0.2.1", "east")), without))
         .isEmpty();
+  }
+
+  @Test
+  void aBoxThatFallsIntoAnotherRegionsNetworkTakesAlongOnlyItsOwnLock() {
+    Estate before =
+        after(Estate.EMPTY, 1, put("net", "192.0.2.0/24", "west"), put("box", "192.0.2.1", "east"));
+    Estate now = after(before, 3, new Edit.RemoveDevice("box"));
+    List<LocalLock> taken = List.of(lockOn("net"), lockOn("box"));
+    List<LocalLock> passed = new LockHeirs(taken, now, Marks.NONE, 3).after(before.lineages());
+    List<LocalLock> all = Stream.concat(taken.stream(), passed.stream()).toList();
+
+    assertThat(LockHeirs.goneFrom("east", all, now).get("west"))
+        .extracting(LocalLock::boxes)
+        .containsExactly(Optional.of(Prefix.parse("192.0.2.1")));
+  }
+
+  @Test
+  void butANetworkThatMovesAsOneFallsIntoItTakesItsWholeLock() {
+    Estate before =
+        after(Estate.EMPTY, 1, put("net", "192.0.2.0/24", "east"), put("box", "192.0.2.1", "east"));
+    Estate now = after(before, 3, new Edit.RemoveDevice("box"), put("net", "192.0.2.0/24", "west"));
+
+    assertThat(LockHeirs.goneFrom("east", List.of(lockOn("net")), now).get("west"))
+        .containsExactly(lockOn("net"));
+  }
+
+  private static Estate after(Estate before, long index, Edit... edits) {
+    var editor = new EstateEditor(before);
+    List.of(edits).forEach(editor::apply);
+    Estate next = editor.done();
+    return next.with(Lineages.after(before, next, editor.editedDevices(), index, Level.NEWEST));
+  }
+
+  private static LocalLock lockOn(String device) {
+    return LocalLock.of("request", Subject.device(device), new SignIn("ann", 1, 0, 2, 0), 0)
+        .takenAt(2);
   }
 
   private static List<String> leaving(Edit... edits) {
