@@ -13,5 +13,7 @@ It is also missed by a leader that has started from a snapshot made between the 
 Inside a cut the shard is still at level 3, and behaves as 0.3.0 does. The runbook's empty disks avoid both.
 
 **Tests.** `RestoresTest.norIsOneIfTheBackupIsAlsoFromBeforeTheUpgrade`, and `aLossOfPowerBeforeTheUpgradeCostsNothingAtIt` for the opposite case.
+`evenIfItsMembersRestartFromNewSnapshotsBeforeTheyCatchUp` shows the case of the snapshot, and is expected to fail.
 
-**What we considered.** A rule in the state machine has only what level 3 stores, and that does not tell a restart from a slow election.
+**What we considered.** A member that starts from a snapshot could suspect its last stored outage. But only a witness stores when it was confirmed, and a slow election leaves an outage too, so ordinary upgrades could end tokens and bar good shells. We did not try it.
+A rule in the state machine has only what level 3 stores, and that does not tell a restart from a slow election.

@@ -11,4 +11,4 @@
 **What is left.** If a sender was restored at level 3 from before a growth, and served those devices again inside a cut, the added shard never learns of those shells, as in 0.3.0.
 The added shard has nothing that tells this from a harmless restore. The rule compares two shards' clocks, so a sender whose clock is behind can hide a loss for that long after the commit.
 
-**Tests.** `GrowthTest.aSendersLossBeforeTheUpgradeCostsTheNewShardNothingAtIt` and `norDoesItsRestoreFromBackupsThatAreNewerThanTheUpgrade`.
+**Tests.** `GrowthTest.aSendersLossBeforeTheUpgradeCostsTheNewShardNothingAtIt` and `norDoesItsRestoreFromBackupsThatAreNewerThanTheUpgrade`. `norIfTheRestoreWasAtThatLevelToo` shows what is left, and is expected to fail.

@@ -305,6 +305,19 @@ class GrowthTest {
     assertRestoredSenderRevivesNothing(atTheThirdLevel(seed));
   }
 
+  /** Level 3 keeps nothing that tells this from the harmless loss of the next test. */
+  @KnownIssue
+  @InWorlds
+  void norIfTheRestoreWasAtThatLevelToo(long seed) {
+    World world = atTheThirdLevel(seed);
+    List<Shell> shells = shellsOfARestoredSender(world, false);
+    world.runFor(ofSeconds(30));
+
+    upgrade(world);
+
+    assertNothingIsRevived(world, shells);
+  }
+
   @InWorlds
   void aSendersLossBeforeTheUpgradeCostsTheNewShardNothingAtIt(long seed) {
     assertNewShardsLoseNothing(
@@ -460,6 +473,11 @@ class GrowthTest {
   }
 
   private static void assertRestoredSenderRevivesNothing(World world) {
+    assertNothingIsRevived(
+        world, shellsOfARestoredSender(world, world.firstLevel() < Level.NEWEST));
+  }
+
+  private static List<Shell> shellsOfARestoredSender(World world, boolean upgradeFirst) {
     var west = world.region(WEST);
     List<Device> devices = addDevices(world);
     List<Member> sender = world.witness(WEST);
@@ -469,7 +487,7 @@ class GrowthTest {
     List<Device> left =
         moved(world, devices).stream().filter(it -> world.layout().homeOf(it).isWitness()).toList();
     assertThat(left).isNotEmpty();
-    if (world.firstLevel() < Level.NEWEST) {
+    if (upgradeFirst) {
       upgrade(world);
     }
     world.cutOff(WEST);
@@ -485,8 +503,7 @@ class GrowthTest {
 
     world.heal();
     world.directory().forEach(Node::start);
-
-    assertNothingIsRevived(world, shells);
+    return shells;
   }
 
   @InWorlds

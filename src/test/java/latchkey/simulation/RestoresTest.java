@@ -1,6 +1,7 @@
 package latchkey.simulation;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
@@ -356,6 +357,29 @@ class RestoresTest {
           world.runFor(ofSeconds(15));
         });
     shells.forEach(shell -> assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN));
+  }
+
+  /** Level 3 stores no note of the restart, and the snapshots hide its entry. */
+  @KnownIssue
+  @InWorlds
+  void evenIfItsMembersRestartFromNewSnapshotsBeforeTheyCatchUp(long seed) {
+    World world = atTheThirdLevel(seed);
+    backUp(world, WEST);
+    upgrade(world);
+
+    assertForgottenShellStaysDead(
+        world,
+        () -> {
+          restore(world, WEST);
+          WEST.others().forEach(other -> directoryMemberOf(world, other).restart());
+          world.cutOff(WEST);
+          world.nodes(WEST).forEach(Node::start);
+          world.runFor(ofMinutes(10));
+          membersOf(world, WEST).forEach(Member::restart);
+          world.runFor(ofSeconds(10));
+          world.heal();
+          world.runFor(ofSeconds(15));
+        });
   }
 
   @InWorlds
