@@ -8,6 +8,7 @@ import latchkey.feed.Eras;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.JobKey;
+import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
@@ -67,15 +68,19 @@ record LateAdmins(List<Known> taken) {
     if (own == null || admin.principal().kind() != Principal.Kind.JOB) {
       return Stream.of(admin);
     }
-    List<JobKey.Stored> working =
+    List<JobKey.Stored> unrevoked =
         own.keys().stream()
-            .filter(key -> !isShutOut(name, key, view.marks()))
-            .filter(key -> !late.hasAMarkOn(Subject.key(name, key.serial())))
+            .filter(key -> !view.marks().isRevokedForGood(Subject.key(name, key.serial())))
+            .filter(key -> !late.marks().contains(Mark.revoke(Subject.key(name, key.serial()))))
             .toList();
-    if (working.isEmpty()) {
+    if (unrevoked.stream()
+        .allMatch(
+            key ->
+                isShutOut(name, key, view.marks())
+                    || late.hasAMarkOn(Subject.key(name, key.serial())))) {
       return Stream.of(admin);
     }
-    return own.principal().admin() || admin.keys().containsAll(working)
+    return own.principal().admin() || admin.keys().containsAll(unrevoked)
         ? Stream.of(new Account(admin.principal(), Optional.empty(), own.keys()))
         : Stream.empty();
   }

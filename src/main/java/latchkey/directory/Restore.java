@@ -111,7 +111,8 @@ public record Restore(
     Restore it = of(era, basis, basis, view);
     long[] moves =
         movesIn(view.estate().lineages(), basis).mapToLong(Restore::hashOf).sorted().toArray();
-    return new Restore(era, basis, it.accounts, it.grants, it.devices, tail, moves, basis);
+    return new Restore(
+        era, basis, it.accounts, it.grants, it.devices, tail, moves, Math.max(1, basis));
   }
 
   /** With what an earlier override kept from after its own basis. */

@@ -22,6 +22,7 @@ import latchkey.model.Principal;
 import latchkey.model.Subject;
 import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -202,6 +203,33 @@ class LateAdminsTest {
   }
 
   @Test
+  void evenIfThatKeyIsLockedForNow() throws IOException {
+    var plain = new Principal("job", Principal.Kind.JOB, List.of(), false);
+    overrideWith(job("first", 1), new Account(plain, Optional.empty(), job("job", 2).keys()));
+    lose(job("job", 2));
+    lose(new Edit.RemovePrincipal("first"));
+    var keys = List.of(job("job", 2).keys().getFirst(), job("job", 3).keys().getFirst());
+    state.mirror().step(new Delta.Edited(List.of(new Edit.PutKeys("job", keys))));
+    state.mirror().step(lockOfKey("job", 3));
+
+    assertThat(handOver(lost.view())).noneMatch(line -> line.startsWith("take"));
+  }
+
+  @Test
+  void anAdminIsTakenAfterAnOverrideOfAYoungClusterBelowTheLevel() throws IOException {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Feature.BACKUPS.level()));
+    lost.jumpTo(state.mirror().view());
+    state.enterEra(1);
+    lost.step(new Delta.Raised(Level.NEWEST));
+    lose(job("first", 2));
+    state.apply(new DirectoryCommand.Regain(Level.NEWEST, lost.index()));
+
+    handOver(lost.view());
+
+    assertThat(admins()).containsExactly(job("first", 2));
+  }
+
+  @Test
   void aWitnessThatIsBehindWhatARestoreReplayedUndoesNoDemotion() throws IOException {
     state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
     lost.jumpTo(state.mirror().view());
@@ -236,6 +264,18 @@ class LateAdminsTest {
     state.mirror().jumpTo(restored.renumbered(0, 0));
     state.lastRestore().begin(Restore.of(1, basis, lost.index(), restored));
     state.enterEra(1);
+  }
+
+  /** The marks are the same as if an operator had revoked that key to shut the job out. */
+  @KnownIssue
+  @Test
+  void anAdminRemainsThoughAnEarlierWitnessRevokedItsKey() throws IOException {
+    overrideWith(job("first", 1), job("second", 2));
+    handOver(lose(job("first", 3)));
+
+    handOver(lose(new Edit.RemovePrincipal("second")));
+
+    assertThat(admins()).isNotEmpty();
   }
 
   @KnownIssue
