@@ -19,7 +19,7 @@ A page's name stands for the page in `docs/`.
 | C9 | The 2.8 s denial and the relapse are back. P11's 1.75 s denies less than 1.5 s did. P14's failure is a known issue. A starved server's denial is no longer excused. A paused one's is, if it woke under 0.7 s before the device gives up: the reply needs 0.2 s, and the other 0.5 s for a lease and a read is an allowance that was not measured. P4's and P8's wording and the throttle's thresholds are unchanged | `ConnectionTest`, `ThrottleTest`, `drill.check.FaultsTest` |
 | C10 | `AuditIT` allows a second copy only after a server's death. `PowerLossIT`'s wait and `UpgradeIT`'s longer load changed no limit, and stay | `AuditIT` |
 | C11 | The early wake was reviewed and stands: the fault had ended, and no check changed. The admin checks only the listed box again (42ea5a7) | `Machine.setCpuShare`, `Closers` |
-| C12 | The 1% is deleted. `RestoreIT` demands the whole verdict (its load is 90 s, was 25). The independent check has two scenarios for P15. Not done: separate machines, the 30-minute run, hardware, a real 4-hour ceiling. The set-up's audit records are still not searched. Random runs had Linux already. They now have Junos, requests from a second address, and a directory restore after the faults. Still none: a restore during faults, a shard's restore, RADIUS, a Linux or Junos box that changes platform. `RandomRunsTest` keeps fixed seeds, so that CI is repeatable; fresh ones are the sweeps' job | `ReportTest`, `RestoreCheckTest`, `RestoreIT`, `scenarios/local_locks.py`; `RandomRunsTest`, planted `a-stop-empties-a-junos-line`, `a-restore-ignores-lost-moves` |
+| C12 | The 1% is deleted. `RestoreIT` demands the whole verdict (its load is 90 s, was 25). The independent check has two scenarios for P15. Not done: separate machines, the 30-minute run, hardware, a real 4-hour ceiling. The set-up's audit records are now searched too. Random runs had Linux already. They now have Junos, requests from a second address, and a directory restore after the faults. Still none: a restore during faults, a shard's restore, RADIUS, a Linux or Junos box that changes platform. `RandomRunsTest` keeps fixed seeds, so that CI is repeatable; fresh ones are the sweeps' job | `ReportTest`, `RestoreCheckTest`, `RestoreIT`, `scenarios/local_locks.py`; `RandomRunsTest`, planted `a-stop-empties-a-junos-line`, `a-restore-ignores-lost-moves` |
 | Failed, then passed | `JdkTlsIT` runs the JDK's TLS. `RestoreIT` starved (three labs on 4 CPUs) fails by overload in the load's first 30 s, the full-machine issue; the old failures' logs are gone, so that they had this cause is a guess. **No cause found** for `PlatformsIT` and `UserCommandsIT`: each passed beside two other labs on 4 CPUs and alone on 1 CPU. A guessed race of `revoke` with the cut of the leader's region did not show in 25 tries | `JdkTlsIT` |
 
 c-an-independent-check-of-the-excuses.md has the verdicts of a model tester who wrote none of these changes. It found several of them looser than before, and put those back.

@@ -16,11 +16,6 @@ Model testers and fixers came on these by reading, or saw them once. None has be
 
 No new tester has tried d7991fbe, 77dede7a, 1c5c42a3 or 6df22ede, nor the fix in n-an-odd-name-fails-its-neighbours.md.
 
-These tests were changed, and nobody but their author has checked that they are as strict:
+c-a-second-check-of-changed-tests.md has the verdicts on other changed tests. Nobody but their author has checked that these are as strict:
 
-- `LocalLockCheck.hasFallenUnder` and `Bars.mayBeCoarse`, which were widened after failing seeds.
-- `denial-late-start-never-gets-its-rights-back.py`, which asks for a live row, where its finder asked for that row alone.
-- `revocation-no-disconnect-for-a-forgotten-login.py`, whose box gets its port for disconnects after the coarsening.
-- `GuardedChangesTest.norThroughAnEditOfAGrantThatItHad`, `ChangePlanTest.theDiffShowsEveryValueButNoSecret` and `CapacityTest`.
-- `RelayTest`, whose caller without the right is no longer a witness, since a witness now has it.
 - The excuses that checking-under-bursts.md lists for the outside checker's new plans.

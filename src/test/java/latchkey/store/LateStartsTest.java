@@ -11,7 +11,7 @@ import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** How a further session is listed whose start record comes after the first one's stop. */
+/** A further session whose start record comes after the first one's stop. */
 class LateStartsTest {
   private final Shard shard = new Shard(Level.NEWEST);
   private final Device leaf = shard.put("leaf", "192.0.2.1", Platform.NXOS);
@@ -41,6 +41,16 @@ class LateStartsTest {
   @KnownIssue
   void andNoOtherRow() {
     assertThat(listing().unnamed()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue
+  void aStopThatGivesOnlyItsStartTimeEndsItToo() {
+    shard.runFor(3000);
+    further.stop();
+
+    assertThat(further.command()).isPresent();
+    assertThat(listing().logins()).isEmpty();
   }
 
   private LoginPage listing() {
