@@ -269,20 +269,8 @@ final class Transfers {
       }
       sendersLoss = senders.block();
       shells.get().relocation().share(senders);
-      if (hasKeptItsFence(senders)) {
-        tokens.doubtNames();
-        shells.get().stateLost(senders.markIndex(), nowMs);
-      } else {
-        distrust(senders.markIndex(), nowMs);
-      }
+      distrust(senders.markIndex(), nowMs);
     }
-  }
-
-  /** Whether all that the sender lost came after the devices left, so that it spent no token. */
-  private boolean hasKeptItsFence(Loss senders) {
-    return Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())
-        && arrivedAtIndex != 0
-        && senders.markIndex() >= arrivedAtIndex;
   }
 
   /** Below the level nothing has arrived, and no snapshot would hold the doubt. */
