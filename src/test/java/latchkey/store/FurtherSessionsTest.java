@@ -186,6 +186,34 @@ class FurtherSessionsTest {
   }
 
   @Test
+  void onceSuchASessionHasStoppedAMarkOnAnotherTokenSparesALoginWhoseStartWasLost() {
+    Session old = forgotten();
+    Session beside = logIn();
+    Session further = furtherSessionOf(old);
+    shard.runFor(1000);
+    shard.mint("alice", box).redeem(beside.line);
+    further.stop();
+    beside.stop();
+
+    shard.revoke(shard.mint("alice", box).token());
+
+    assertThat(owed()).isEmpty();
+    assertThat(unnamed()).noneMatch(it -> it.hitWhileOpen() || !it.hitTasks().isEmpty());
+  }
+
+  @Test
+  @KnownIssue
+  void norDoesItListAnUnstoppableShell() {
+    Session old = forgotten();
+    logIn();
+    furtherSessionOf(old).stop();
+
+    shard.revoke(shard.mint("alice", box).token());
+
+    assertThat(unnamed()).noneMatch(UnnamedRow::revoked);
+  }
+
+  @Test
   void anEmptyLineSoonForgetsItsStoppedLogins() {
     logIn().stop();
     logIn().stop();

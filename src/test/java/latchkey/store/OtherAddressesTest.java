@@ -22,6 +22,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Role;
 import latchkey.store.Traffic.Box;
 import latchkey.store.Traffic.Shell;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,23 @@ class OtherAddressesTest {
     Device both = device(name, "east", HOSTS.subList(0, 2));
     shard.edit(new Edit.PutDevice(both));
     shard.handOverTo(both);
+
+    assertThat(good.command()).isEmpty();
+  }
+
+  /** The region that had the second address is out of reach, so no hand-over comes. */
+  @Test
+  @KnownIssue
+  void norDoesItDenyAGoodOneWhileItsFormerRegionIsCutOff() {
+    var shard = new Shard(Level.NEWEST);
+    Device moved = device("a", "west", HOSTS.subList(2, 3));
+    shard.edit(new Edit.PutDevice(device("a", "east", HOSTS.subList(0, 2))));
+    shard.edit(new Edit.PutDevice(device("a", "east", HOSTS.subList(2, 3))));
+    shard.edit(new Edit.PutDevice(moved));
+    shard.handOverTo(moved);
+    Shard.Session good = shard.logIn("alice", moved);
+
+    shard.edit(new Edit.PutDevice(device("a", "west", List.of(HOSTS.get(2), HOSTS.get(1)))));
 
     assertThat(good.command()).isEmpty();
   }

@@ -42,6 +42,37 @@ class RevivedShellsTest {
 
   @Test
   @KnownIssue
+  void aSecondLossOfEveryDiskWithinAMinuteGivesNoLostShellsName() {
+    assertThat(nameAfterARebuild(20_000)).isNotEqualTo(nameAfterARebuild(0));
+  }
+
+  /** For a user with a mark, so long after the first moment of a minute. */
+  private static long nameAfterARebuild(long afterMs) {
+    var rebuilt = new Shard(Level.NEWEST);
+    Device box = rebuilt.put("leaf", "192.0.2.1", Platform.EOS);
+    rebuilt.runFor(afterMs);
+    rebuilt.state.enterEra(1);
+    rebuilt.revoke(rebuilt.mint("alice", box).token());
+    return rebuilt.mint("alice", box).given;
+  }
+
+  @Test
+  @KnownIssue
+  void aClosedShellGetsNoRightsFromAnOwnPortRecordThatTakesItsAddress() {
+    Session stolen = shard.logIn("alice", leaf).start();
+    shard.close();
+    shard.logIn("alice", shard.put("router", "192.0.2.2", Platform.IOS)).start();
+    shard.put("leaf", "192.0.2.3", Platform.EOS);
+    Device router = shard.put("router", "192.0.2.1", Platform.IOS);
+    shard.handOverTo(router);
+
+    shard.revoke(stolen.token());
+
+    assertThat(stolen.movedTo(router).command()).isPresent();
+  }
+
+  @Test
+  @KnownIssue
   void aMarkStopsAShellWhoseLoginExpiredAtTheFirstLevel() {
     shard = new Shard(Level.FIRST);
     leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);

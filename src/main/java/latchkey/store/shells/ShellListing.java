@@ -311,6 +311,11 @@ public final class ShellListing {
     if (!token.isEmpty()) {
       return marks.namesToken(token);
     }
+    if (logins.anyToken()
+        && !state.ended().stopped().isEmpty()
+        && state.count().awaitsAFirstStart()) {
+      return false; // The device repeats Class, so this is a named login whose start is missing.
+    }
     NewMarks since = table.marksSince(tracked.sinceIndex(), line.user(), line.device());
     return logins.anyToken()
         ? !logins.named().isEmpty() && since.mayHitAnyToken()
