@@ -866,6 +866,74 @@ class Nemesis:
         await n.restore("outside", fresh=False)
         await sleep(20)
 
+    async def restore_in_a_move(n):
+        """The directory is lost while devices move, and the backup is from before the growth."""
+        region = n.R.choice(n.w.regions)
+        await n.cli("backup", n.w.lab / "backup", "--lab", n.w.lab)
+        growing = asyncio.ensure_future(
+            n.cli("lab", "grow", region, "--shards", 2, "--dir", n.w.lab)
+        )
+        while not growing.done():
+            server = n.R.choice(n.w.by[region])
+            _, reply = await server.http("/v1/cluster", None, await n.w.admin(server), 4)
+            if any(r.get("growth", {}).get("steps_done") for r in reply.get("regions", [])):
+                break
+            await sleep(0.3)
+        await n.restore(os.environ.get("BLIND"), fresh=False)
+        await asyncio.wait([growing], timeout=50)
+        await n.cut(12, n.storm, region)
+        await n.loop(now() + 25, lambda: n.member(region, "store"), (1, 3))
+        _, reply = await n.w.all[0].http("/v1/cluster", None, await n.w.admin(n.w.all[0]), 4)
+        print("growths left:", [r.get("growth") for r in reply["regions"]], flush=True)
+
+    async def commit_into_a_cut(n):
+        """A region is cut off between the upgrade's checks and its commit, and so stays a level behind."""
+        w, file = n.w, n.w.lab / "control" / "cuts.json"
+        await n.roll(Path.cwd())
+        await sleep(4)
+        seen = await n.picture()
+        home = next(p for p in seen if "directory" in p and seen[p]["state"] == "leader")
+        server = w.by[home.split("-")[0]][0]
+        region, took = n.R.choice([r for r in w.regions if r != server.region]), []
+        for _ in range(5):
+            bearer, t0 = await w.admin(server), now()
+            await server.http("/v1/upgrades", {"dry_run": True}, bearer)
+            took.append(now() - t0)
+
+        async def begin():
+            t0, asked = now(), w.go(server.http("/v1/upgrades", {}, bearer))
+            await sleep(sorted(took)[2] + 0.08)
+            number = json.loads(file.read_text())["number"] + 1 if file.exists() else 1
+            cuts = {"number": number, "cuts": {"regions": [region], "links": []}}
+            file.with_suffix(".b").write_text(json.dumps(cuts))
+            file.with_suffix(".b").replace(file)
+            w.cut.add(region)
+            st, reply = await asked
+            print("upgrade:", st, reply, flush=True)
+            await sleep(1)
+
+        async def inside():
+            await sleep(15)
+            for each in (server, w.by[region][0]):
+                print(each.id, await each.http("/v1/status"), flush=True)
+            await n.storm(region)
+            await n.member(region, "store", ("kill",))
+            await sleep(10)
+
+        async def undo():
+            await n.lab("heal", region)
+            w.cut.discard(region)
+
+        await n.fault("cut", [region], begin, undo, inside)
+        await sleep(3)
+        await n.commit(lambda: sleep(15))
+
+    async def flooded(n, region):
+        await sleep(4)
+        n.w.go(n.w.flood(region, 20000))
+        await sleep(16)
+        await n.storm(region)
+
     async def loop(n, until, step, rest):
         while now() < until:
             await step()
@@ -909,6 +977,9 @@ class Nemesis:
                     ),
                 ],
                 "upgrade": lambda: [n.upgrade()],
+                "growlost": lambda: [n.restore_in_a_move()],
+                "upcut": lambda: [n.commit_into_a_cut()],
+                "floodpower": lambda: [n.in_turn(lambda: n.cut(25, n.flooded), n.power)],
                 "upgrow": lambda: [n.upgrade_in_a_move()],
                 "uprestore": lambda: [n.restore_across_the_commit()],
                 "growrestore": lambda: [
@@ -1059,7 +1130,7 @@ async def play(lab, out, plan, seed, seconds, rate, settings):
     stories = Stories(w, out)
     await stories.set_up(int(os.environ.get("BOXES", 1500)))
     if plan.startswith(
-        ("growfire", "growcut", "upgrow", "uprestore", "growrestore", "stuttergrow")
+        ("growfire", "growcut", "upgrow", "uprestore", "growrestore", "stuttergrow", "growlost")
     ):
         idle = ballast(w.regions)
         idle = idle[:6000] if plan.startswith("stutter") else idle
