@@ -55,3 +55,4 @@ A lower privilege alone is not enough, since such a role may permit more command
 
 A model tester suspected that such a demotion is a gain on Junos, and it was (`security-demotion-on-junos-overrides-the-class.py`). `.*` is sent as no pattern, so the template's class decides, while `start shell` is sent as an allow, which beats the class.
 Where the grant has a Junos device, `.*` no longer stands for the new role's permits (`thoughNotToAPermitThatWouldOverrideTheClassOnJunos`). The cost is that such a demotion needs a role that the help desk reaches, or a new invitation.
+A model tester of that fix found that it read the inventory once for each grant, and stalled the directory for seconds at 500 grants and 45,000 devices (`denial-demotion-in-many-grants-stalls-the-directory.py`). One pass now serves the whole change.

@@ -1,10 +1,13 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A help desk that made an invitation, and so may have chosen its engineer's password.
@@ -26,9 +29,7 @@ public record Inviter(String name, List<String> groups) {
     Collection<Grant> all = after.policy().grants().values();
     List<Grant> edited =
         all.stream().filter(it -> !it.equals(before.policy().grants().get(it.name()))).toList();
-    var onJunos = new HashMap<Grant, Boolean>();
-    Predicate<Grant> isOnJunos =
-        grant -> onJunos.computeIfAbsent(grant, it -> isOnJunos(it, after));
+    var isOnJunos = new OnJunos(after);
     after
         .accounts()
         .values()
@@ -102,11 +103,28 @@ public record Inviter(String name, List<String> groups) {
             || role.rules().stream().filter(Role.Rule::permit).allMatch(sure::contains));
   }
 
-  private static boolean isOnJunos(Grant grant, Estate estate) {
-    return estate
-        .devices()
-        .values()
-        .anyMatch(it -> grant.covers(it) && estate.platforms().of(it).junosPatterns());
+  /** Whether a grant has a Junos device. It reads the inventory once, and only if it is asked. */
+  private static final class OnJunos implements Predicate<Grant> {
+    private final Estate estate;
+    private @Nullable Set<String> groups;
+
+    OnJunos(Estate estate) {
+      this.estate = estate;
+    }
+
+    @Override
+    public boolean test(Grant grant) {
+      if (groups == null) {
+        groups =
+            estate
+                .devices()
+                .values()
+                .filter(it -> estate.platforms().of(it).junosPatterns())
+                .flatMap(it -> Stream.concat(Stream.of(Names.EVERYTHING), it.groups().stream()))
+                .collect(toSet());
+      }
+      return grant.deviceGroups().stream().anyMatch(groups::contains);
+    }
   }
 
   private static boolean hasTheDevices(Grant grant, Grant ofOther) {
