@@ -16,6 +16,7 @@ A model tester of the fix found two roles that only read, and were blinded (`den
 A model fixer's lead. Such a role got no limits, lest a job that only reads be blinded. But most of the reason was missing for a user who may not run `show configuration` either: it could read and change everything.
 That user now gets `deny-configuration=.*`, and `apply` names the rule. All of the user's roles count, both for the way in and for the right to see.
 `JunosPatternsTest.netconfOpensNoConfigurationToAUserWhoMayNotSeeIt` and the script's last three cases show it. The cost is that a backup job whose role has only `permit: netconf` must add `permit: show configuration`.
+A model tester of this fix found that a deny such as `.*configuration.*` before `show .*` was not understood (`permit-junos-netconf-user-denied-the-configuration-gets-it.py`). The finished patterns now decide that.
 
 A user who may see the configuration is still held only by the template's class (`aUserWhoMayOnlySeeItCannotChangeItByNetconf`, expected to fail). These were tried:
 

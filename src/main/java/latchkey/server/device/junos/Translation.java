@@ -207,7 +207,10 @@ final class Translation {
     configures =
         Statements.CONFIGURE.stream().anyMatch(commands::lets)
             || (protocolRules().findAny().isPresent() && permitsAStatement());
-    showsTheConfiguration = commands.lets(Statements.SHOW) || mayShowAPart();
+    showsTheConfiguration =
+        commands.lets(Statements.SHOW)
+            || commands.lets(Statements.SHOW + " system")
+            || mayShowAPart();
     List<String> deniedPaths = configures ? deniedPaths() : List.of();
     return new JunosPatterns(
         commands.allowCommands(),
@@ -226,10 +229,12 @@ final class Translation {
         .anyMatch(it -> Statements.pathIn(it.branch()) != null);
   }
 
+  /** A permit of every part is left to the patterns themselves, which know every deny. */
   private boolean mayShowAPart() {
     var part = new Branch(Statements.SHOW + " ", List.of(Branch.ANYTHING));
     int lastUseful = firstDenyOfEvery(part.start());
     return Stream.concat(allowed.stream(), holes.stream())
+        .filter(it -> !(it.branch().isOpen() && part.start().startsWith(it.branch().start())))
         .anyMatch(it -> it.rule() < lastUseful && it.branch().mayOverlap(part));
   }
 

@@ -238,6 +238,8 @@ class JunosPatternsTest {
             patterns("+netconf"),
             patterns("+(junoscript|xml-mode)( .*)?", "+show interfaces( .*)?"),
             patterns("+netconf", "-show configuration( .*)?", "+show .*"),
+            patterns("+netconf", "-.*configuration.*", "+show .*"),
+            patterns("+netconf", "-show conf\\S*( .*)?", "+show .*"),
             patterns("+netconf", "-(configure|edit|set|delete|show conf).*", "+.*"))) {
       assertThat(junos.denyConfiguration()).containsExactly(".*");
       assertThat(junos.allowConfiguration()).isEmpty();
