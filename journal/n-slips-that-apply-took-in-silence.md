@@ -19,3 +19,4 @@ Both were leads of model testers, and `permit-file-means-the-opposite-of-what-it
 
 - `keys: null` kept a job's keys. We had let it pass as deliberate, but it is what a YAML library writes for the blank above. It is refused in YAML. JSON keeps the API's meaning, since an emptied list stays `[]` there.
 - The NetBox tag `!pci` lost its sign, so the device came under the grants for `pci`. A leading `!`, `~` or `¬` now gives `not-pci`. Refusing the file would stop a sync over a tag that its owner may not control. The cost is that a grant which relied on the old name must be edited.
+  A model tester of this fix found that a grant which names such a tag in another script still dropped the sign, and so gave only the opposite devices (`permit-grant-for-a-negated-tag-gives-the-opposite.py`). Both now share one rule.

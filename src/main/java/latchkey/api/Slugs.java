@@ -16,6 +16,7 @@ public final class Slugs {
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}\\p{M}\\p{N}._-]+");
   private static final Pattern NOT_ASCII = Pattern.compile("-*[^ -~][^a-z0-9]*+");
   private static final Pattern LEADING_SIGNS = Pattern.compile("^[._-]+");
+  private static final Pattern NEGATION = Pattern.compile("^[!¬~]\\s*(?=[\\p{L}\\p{N}])");
 
   /** The Latin letters that Unicode does not take apart. */
   private static final Map<String, String> LETTERS =
@@ -48,7 +49,12 @@ public final class Slugs {
 
   /** A group as a file gives it. A grant can thus name a site in the site's own script. */
   public static String group(String text) {
-    return isAscii(text) ? text : of(text);
+    return isAscii(text) ? text : of(withNot(text));
+  }
+
+  /** Spells out a leading sign that negates a tag, which a slug would drop. */
+  public static String withNot(String tag) {
+    return NEGATION.matcher(tag).replaceFirst("not ");
   }
 
   private static boolean isAscii(String text) {

@@ -20,7 +20,6 @@ final class Columns {
   private static final Pattern EXPORTED_NAME = Pattern.compile("[\\w .,:/#()+\\[\\]-]+");
   private static final Pattern BETWEEN_GROUPS = Pattern.compile("[,;|\\s]+");
   private static final Pattern BETWEEN_TAGS = Pattern.compile("\\s*,\\s*");
-  private static final Pattern NEGATION = Pattern.compile("^[!¬~]\\s*(?=[\\p{L}\\p{N}])");
 
   /** The columns that are read as they stand, by their names without punctuation. */
   private static final Map<String, String> VERBATIM =
@@ -119,9 +118,7 @@ final class Columns {
   /** A tag with no letter or digit names no group. */
   private Stream<String> exportedGroups(List<String> row) {
     return Stream.concat(
-            cell(row, "tags").stream()
-                .flatMap(BETWEEN_TAGS::splitAsStream)
-                .map(tag -> NEGATION.matcher(tag).replaceFirst("not ")),
+            cell(row, "tags").stream().flatMap(BETWEEN_TAGS::splitAsStream).map(Slugs::withNot),
             GROUPED_BY.stream()
                 .flatMap(column -> cell(row, column).map(it -> column + " " + it).stream()))
         .map(this::slug)

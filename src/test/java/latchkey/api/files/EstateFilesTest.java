@@ -110,6 +110,9 @@ class EstateFilesTest {
 
     assertThat(request("a.csv", export).devices().getFirst().groups())
         .containsExactly("not-pci", "not-lab", "a");
+    assertThat(request("a.csv", export.replace("!pci", "!東京")).devices().getFirst().groups())
+        .startsWith(Slugs.group("!東京"))
+        .doesNotContain(Slugs.group("東京"));
   }
 
   @Test
