@@ -16,6 +16,8 @@ The JVM decodes arguments by the locale, and replaces what it cannot. Only passw
 
 Any argument that holds the replacement character is refused with exit 2, and the advice to set `LC_ALL=C.UTF-8`.
 
+That stopped revocations from cron, so a `--reason` was let through with a warning. It was then garbled again, and the script failed unnoticed until a model fixer reran it. Such a reason is now read again from `/proc/self/cmdline`, as UTF-8.
+
 ## Tests
 
 `UserCommandsIT.outputThatIsLostOrAnArgumentThatIsGarbledIsAnError`.

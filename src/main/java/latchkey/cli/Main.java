@@ -1,5 +1,9 @@
 package latchkey.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +19,9 @@ public final class Main {
   private static final int FILE_TYPE = 0xF000;
   private static final int PIPE = 0x1000;
 
+  /** Outside a UTF-8 locale, every letter beyond ASCII has become this one. */
+  private static final String UNREADABLE = "\uFFFD";
+
   /** Their exit status says whether the change was saved, which lost output does not alter. */
   private static final Set<String> CHANGES =
       Set.of("revoke", "lock", "unlock", "apply", "reseal", "logout", "enrol");
@@ -23,17 +30,19 @@ public final class Main {
 
   public static void main(String[] args) {
     Terminal.guard();
-    String previous = "";
-    for (String argument : args) {
-      // Outside a UTF-8 locale, every letter beyond ASCII has become this one.
-      if (argument.contains("\uFFFD")) {
+    for (int at = 0; at < args.length; at++) {
+      // A reason is only a note, and must not stand in the way of a revocation.
+      boolean reason =
+          (at > 0 && args[at - 1].equals("--reason")) || args[at].startsWith("--reason=");
+      if (reason && args[at].contains(UNREADABLE)) {
+        args[at] = asUtf8(args, at);
+      }
+      if (args[at].contains(UNREADABLE)) {
         System.err.println("latchkey: " + Secrets.NOT_UTF_8);
-        // A reason is only a note, and must not stand in the way of a revocation.
-        if (!previous.equals("--reason") && !argument.startsWith("--reason=")) {
+        if (!reason) {
           System.exit(BAD_USAGE);
         }
       }
-      previous = argument;
     }
     int status = run(args);
     if (status == 0 && System.out.checkError() && !printsToAPipe()) {
@@ -42,6 +51,18 @@ public final class Main {
       status = args.length > 0 && CHANGES.contains(args[0]) && !dry ? 0 : 1;
     }
     System.exit(status);
+  }
+
+  /** Reads an argument again from the bytes that this process was given, if it can. */
+  private static String asUtf8(String[] args, int at) {
+    try {
+      String[] all = Files.readString(Path.of("/proc/self/cmdline"), ISO_8859_1).split("\0", -1);
+      int place = all.length - 1 - args.length + at;
+      byte[] bytes = place < 0 ? new byte[0] : all[place].getBytes(ISO_8859_1);
+      return new String(bytes, US_ASCII).equals(args[at]) ? new String(bytes, UTF_8) : args[at];
+    } catch (IOException _) {
+      return args[at];
+    }
   }
 
   /** A pipe fails only once its reader, such as {@code head}, has had enough. */

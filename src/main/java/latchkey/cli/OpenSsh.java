@@ -93,7 +93,7 @@ final class OpenSsh {
       } catch (Exception failure) {
         onFailure.accept(failure);
         // Once the pipe closes, ssh would try an empty password.
-        ssh.destroy();
+        ssh.destroyForcibly();
         ssh.waitFor();
       }
     } catch (IOException | InterruptedException failure) {

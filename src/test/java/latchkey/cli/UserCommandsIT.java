@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
@@ -392,8 +393,11 @@ class UserCommandsIT {
     assertThat(dry.redirectOutput(new File("/dev/full")).start().waitFor()).isOne();
     assertThat(garbledAfter("revoke")).contains("Use UTF-8").contains("exit 2");
     assertThat(garbledAfter("revoke job-13 --no-report --reason"))
-        .contains("Use UTF-8")
+        .doesNotContain("Use UTF-8")
         .contains("exit 0");
+    var audit = new AuditLog(lab.file().servers());
+    audit.await(1, "job-13", "rich");
+    assertThat(audit.text()).containsPattern("(?i)Z(ü|\\\\u00fc)rich");
   }
 
   private String garbledAfter(String words) throws Exception {
