@@ -46,12 +46,18 @@ It also found `cat <<EOF | chpasswd` in clear, as it always was. A line that sta
 
 A model tester left the lead that `passwd bob <<< $(echo PASSWORD)` is in clear, and it was. So were `chpasswd < <(echo ...)` and the first half of `(echo A; echo A) | passwd`.
 An `echo` counted only beside a pipe, and only with no bracket before it. Both rules are wider (`aPasswordIsMaskedInASubshellToo`, and the last cases of `security-masking-misses-wrapped-and-signed-secrets.py`). The cost is that any other `echo` on such a line loses its words, as it does beside a pipe.
+A model tester of this fix found that it hid the command after the bracket too (`security-masking-hides-what-follows-a-subshells-echo.py`). An `echo` now ends with its subshell (`whatFollowsTheSubshellStays`).
 
 `yes PASSWORD | passwd` and `sshpass -p $(echo PASSWORD)` stay in clear (`andWhateverProgramHandsItOn`, expected to fail). Any program can print a password, and to hide whatever feeds one would hide commands that are evidence.
 
 ## A command from the root
 
 A model tester of clients found SR OS's keys in clear after `/configure`, and masked after `configure` (`security-masking-takes-a-slash-command-for-a-program.py`). Any first word with a leading slash passed for a Unix program.
-A slash and one plain word is now a device's command. The platform does not decide, since a stored record must be masked alike when its device has gone. The cost is that a program in the root folder with no ending may lose more words after `password`.
+`/configure`, its short forms, `/admin` and `/bof` are now a device's commands. The platform does not decide, since a stored record must be masked alike when its device has gone. We first took any plain word after the slash, and a model tester of that fix found that a program such as `/entrypoint` then lost its own rules.
 
 The same script showed an SNMP key such as `private` in clear after its protocol: any word that starts with `auth` or `priv` passed for a keyword. Those keywords are now listed. `CommandSecretsTest` has both.
+
+The same tester then found `//configure`, and a password piped to a `sudo` whose `-S` is not its first option (`security-masking-misses-a-double-slash-and-sudos-input.py`). Its leads were EIGRP's `hmac-sha-256`, `test aaa group`, `crypto key export`, `-cvauth=key,`, `MYSQL_PWD=` and a BGP group named `term`.
+Each lacked a rule, and has a case in `CommandSecretsTest` and in that script. NX-OS's `authentication KEY` with no `hsrp` on its line stays in clear, since it has the form of `authentication open` (`andAnHsrpKeyOnALineOfItsOwn`, expected to fail).
+
+It also suspected that the search for tokens is quadratic, after a search of 26,000 long records took minutes. Runs of 9,000, 18,000 and 36,000 letters took about 4, 9 and 16 ms at worst, so it is linear, and we left it.

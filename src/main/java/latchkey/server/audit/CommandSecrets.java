@@ -33,6 +33,7 @@ final class CommandSecrets {
           "token",
           " spi ",
           "rmon",
+          "aaa ",
           "communit",
           "trap-g",
           "d-transc",
@@ -61,7 +62,8 @@ final class CommandSecrets {
               + "\"((?:\\\\[\"\\\\/]|\\$(?!\\()|[^\"'`$\\\\\\n]++)*+)\"\\s*+[,}\\]]");
 
   private static final String ASSIGNING =
-      "(?i:(?<!by)pass|passwd|password|secret|token|key|cak|community)=(?!\\[withheld]|\\[secret])";
+      "(?i:(?:(?<!by)pass|passwd|password|_pwd|secret|token|key|cak|community)=|auth=key,)"
+          + "(?!\\[withheld]|\\[secret])";
 
   private static final Pattern INSIDE_A_WORD = insideAWord("\"&;");
 

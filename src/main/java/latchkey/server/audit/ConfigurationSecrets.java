@@ -135,6 +135,8 @@ final class ConfigurationSecrets {
       return at + 1;
     } else if (word.equals("unsupported-transceiver")) {
       return command.hide(at + 2);
+    } else if (word.equals("test") && next.equals("aaa") && command.word(at + 2).equals("group")) {
+      return command.hide(at + 5);
     } else if (at == 1 && isOfEditedSnmp()) {
       return command.hide(2);
     } else if ((command.isKeyword(at) || isShortKeyword(at))
@@ -149,7 +151,7 @@ final class ConfigurationSecrets {
       return hideCommunities(at + 1);
     } else if (snmpUser && (word.equals("auth") || word.equals("priv"))) {
       return next.matches("r[ow]") ? at + 1 : command.hide(pastQualifiers(at + 1));
-    } else if ((snmpUser || ipsec) && CIPHER.matcher(word).matches()) {
+    } else if ((snmpUser || ipsec || isAnExportOfKeys()) && CIPHER.matcher(word).matches()) {
       return command.hide(pastQualifiers(at + 1));
     } else if (snmpUser && SNMP_PROTOCOL.matcher(word).matches() && !namesSomebody(at)) {
       if (at + 2 == command.size() || !AFTER_A_PROTOCOL.matcher(next).matches()) {
@@ -159,7 +161,7 @@ final class ConfigurationSecrets {
     } else if ((ipsec && (word.equals("cipher") || word.equals("authenticator")))
         || (word.equals("trap") && command.word(0).equals("rmon"))) {
       return command.hide(at + 1);
-    } else if (MODES.contains(word)
+    } else if ((MODES.contains(word) || (word.equals("mode") && next.equals("hmac-sha-256")))
         && QUALIFIER.matcher(next).matches()
         && at + 2 < command.size()
         && !next.equals("password")) {
@@ -170,6 +172,10 @@ final class ConfigurationSecrets {
       return command.hide(pastQualifiers(at + 1));
     }
     return at + 1;
+  }
+
+  private boolean isAnExportOfKeys() {
+    return command.word(0).equals("crypto") && command.word(2).equals("export");
   }
 
   /** A line that a device is to run later is logged as it was typed. */
@@ -197,7 +203,9 @@ final class ConfigurationSecrets {
   /** Devices send their own keywords in lower case, so {@code TOP-SECRET} is none. */
   private boolean isName(int at) {
     String word = command.word(at);
-    return (BEFORE_A_NAME.contains(command.word(at - 1)) && !namesSomebody(at - 1))
+    return (BEFORE_A_NAME.contains(command.word(at - 1))
+            && !namesSomebody(at - 1)
+            && !command.word(at - 2).equals("group"))
         || (at > 0
             && (word.contains("-") || word.contains("_") || word.equals("pass"))
             && !command.asTyped(at).equals(word)

@@ -37,6 +37,10 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
     return new MaskedCommand(words.subList(first, size()), signsAreText, hidden);
   }
 
+  MaskedCommand upTo(int end) {
+    return new MaskedCommand(words.subList(0, end), signsAreText, hidden);
+  }
+
   /** In lower case. Empty where there is no word. */
   String word(int at) {
     return at >= 0 && at < size() ? words.get(at).text() : "";

@@ -58,14 +58,17 @@ final class ProgramSecrets {
       setOf(
           "sudo echo printf curl wget sshpass useradd usermod ssh show include exclude begin section");
 
-  /** A device's command such as SR OS's {@code /configure}. Programs are in folders. */
-  private static final Pattern FROM_THE_ROOT = Pattern.compile("/[a-z-]*+");
+  /** SR OS's commands that hold secrets, which may start with a slash or two. */
+  private static final Pattern FROM_THE_ROOT =
+      Pattern.compile("//?(?:co|con|conf(?:i|ig|igu|igur|igure)?|admin|bof)?");
 
   private static final Pattern FEEDS_PASSWORDS =
       Pattern.compile(
-          "chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd|sudo -s\\b"
+          "chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd"
+              + "|sudo(?: -[a-z]*[ugp] \\S++| -\\S++){0,4} (?:-[bekn]*s[bekn]*|--stdin)\\b"
               + "|(?<!/etc/)passwd[^;&|<]{0,80}<<< ?(?:\\$\\(|`)");
 
+  private static final Pattern CLOSES = Pattern.compile("[^(]*(?<!\\\\)\\)");
   private static final Pattern SUBSHELL = Pattern.compile("^<?\\(");
 
   private static final Pattern PASSWD = Pattern.compile("(?<!/etc/)passwd");
@@ -92,18 +95,8 @@ final class ProgramSecrets {
   /** False if the command is a network device's, or holds one. */
   static boolean hideIn(MaskedCommand command, Feeding feeding) {
     hideOptions(command);
-    for (int at = 0; feeding.byEcho() && at < command.size(); at++) {
-      String name = SUBSHELL.matcher(nameAt(command, at)).replaceFirst("");
-      if (name.equals("echo") || name.equals("printf")) {
-        at = command.hidePhrase(at + 1, Set.of()) - 1;
-        // What came first may have been a format in quotes.
-        while (name.equals("printf")
-            && at + 1 < command.size()
-            && !command.isRedirect(at + 1)
-            && !command.startsALine(at + 1)) {
-          command.hide(++at);
-        }
-      }
+    if (feeding.byEcho()) {
+      hideEchoes(command);
     }
     if (feeding.byHereString()) {
       hideHereStrings(command);
@@ -158,6 +151,39 @@ final class ProgramSecrets {
       }
     }
     return command.size();
+  }
+
+  private static void hideEchoes(MaskedCommand command) {
+    int end = 0;
+    for (int at = 0; at < command.size(); at++) {
+      String name = SUBSHELL.matcher(nameAt(command, at)).replaceFirst("");
+      if (!name.equals("echo") && !name.equals("printf")) {
+        continue;
+      }
+      end = end > at ? end : endOfSubshell(command, at);
+      MaskedCommand inner = command.upTo(end);
+      at = inner.hidePhrase(at + 1, Set.of()) - 1;
+      // What came first may have been a format in quotes.
+      while (name.equals("printf")
+          && at + 1 < end
+          && !inner.isRedirect(at + 1)
+          && !inner.startsALine(at + 1)) {
+        inner.hide(++at);
+      }
+      // The bracket stays, so that a search which masks this again stops there too.
+      if (at == end - 1 && CLOSES.matcher(command.word(at)).matches()) {
+        command.hidden().clear(command.words().get(at).end() - 1);
+      }
+    }
+  }
+
+  /** Past the first word from here on that closes a bracket, or else the command's end. */
+  private static int endOfSubshell(MaskedCommand command, int from) {
+    int at = from;
+    while (at + 1 < command.size() && !CLOSES.matcher(command.word(at)).matches()) {
+      at++;
+    }
+    return at + 1;
   }
 
   private static void hideHereStrings(MaskedCommand command) {
@@ -215,9 +241,7 @@ final class ProgramSecrets {
 
   private static boolean isAProgram(MaskedCommand command, int at) {
     String word = command.word(at);
-    return FROM_THE_ROOT.matcher(word).matches()
-        ? KNOWN.contains(word.substring(1))
-        : word.startsWith("/") || KNOWN.contains(word);
+    return (word.startsWith("/") && !FROM_THE_ROOT.matcher(word).matches()) || KNOWN.contains(word);
   }
 
   /** An option counts from its program's name on, and its value may touch it. */

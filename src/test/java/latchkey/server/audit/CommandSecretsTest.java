@@ -153,7 +153,18 @@ class CommandSecretsTest {
         / configure system time ntp authentication-key 1 key {Canary}
         /usr/bin/ssh r1 /configure system security snmp usm-community {Canary} group g
         /show system security keychain key CORE
-        /backup.sh key {Canary} /etc/shadow
+        //configure system security snmp usm-community {Canary} group g
+        authentication mode hmac-sha-256 {Canary}
+        authentication mode hmac-sha-256 7 {Canary}
+        authentication mode md5
+        test aaa group tacacs+ bob {Canary} legacy
+        crypto key export rsa K pem terminal 3des {Canary}
+        exec /usr/bin/TerminAttr -cvauth=key,{Canary} -smashexcludes=ale
+        /usr/bin/env MYSQL_PWD={Canary} mysql
+        /usr/bin/env PWD=/root OLDPWD=/ ls
+        set protocols bgp group term authentication-key {Canary}
+        /backup token {Canary} --wipe prod
+        /entrypoint --API-KEY {Canary}
         /usr/bin/nv set service snmp-server username u auth-sha {authCanary} encrypt-aes {private}
         /usr/bin/nv set service snmp-server username u auth-sha {priv-canary} encrypt-aes {secret}
         snmp-server user u hmac-sha {key-string} {Canary}
@@ -276,6 +287,10 @@ class CommandSecretsTest {
           linux           # /bin/sh -c bash <<<'sshpass -p {Canary} ssh h'
           linux           # /bin/sh -c printf {'%s:%s'} {'bob'} {Canary} | chpasswd
           linux           # /bin/sh -c TOKEN={abc}&&Canary
+          linux           # /bin/sh -c echo {Canary} | sudo -u root -S id
+          linux           # /bin/sh -c echo {Canary} | sudo -kS id
+          linux           # /bin/sh -c echo {Canary} | sudo -k --stdin id
+          linux           # /bin/sh -c echo Canary | sudo -n ls -s
           linux           # /usr/bin/ssh h TOKEN={abc}&&Canary
           linux           # /usr/bin/env TOKEN={abc&&def} ssh h true
           nxos            # configure terminal ; interface Vlan1 ; hsrp 1 ; authentication {abc} (SUCCESS)
@@ -306,10 +321,27 @@ class CommandSecretsTest {
     assertThat(onLinux(script + "; reboot now")).doesNotContain("Canary").endsWith("; reboot now");
   }
 
+  @Test
+  void whatFollowsTheSubshellStays() {
+    for (String input :
+        List.of("< <(echo Canary)", "<<< $(echo a Canary)", "< <(printf '%s' Canary)")) {
+      String logged = onLinux("sudo -S " + input + " rm -rf /data");
+
+      assertThat(logged).doesNotContain("Canary").endsWith(") rm -rf /data");
+      assertThat(onLinux(logged.replace("/bin/bash -c ", ""))).isEqualTo(logged);
+    }
+  }
+
   @KnownIssue
   void andWhateverProgramHandsItOn() {
     assertThat(onLinux("yes Canary | passwd bob") + onLinux("sshpass -p $(echo Canary) ssh h"))
         .doesNotContain("Canary");
+  }
+
+  /** It has the form of {@code authentication open}, and only an earlier command tells which. */
+  @KnownIssue
+  void andAnHsrpKeyOnALineOfItsOwn() {
+    assertThat(mask("command", "authentication Canary")).doesNotContain("Canary");
   }
 
   private static String onLinux(String script) {
