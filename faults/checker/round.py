@@ -901,7 +901,7 @@ class Nemesis:
             took.append(now() - t0)
 
         async def begin():
-            t0, asked = now(), w.go(server.http("/v1/upgrades", {}, bearer))
+            asked = w.go(server.http("/v1/upgrades", {}, bearer))
             await sleep(sorted(took)[2] + 0.08)
             number = json.loads(file.read_text())["number"] + 1 if file.exists() else 1
             cuts = {"number": number, "cuts": {"regions": [region], "links": []}}

@@ -5,7 +5,7 @@ usage: strict.py ROUND... [-v RULE]     Exits 1 if a rule that starts with ! is 
 import collections
 import sys
 
-from check import NEVER, UNDECIDED, Judge, load, region
+from check import UNDECIDED, Judge, load, region
 
 WAN = ("cut", "link")
 
