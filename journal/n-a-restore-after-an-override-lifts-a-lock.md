@@ -10,7 +10,8 @@ starts from a view. It judges old snapshots, backups and audit records by the sa
 **Fix.** The view notes the lower basis. This is at level 4, and changes no format.
 
 **Cost, and what is left.** A later restore takes the disk's last 20 entries, at most 10 s, for lost, unless a witness has been heard from beyond them. It denies again what their audit records denied.
-A source or a cut region whose index is among them passes for one that knows more, so what it lacks is locked or removed. Each step is listed. The cure is to keep the chains in the view, which changes a format.
+A source or a cut region whose index is among them passes for one that knows more, so what it lacks is locked or removed. The chains in the view would cure that, at the cost of a format, but not the replay of audit records.
+A model tester of the fix showed the cost with `denial-restore-undoes-what-an-override-had-kept.py`: after an override that lost nothing, a restore removed a grant, and locked an unlocked job again without naming it. We kept the fix, since a lifted lock is worse.
 
 **Tests.** `LostDirectoryTest.norDoesARestoreAfterThatWhileTheOnlyRegionThatKnowsIsCutOff`, and `aRegionThatWasMerelyBehindThroughAnOverrideAndARestoreBringsNothingBack` for the opposite case.
 `evenIfItMissedTheLastSecondsOfTheOverriddenDisk` is expected to fail.

@@ -16,7 +16,8 @@ The same tester showed that a locked key counted as one that works, so its succe
 That tester also showed that a witness could be ahead of a restore's basis and yet behind what it replayed from the audit log. Once the restore's own admin was removed, a demoted job was taken as an admin again
 (`security-late-witness-undoes-a-demotion-that-the-restore-replayed.py`). A restore now notes its newest change, and no admin is taken from a witness that lacks it, or after a restore below level 4.
 Such a witness still has the accounts locked that it knows otherwise, so the runbook keeps the restore's admin until the heal.
-A model tester of these fixes found two slips by reading. A plain job's locked key could become an admin's (`evenIfThatKeyIsLockedForNow`), and no admin was taken after a young cluster's override below level 4. Both are fixed.
+A model tester of these fixes found two slips by reading. A plain job's locked key could become an admin's (`security-late-witness-promotes-a-plain-jobs-locked-key.py`), and no admin was taken after a young cluster's override below level 4. Both are fixed.
+That tester also showed what the rule on keys costs, with `denial-two-witnesses-in-turn-leave-no-admin.py`. An earlier witness's revocation leaves the same mark as an operator's, so the job is not taken. We kept the rule, since the old bug let a shut-out job in.
 
 **Cost, and what is left.** An admin that was taken may have been ended by a still later change that no witness has, like any other lost revocation.
 A lost unlock is not taken, nor is an admin whom an earlier witness has locked or left with no key while another remained, nor a promoted job that has been given a key since. Nor is a job with no working key once the horizon has moved in the new era, since its marks may have been dropped. Those can still leave none, and [a restore](../docs/members.md#the-override) is then the way out.
