@@ -48,4 +48,4 @@ From a model tester's lead, shown by `denial-ssh-keeps-a-name-that-is-barred-mea
 SSH cannot change its user within a connection, so the command now ends `ssh` and starts again. Nothing has run by then. The cost is that a jump host asks again.
 
 The same script showed that a refused late token let `ssh` send an empty password. `ssh` is now ended first, and the command exits 1. `UserCommandsIT` has a test of each.
-A model tester of this fix saw it hang once under a caller that ignores SIGTERM, so `ssh` gets SIGKILL.
+A model tester of this fix saw it hang once under a caller that ignores SIGTERM, so `ssh` gets SIGKILL (`denial-ssh-hangs-if-its-caller-ignores-sigterm.py`).
