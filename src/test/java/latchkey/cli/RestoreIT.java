@@ -59,6 +59,15 @@ class RestoreIT {
         assertThat(allUnderLoad).as("the load lasted as long as the restore").isTrue();
       }
 
+      // The load lifts no lock that it took in its last seconds. Its checker has judged these.
+      operator.run(
+          "unlock",
+          "job-0",
+          "device:west-ios-0",
+          "device:central-ios-0",
+          "device:east-ios-0",
+          "--lab",
+          dir);
       assertThat(fleet.run("job-0", router, "before", "show clock")).isEqualTo("no (revoked)");
       for (String region : Lab.REGIONS) {
         assertThat(tryToken("leaver", region)).contains("key is wrong");
