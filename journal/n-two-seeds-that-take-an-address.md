@@ -8,3 +8,5 @@
 | 951000406 | A good shell was barred | Its record took back a second address, which it had last had in another region and with another first address. That region was cut off, and until its hand-over a revoked shell may be under any older name | `OtherAddressesTest.norDoesItDenyAGoodOneWhileItsFormerRegionIsCutOff` |
 
 The first needs a record whose platform is not true to its box, which [Shells](../docs/shells.md#what-is-assumed) assumes it to be.
+
+A later sweep at 599464a1 was stopped before its end. Seed 954000134 of `--moving` barred a shell with no cause that the checks know, and does the same at 54ad1ad3. Nobody has traced it, and it has no test.
