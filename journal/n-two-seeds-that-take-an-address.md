@@ -9,4 +9,4 @@
 
 The first needs a record whose platform is not true to its box, which [Shells](../docs/shells.md#what-is-assumed) assumes it to be.
 
-A later sweep at 599464a1 was stopped before its end. Seed 954000134 of `--moving` barred a shell with no cause that the checks know, and does the same at 54ad1ad3. Nobody has traced it, and it has no test.
+A later sweep at 599464a1 was stopped before its end. Its seed 954000134 of `--moving` is [a third case](n-a-replaced-shell-comes-back.md).

@@ -130,6 +130,25 @@ class OtherAddressesTest {
     assertThat(good.command()).isEmpty();
   }
 
+  /** The revoked shell's stop never comes. The next login on its port shows that it has ended. */
+  @Test
+  @KnownIssue
+  void norOneThatANewerLoginHasReplacedOnItsPort() {
+    var shard = new Shard(Level.NEWEST);
+    Device dual = device("a", "west", HOSTS.subList(0, 2), Platform.IOS);
+    Device moved = device("a", "west", HOSTS.subList(2, 3), Platform.IOS);
+    Device both = device("a", "west", List.of(HOSTS.get(2), HOSTS.get(1)), Platform.IOS);
+    shard.edit(new Edit.PutDevice(dual));
+    shard.revoke(shard.logIn("alice", dual).start().token());
+    shard.edit(new Edit.PutDevice(moved));
+    Shard.Session good = shard.logIn("alice", moved).start();
+
+    shard.edit(new Edit.PutDevice(both));
+    shard.handOverTo(both);
+
+    assertThat(good.command()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"false,true", "true,true", "false,false"})
   void norDoesAFirstAddressThatComesBack(boolean inANetwork, boolean hasAClock) {
@@ -302,10 +321,15 @@ class OtherAddressesTest {
   }
 
   static Device device(String name, String region, List<Prefix> addresses) {
+    return device(name, region, addresses, Platform.NXOS);
+  }
+
+  private static Device device(
+      String name, String region, List<Prefix> addresses, Platform platform) {
     return new Device(
         name,
         addresses.getFirst(),
-        Platform.NXOS,
+        platform,
         region,
         List.of(),
         List.of(new Bytes(new byte[1])),
