@@ -16,6 +16,18 @@ A model fixer that wrote none of these changes compared each with what it replac
 
 Two hundred seeds of `--moving` from 850000000, each with local locks, passed on a scratch copy without the clause of `mayBeCoarse`. None of them needed `hasFallenUnder`.
 
+## The unlock in `RestoreIT`
+
+The test once found job-0 `locked` where it expected `revoked`. Since 1774e670 it unlocks that job and three devices after the load. That run's history was not kept, so this verdict is by reading.
+
+**The unlock is needed, but the reason given for it is wrong.** It blamed a lock from the load's last 4 s. The load takes no lock that late: it signs in as an admin once, and the restore ends that sign-in. From then on its locks and unlocks are all refused.
+What stays is a lock from about the last 4 s before the directory was lost, which the restore rightly keeps. So a check that each lock is from after the restore would fail on just those runs. It also follows that the load saves no mark in the restored directory.
+
+**It is looser.** It also lifts a lock on those four that the restore made or brought back. Only the drill's checker could then notice, if the load asked for that subject.
+
+Author, reason and index do not tell the two apart. A lock that comes back had the load for its author, and one that is replayed from the audit log gets a new index. The load's history does: a lock may stand only if more of the load's locks on that subject may have been saved than its unlocks were, up to the restore's newest source.
+That allows for a lock whose answer was lost, and for an unlock that no witness had, which a restore does not make again.
+
 ## The excuse with no limit
 
 The drill excused missing audit records of its set-up, and of devices outside its sample. It now reads the set-up's too, which costs one more pass over the history and the reading of those records.
