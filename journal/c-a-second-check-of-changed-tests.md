@@ -26,7 +26,7 @@ What stays is a lock from about the last 4 s before the directory was lost, whic
 **It is looser.** It also lifts a lock on those four that the restore made or brought back. Only the drill's checker could then notice, if the load asked for that subject.
 
 Author, reason and index do not tell the two apart. A lock that comes back had the load for its author, and one that is replayed from the audit log gets a new index. The load's history does: a lock may stand only if more of the load's locks on that subject may have been saved than its unlocks were, up to the restore's newest source.
-That allows for a lock whose answer was lost, and for an unlock that no witness had, which a restore does not make again.
+That allows for a lock whose answer was lost, and for an unlock that no witness had, which a restore does not make again. The test now demands this of each of the four that `get locks` lists, and unlocks only those.
 
 ## The excuse with no limit
 

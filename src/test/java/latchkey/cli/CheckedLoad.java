@@ -8,6 +8,16 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import latchkey.drill.history.Answer;
+import latchkey.drill.history.Call;
+import latchkey.drill.history.Change;
+import latchkey.drill.history.History;
+import latchkey.drill.history.Mark;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -54,6 +64,35 @@ final class CheckedLoad implements AutoCloseable {
     for (String promise : promises) {
       assertThat(checked.path(promise).asLong()).as(promise).isPositive();
     }
+  }
+
+  /**
+   * The subjects on which the ended load may have left a lock, in a directory that has only its
+   * unlocks up to this index. The load has one lock at a time on each, so it is enough to count.
+   */
+  Set<String> mayHaveLeftLocked(long index) {
+    var standing = new HashMap<String, Integer>();
+    History.open(List.of(history()))
+        .forEach(
+            entry -> {
+              if (entry instanceof Change change) {
+                for (Mark mark : change.marks()) {
+                  String id = mark.subject().name().toLowerCase(Locale.ROOT) + ':' + mark.name();
+                  standing.merge(id, locksAdded(mark, change.calls(), index), Integer::sum);
+                }
+              }
+            });
+    standing.values().removeIf(count -> count <= 0);
+    return standing.keySet();
+  }
+
+  private static int locksAdded(Mark mark, List<Call> calls, long index) {
+    Predicate<Call> saved = call -> call.answer() == Answer.YES;
+    return switch (mark.kind()) {
+      case LOCK -> calls.stream().anyMatch(saved.or(it -> it.answer().leavesDoubt())) ? 1 : 0;
+      case UNLOCK -> calls.stream().anyMatch(saved.and(it -> it.index() <= index)) ? -1 : 0;
+      case REVOKE, LOGOUT -> 0;
+    };
   }
 
   @Override

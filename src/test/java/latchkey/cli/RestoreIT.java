@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import latchkey.config.ProcessConfig;
 import latchkey.config.ServerConfig;
@@ -50,24 +52,16 @@ class RestoreIT {
       try (var load = new CheckedLoad(dir, WORKLOAD, LabFile.in(dir))) {
         operator.run("apply", removal, "--lab", dir);
         operator.run("lock", "suspect", "--lab", dir);
-        assertThat(operator.restoreDirectory(backup, dir.resolve("restored")))
-            .contains("witness of east: index", "Unknown: the period from");
+        String report = operator.restoreDirectory(backup, dir.resolve("restored"));
+        assertThat(report).contains("witness of east: index", "Unknown: the period from");
         assertThat(fleet.logIn("job-0", router, "again", spent))
             .isIn("no (already_used)", "no (unknown_token)");
         boolean allUnderLoad = load.isRunning();
         load.check(operator, "P1", "P2", "P3", "P5", "P6", "wrong_permit", "wrong_denial");
         assertThat(allUnderLoad).as("the load lasted as long as the restore").isTrue();
+        liftTheLoadsLocks(operator, load.mayHaveLeftLocked(newestIndexIn(report)));
       }
 
-      // The load lifts no lock that it took in its last seconds. Its checker has judged these.
-      operator.run(
-          "unlock",
-          "job-0",
-          "device:west-ios-0",
-          "device:central-ios-0",
-          "device:east-ios-0",
-          "--lab",
-          dir);
       assertThat(fleet.run("job-0", router, "before", "show clock")).isEqualTo("no (revoked)");
       for (String region : Lab.REGIONS) {
         assertThat(tryToken("leaver", region)).contains("key is wrong");
@@ -83,6 +77,36 @@ class RestoreIT {
       assertThat(dryRunWithSecretsOfADroppedKey())
           .contains("the backup would not serve", "sealing key that has been dropped");
     }
+  }
+
+  /**
+   * The restore ends the load's sign-in, so the load cannot lift a lock that it took just before
+   * the loss. Any other lock on what the test goes on to use is the restore's fault.
+   */
+  private void liftTheLoadsLocks(Operator operator, Set<String> ofTheLoad) throws Exception {
+    // It exits 4 if it lacks local locks or those for wrong codes, which do not matter here.
+    String listing = Launcher.run(dir, "get", "locks", "--lab", dir).output();
+    List<String> locked = listing.lines().map(line -> line.split(" ", 2)[0]).toList();
+    assertThat(locked).as(listing).contains("principal:suspect");
+    List<String> used =
+        List.of(
+            "principal:job-0", "device:west-ios-0", "device:central-ios-0", "device:east-ios-0");
+    for (String subject : used) {
+      if (locked.contains(subject)) {
+        assertThat(ofTheLoad).as("the load's locks, beside%n%s", listing).contains(subject);
+        operator.run("unlock", subject.replace("principal:", ""), "--lab", dir);
+      }
+    }
+  }
+
+  /** A restore makes no unlock again that is newer than all of its sources. */
+  private static long newestIndexIn(String report) {
+    return Pattern.compile("(?m): index (\\d+)$")
+        .matcher(report)
+        .results()
+        .mapToLong(found -> Long.parseLong(found.group(1)))
+        .max()
+        .orElseThrow();
   }
 
   private String tryToken(String job, String region) throws Exception {
