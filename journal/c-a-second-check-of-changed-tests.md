@@ -13,6 +13,7 @@ A model fixer that wrote none of these changes compared each with what it replac
 | `CapacityTest` | Looser. One address had to be under half of TACACS+ only beside an idle API, and one figure was no longer checked | Both are back, and pass |
 | `RelayTest` | As strict. It fails if every store member gets the right | Unchanged |
 | `RaftLogTest.aLeaderWhoseSnapshotIsDamagedStopsAndTheThirdMemberRefills` | As strict. It fails if the leader does not verify its snapshot | Unchanged |
+| `EstateFilesTest.aJobWhoseLastKeyWasDeletedFromItsFileIsRefused`, and `UserCommandsIT`'s garbled `--reason` | By reading, each follows a fix and demands more: a refusal, and the right letters in the audit log | Unchanged |
 
 Two hundred seeds of `--moving` from 850000000, each with local locks, passed on a scratch copy without the clause of `mayBeCoarse`. None of them needed `hasFallenUnder`.
 
