@@ -3,7 +3,9 @@ package latchkey.simulation;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +16,7 @@ import latchkey.model.Platform;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Habits;
+import latchkey.simulation.world.Holder;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
@@ -141,6 +144,54 @@ class GuessedRightsTest {
     world.runFor(ofSeconds(6));
 
     return newer.run("show version");
+  }
+
+  @InWorlds
+  void aLoggedOutShellKeepsNoRightsFromALaterLoginThatHasStopped(long seed) {
+    var world = World.threeRegions(seed);
+
+    assertThat(commandAfterALogoutAndALaterShell(world, false)).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  void norIfItsExecWasSentTwiceAfterAnotherLoginShowedTheClock(long seed) {
+    var world = World.threeRegions(seed);
+    world.region(WEST).logIn(DEPLOY, SWITCH);
+
+    assertThat(commandAfterALogoutAndALaterShell(world, true)).isEqualTo(NO_LOGIN);
+  }
+
+  @InWorlds
+  @KnownIssue
+  void norIfItsExecWasSentTwiceAndNoClockIsKnown(long seed) {
+    var world = World.threeRegions(seed);
+
+    assertThat(commandAfterALogoutAndALaterShell(world, true)).isEqualTo(NO_LOGIN);
+  }
+
+  /** Each record has a time and comes at once, but no start beside a second place shows a clock. */
+  private static Outcome commandAfterALogoutAndALaterShell(World world, boolean resendsTheExec) {
+    var west = world.region(WEST);
+    var run = new Holder(west.server(), west.signIn(BACKUP));
+    Shell loggedOut = west.connect(run.signedIn(), SWITCH);
+    loggedOut.redeemAt(west.server()).awaitYes();
+    assertThat(loggedOut.exec()).isEqualTo(PERMITTED);
+    if (resendsTheExec) {
+      assertThat(loggedOut.exec()).isEqualTo(PERMITTED);
+    }
+    loggedOut.start();
+    world.runFor(ofSeconds(6));
+    assertThat(run.logOut()).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+    Shell later = openWithNoStart(west);
+    assertThat(later.exec()).isEqualTo(PERMITTED);
+    later.start();
+    world.runFor(ofSeconds(2));
+
+    later.stop();
+    world.runFor(ofSeconds(6));
+
+    return loggedOut.run("show version");
   }
 
   private static Shell openWithNoStart(Client client) {
