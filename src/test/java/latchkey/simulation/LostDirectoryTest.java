@@ -7,6 +7,7 @@ import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.NO_LEASE;
 import static latchkey.simulation.world.Outcome.NO_ROLE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -62,6 +63,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.tacacs.Caller;
 import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 
@@ -254,6 +256,32 @@ class LostDirectoryTest {
 
     assertThat(west.tryMint(east.signIn(ALICE), ROUTER)).isEqualTo(NO_LEASE);
     assertThat(west.logIn(east.signIn(BOB), ROUTER).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  /** The token has an index of the old era, which ends just after the login. */
+  @KnownIssue
+  @InWorlds
+  void aHealedRegionRefusesANewSignInsMintOrPermitsItsShell(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var backup = at(world, EAST).backUp();
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    world.directory().forEach(Member::wipe);
+    at(world, EAST).restore(backup, world.directory());
+    awaitNewEra(world, backup, WEST.others());
+    var job = world.region(EAST).signIn(DEPLOY);
+
+    world.heal();
+    var mint = world.history().mint(west.server(), job, ROUTER);
+    if (mint.attempt().await() == MINTED) {
+      var caller = new Caller(mint.attempt().value().user(), "tty1", Client.JUMP_HOST);
+      var shell = world.history().shell(west.server(), mint, world.history().box(ROUTER), caller);
+      assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+      awaitNewEra(world, backup, Region.ALL);
+
+      assertThat(shell.exec()).isEqualTo(PERMITTED);
+    }
   }
 
   @InWorlds
