@@ -33,7 +33,7 @@ final class CommandSecrets {
           "token",
           " spi ",
           "rmon",
-          "aaa ",
+          " aaa ",
           "communit",
           "trap-g",
           "d-transc",
