@@ -4,7 +4,7 @@
 
   <groupId>latchkey</groupId>
   <artifactId>latchkey</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <name>Latchkey</name>
   <description>Short-lived, single-use logins for routers and switches</description>
 
@@ -21,6 +21,7 @@
     <!-- Read by both test plugins. -->
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xss4m</argLine>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF</errorprone.flags>
+    <forks>3</forks>
   </properties>
 
   <dependencies>
@@ -226,7 +227,7 @@
         <version>3.5.4</version>
         <configuration>
           <!-- Many tests wait more than they compute, so three at once suit four CPUs too. -->
-          <forkCount>3</forkCount>
+          <forkCount>${forks}</forkCount>
         </configuration>
       </plugin>
       <plugin>

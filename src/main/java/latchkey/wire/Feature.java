@@ -122,7 +122,10 @@ public enum Feature {
   COMPARED_KEYS(4),
 
   /** A witness's member tells its peers of its servers. */
-  INHERITED_SERVERS(4);
+  INHERITED_SERVERS(4),
+
+  /** A revocation retires every login name that it may hit, and no shard counts shells. */
+  LOGIN_NAMES(5);
 
   private final int level;
 

@@ -16,7 +16,8 @@ import java.nio.file.Path;
 public enum EarlierRelease {
   V0_1_0("2775af4", 1),
   V0_2_0("a548f32", 2),
-  V0_3_0("7e2e881", 3);
+  V0_3_0("7e2e881", 3),
+  V0_4_0("a7b024c6", 4);
 
   private final String commit;
   private final int level;

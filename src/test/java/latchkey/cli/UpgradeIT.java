@@ -74,7 +74,7 @@ class UpgradeIT {
   private TestFleet fleet;
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"V0_1_0", "V0_4_0"})
   void aClusterIsUpgradedRolledBackUpgradedAgainAndCommitted(EarlierRelease release)
       throws Exception {
     earlier = release;

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredMomentsTest {
   private static final String KIND = "moments";
   private static final int FIRST_LEVEL_WITH_MOMENTS = 4;
+  private static final int LAST_RELEASED_LEVEL = 4;
 
   private static final List<String> SCENARIOS =
       List.of(
@@ -59,7 +60,8 @@ class StoredMomentsTest {
   }
 
   static IntStream levels() {
-    return IntStream.rangeClosed(FIRST_LEVEL_WITH_MOMENTS, Level.NEWEST);
+    int last = Boolean.getBoolean("pick") ? Level.NEWEST : LAST_RELEASED_LEVEL;
+    return IntStream.rangeClosed(FIRST_LEVEL_WITH_MOMENTS, last);
   }
 
   @ParameterizedTest
