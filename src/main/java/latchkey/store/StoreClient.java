@@ -20,6 +20,7 @@ import latchkey.model.LocalLock;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Target;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Loss;
 
@@ -82,6 +83,20 @@ public final class StoreClient {
 
   public CompletableFuture<LiveLines> liveLines(long markIndex, List<Line> lines, long timeoutMs) {
     return group.call(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
+  }
+
+  /** Gives denials too. A line gets no summary only if its device's record has just changed. */
+  public CompletableFuture<LiveLines> confirmLines(
+      long markIndex, List<Line> lines, long timeoutMs) {
+    var request = new StoreRequest.ConfirmLines(new StoreRequest.ReadLines(markIndex, lines));
+    return group.call(request, LiveLines.class, timeoutMs);
+  }
+
+  /** A batch that is sent twice counts once. */
+  public CompletableFuture<Accounted> account(
+      long markIndex, List<SessionRecord> records, long timeoutMs) {
+    var request = new StoreRequest.Account(markIndex, new StoreCommand.Account(records));
+    return group.call(request, Accounted.class, timeoutMs);
   }
 
   public CompletableFuture<BusyLines> busyLines(long markIndex, long before, long timeoutMs) {

@@ -13,6 +13,7 @@ import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Inherited;
 import latchkey.store.shells.Loss;
 import latchkey.store.shells.Scope;
@@ -274,4 +275,14 @@ public sealed interface StoreCommand {
    */
   @Since(4)
   record Diverged() implements StoreCommand {}
+
+  /** Gives {@link Accounted}. */
+  @Since(5)
+  record Account(List<SessionRecord> records) implements StoreCommand {
+    public Account {
+      if (records.size() > SessionRecord.MAX_PER_BATCH) {
+        throw new IllegalArgumentException("too many records");
+      }
+    }
+  }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.consensus.GroupService;
 import latchkey.consensus.NotLeaderException;
@@ -137,6 +138,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return switch (request) {
       case StoreRequest.Decide _,
           StoreRequest.ReadLines _,
+          StoreRequest.ConfirmLines _,
+          StoreRequest.Account _,
           StoreRequest.ReadBusyLines _,
           StoreRequest.ListLogins _,
           StoreRequest.FindStranded _,
@@ -175,6 +178,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           decide(caller, markIndex, command);
       case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
           atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
+      case StoreRequest.ConfirmLines(StoreRequest.ReadLines(long markIndex, List<Line> lines)) ->
+          atIndex(markIndex, replica::barrier).thenApply(_ -> read(lines, markIndex, _ -> true));
+      case StoreRequest.Account(long markIndex, StoreCommand.Account account) ->
+          atIndex(markIndex, () -> replica.submit(account));
       case StoreRequest.ReadBusyLines(long markIndex, long before) ->
           atIndex(markIndex, () -> completedFuture(busyBefore(before)));
       case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
@@ -354,13 +361,17 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
    * applied that mark, so even a deposed leader that has the sender's marks knows of it.
    */
   private LiveLines liveAmong(List<Line> lines, long markIndex) {
+    return read(lines, markIndex, summary -> summary.refusal().isEmpty());
+  }
+
+  private LiveLines read(List<Line> lines, long markIndex, Predicate<LineSummary> wanted) {
     long nowMs = replica.nowMs();
     return new LiveLines(
         lines.stream()
             .map(
                 line ->
                     Optional.of(state.lines().summary(line, nowMs))
-                        .filter(summary -> summary.refusal().isEmpty())
+                        .filter(wanted)
                         .filter(_ -> !state.isMisnamed(line, markIndex))
                         .filter(_ -> !state.transfers.isElsewhere(line.device())))
             .toList());

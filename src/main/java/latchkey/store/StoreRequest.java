@@ -103,4 +103,12 @@ sealed interface StoreRequest {
   /** Gives {@link Done}. From another region's witness, where these stand at this index. */
   @Since(4)
   record PassLocks(long markIndex, List<LocalLock> locks) implements StoreRequest {}
+
+  /** Gives {@link LiveLines} with denials too, which no deposed leader could have given. */
+  @Since(5)
+  record ConfirmLines(ReadLines read) implements StoreRequest {}
+
+  /** Decided only by a shard that has caught up with the sender's mark index. */
+  @Since(5)
+  record Account(long markIndex, StoreCommand.Account command) implements StoreRequest {}
 }

@@ -136,6 +136,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Receive(Parcel parcel) ->
           done(() -> transfers.receive(parcel, outages.restartedAtMs(), nowMs));
       case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
+      case StoreCommand.Account _ -> throw CountedLines.outdated();
       case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
       case StoreCommand.FromServer other -> lines.apply(other, nowMs);
       case StoreCommand.Inherit inherit ->

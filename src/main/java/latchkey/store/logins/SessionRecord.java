@@ -1,0 +1,22 @@
+package latchkey.store.logins;
+
+import latchkey.model.Line;
+
+/**
+ * What a device has said of a session. It changes listings, and decides no command.
+ *
+ * @param task the device's name for the session, or empty
+ * @param id the same for each copy of the record
+ * @param heardAtMs the group time at which a server got it, or 0 if that is not known
+ */
+public record SessionRecord(Kind kind, Line line, String task, long id, long heardAtMs) {
+  public static final int MAX_PER_BATCH = 1000;
+
+  /** What happened to the session. */
+  public enum Kind {
+    START,
+    STOP,
+    /** It has asked about a command, so it is open. */
+    USE
+  }
+}
