@@ -6,6 +6,7 @@ import latchkey.model.Growth;
 import latchkey.model.LostHistory;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
+import latchkey.model.Subject;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 
@@ -40,4 +41,20 @@ public sealed interface Delta {
   /** Adds to the view's {@link LostHistory}. */
   @Since(4)
   record Lost(List<Prefix> addresses, long... kept) implements Delta {}
+
+  /**
+   * An admin says that no revoked shell has the plain name of these principals, or any plain name
+   * on these devices, or any from an earlier era.
+   *
+   * @param saw every region had this index when the admin looked
+   */
+  @Since(5)
+  record Closed(List<Subject> subjects, boolean era, long saw) implements Delta {}
+
+  /**
+   * As {@link Raised}, from a level that counted shells. It retires the plain names of these
+   * principals and devices, and with {@code era} all others too.
+   */
+  @Since(5)
+  record Upgraded(int level, List<Subject> retired, boolean era) implements Delta {}
 }

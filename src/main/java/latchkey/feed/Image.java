@@ -20,7 +20,11 @@ import latchkey.model.Lineages;
 import latchkey.model.LostHistory;
 import latchkey.model.Marks;
 import latchkey.model.Prefix;
+import latchkey.model.Retirement;
+import latchkey.model.Retirements;
+import latchkey.model.Tenure;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.Since;
 
 /**
@@ -60,6 +64,18 @@ public final class Image {
 
     @Since(4)
     record LostAddresses(List<Prefix> addresses) implements Content {}
+
+    @Since(5)
+    record RetiredEra(long begunAt, Retirement era) implements Content {}
+
+    @Since(5)
+    record RetiredPrincipals(List<Retirement> retirements) implements Content {}
+
+    @Since(5)
+    record RetiredDevices(List<Retirement> retirements) implements Content {}
+
+    @Since(5)
+    record Tenures(List<Tenure> tenures) implements Content {}
   }
 
   private static final Codec<Content> CODEC = Codec.labelled(Content.class);
@@ -97,6 +113,13 @@ public final class Image {
       parts.add(() -> new Content.Kept(view.lost().kept()));
     }
     cut(view.lost().addresses(), _ -> 1, RECORDS_PER_PART, Content.LostAddresses::new);
+    if (Feature.LOGIN_NAMES.isOnAt(level)) {
+      Retirements retired = view.retirements();
+      parts.add(() -> new Content.RetiredEra(retired.begunAt(), retired.era()));
+      addAll(retired.principals().buckets(), Content.RetiredPrincipals::new);
+      addAll(retired.devices().buckets(), Content.RetiredDevices::new);
+      addAll(retired.tenures().byPrefix().buckets(), Content.Tenures::new);
+    }
     cut(
         view.marks().credentials().buckets(),
         bucket -> bucket.length,
@@ -145,6 +168,10 @@ public final class Image {
     private long[] kept = {};
     private final List<Prefix> lostAddresses = new ArrayList<>();
     private Content.Horizon head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
+    private Content.RetiredEra era = new Content.RetiredEra(0, Retirement.NONE);
+    private final List<Retirement> retiredPrincipals = new ArrayList<>();
+    private final List<Retirement> retiredDevices = new ArrayList<>();
+    private final List<Tenure> tenures = new ArrayList<>();
     private int added;
 
     /** The first part is still to be added. */
@@ -168,6 +195,10 @@ public final class Image {
         case Content.Former content -> former.addAll(content.lineages());
         case Content.Kept content -> kept = content.indexes();
         case Content.LostAddresses content -> lostAddresses.addAll(content.addresses());
+        case Content.RetiredEra content -> era = content;
+        case Content.RetiredPrincipals content -> retiredPrincipals.addAll(content.retirements());
+        case Content.RetiredDevices content -> retiredDevices.addAll(content.retirements());
+        case Content.Tenures content -> tenures.addAll(content.tenures());
         case Content.Chunk(long bulk, List<Edit> edits) ->
             staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
       }
@@ -184,7 +215,8 @@ public final class Image {
           staged,
           head.chain(),
           new Growths(head.growths()),
-          LostHistory.NONE.with(lostAddresses, kept));
+          LostHistory.NONE.with(lostAddresses, kept),
+          Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures));
     }
   }
 

@@ -126,6 +126,7 @@ public final class Mirror {
     for (Mark mark : step.marks()) {
       touches.touch(mark.subject(), next.index());
     }
+    touches.touchChanged(view.retirements(), next.retirements(), next.index());
     if (next.marks().horizon() != view.marks().horizon()
         || !next.estate().lineages().equals(view.estate().lineages())) {
       touches.touchEverything(next.index());

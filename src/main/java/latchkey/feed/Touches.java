@@ -2,6 +2,8 @@ package latchkey.feed;
 
 import java.util.concurrent.atomic.AtomicLongArray;
 import latchkey.model.Line;
+import latchkey.model.LoginName;
+import latchkey.model.Retirements;
 import latchkey.model.Subject;
 
 /**
@@ -13,12 +15,19 @@ import latchkey.model.Subject;
  */
 public final class Touches {
   private static final int SLOT_BITS = 16;
+  private static final int STANDING_SLOT_BITS = 14;
 
   private final AtomicLongArray slots = new AtomicLongArray(1 << SLOT_BITS);
+
+  /** By principal. A mark on one token retires its standing names on every device. */
+  private final AtomicLongArray standingNames = new AtomicLongArray(1 << STANDING_SLOT_BITS);
+
   private volatile long everything;
 
   public long latest(Line line) {
-    return latest(line.user(), line.device());
+    return LoginName.isSignInTag(line.number())
+        ? latestUnderAnyName(line.user().hashCode(), line.device().hashCode())
+        : latest(line.user(), line.device());
   }
 
   public long latest(String principal, String device) {
@@ -27,6 +36,11 @@ public final class Touches {
 
   /** By the hash codes of the two names. */
   public long latest(int principal, int device) {
+    return Math.max(
+        latestUnderAnyName(principal, device), standingNames.get(standingSlot(principal)));
+  }
+
+  private long latestUnderAnyName(int principal, int device) {
     long ofUser = slots.get(slot(principal, 0));
     long ofDevice = slots.get(slot(0, device));
     long ofPair = slots.get(slot(principal, device));
@@ -37,8 +51,34 @@ public final class Touches {
     slots.set(slot(subject.principal().hashCode(), subject.device().hashCode()), index);
   }
 
+  /** Touches each line whose fate may differ between these two. */
+  @SuppressWarnings("ReferenceEquality")
+  void touchChanged(Retirements before, Retirements after, long index) {
+    if (after.principals() != before.principals()) {
+      after
+          .principals()
+          .notIn(before.principals())
+          .forEach(it -> standingNames.set(standingSlot(it.name().hashCode()), index));
+    }
+    if (after.devices() != before.devices()) {
+      after
+          .devices()
+          .notIn(before.devices())
+          .forEach(it -> touch(Subject.device(it.name()), index));
+    }
+    if (after.tenures() != before.tenures()
+        || after.begunAt() != before.begunAt()
+        || !after.era().equals(before.era())) {
+      touchEverything(index);
+    }
+  }
+
   void touchEverything(long index) {
     everything = index;
+  }
+
+  private static int standingSlot(int principal) {
+    return slot(principal, 0) >>> (SLOT_BITS - STANDING_SLOT_BITS);
   }
 
   private static int slot(int principal, int device) {

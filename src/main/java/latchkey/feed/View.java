@@ -21,6 +21,7 @@ import latchkey.model.Minted;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
+import latchkey.model.Retirements;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
@@ -42,15 +43,38 @@ public record View(
     Map<Long, List<List<Edit>>> staged,
     long chain,
     Growths growths,
-    LostHistory lost) {
+    LostHistory lost,
+    Retirements retirements) {
   public static final View EMPTY = new View(0, Level.FIRST, Estate.EMPTY, Marks.NONE, Map.of());
 
-  /** A next view, and the marks that came with it, whether written or implied by an edit. */
-  public record Step(View view, List<Mark> marks) {}
+  /**
+   * A next view, and the marks that came with it, whether written or implied by an edit.
+   *
+   * @param editedDevices as {@link EstateEditor#editedDevices} gives them
+   */
+  public record Step(View view, List<Mark> marks, List<String> editedDevices) {
+    Step(View view, List<Mark> marks) {
+      this(view, marks, List.of());
+    }
+  }
 
   public View(
       long index, int level, Estate estate, Marks marks, Map<Long, List<List<Edit>>> staged) {
-    this(index, level, estate, marks, staged, Chain.UNKNOWN, Growths.NONE, LostHistory.NONE);
+    this(
+        index,
+        level,
+        estate,
+        marks,
+        staged,
+        Chain.UNKNOWN,
+        Growths.NONE,
+        LostHistory.NONE,
+        Retirements.NONE);
+  }
+
+  /** The rules for login names, which apply from {@link Feature#LOGIN_NAMES}. */
+  public NameRules names() {
+    return new NameRules(this);
   }
 
   /**
@@ -96,20 +120,24 @@ public record View(
   public View renumbered(long newIndex, long keptIndex) {
     boolean endsAnEra = 0 < index && index < newIndex && Feature.CAUTIOUS_RESTORES.isOnAt(level);
     return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of())
-        .with(growths, endsAnEra ? lost.with(List.of(), keptIndex) : lost);
+        .with(
+            growths,
+            endsAnEra ? lost.with(List.of(), keptIndex) : lost,
+            hasNames() ? retirements.retiringTheEra(newIndex) : retirements);
   }
 
   View withChain(long newChain) {
-    return new View(index, level, estate, marks, staged, newChain, growths, lost);
+    return new View(index, level, estate, marks, staged, newChain, growths, lost, retirements);
   }
 
   /** This view, with these growths too. */
   View with(Growths more) {
-    return with(more, lost);
+    return with(more, lost, retirements);
   }
 
-  private View with(Growths more, LostHistory nextLost) {
-    return new View(index, level, estate, marks, staged, chain, more.with(growths), nextLost);
+  private View with(Growths more, LostHistory nextLost, Retirements retired) {
+    return new View(
+        index, level, estate, marks, staged, chain, more.with(growths), nextLost, retired);
   }
 
   Step after(Delta delta, Drafts drafts) {
@@ -117,7 +145,9 @@ public record View(
     Growths next = delta instanceof Delta.Grown(Growth growth) ? growths.with(growth) : growths;
     LostHistory nextLost =
         delta instanceof Delta.Lost more ? lost.with(more.addresses(), more.kept()) : lost;
-    return new Step(step.view().with(next, nextLost), step.marks());
+    Retirements retired =
+        step.view().hasNames() ? Retiring.after(this, delta, step) : Retirements.NONE;
+    return new Step(step.view().with(next, nextLost, retired), step.marks(), step.editedDevices());
   }
 
   private Step ofEstateAndMarks(Delta delta, Drafts drafts) {
@@ -130,20 +160,31 @@ public record View(
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
       case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
-      case Delta.Grown _, Delta.Lost _ -> step(estate, List.of(), staged);
+      case Delta.Grown _, Delta.Lost _, Delta.Closed _ -> step(estate, List.of(), staged);
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->
           new Step(
               new View(index + 1, level, estate, marks.withHorizon(horizon), staged), List.of());
       case Delta.Raised(int to) -> atLeast(to).step(raisedTo(to), List.of(), staged);
+      case Delta.Upgraded(int to, _, _) -> ofEstateAndMarks(new Delta.Raised(to), drafts);
     };
   }
 
-  /** This view, at no lower a level than this one. */
+  /**
+   * This view, at no lower a level than this one. One from below the level that retires names
+   * cannot say which its revocations would have retired, so all are.
+   */
   View atLeast(int least) {
-    return least <= level
-        ? this
-        : new View(index, least, estate, marks, staged, chain, growths, lost);
+    if (least <= level) {
+      return this;
+    }
+    boolean gainsNames = !hasNames() && Feature.LOGIN_NAMES.isOnAt(least);
+    Retirements retired = gainsNames ? retirements.retiringTheEra(index) : retirements;
+    return new View(index, least, estate, marks, staged, chain, growths, lost, retired);
+  }
+
+  private boolean hasNames() {
+    return Feature.LOGIN_NAMES.isOnAt(level);
   }
 
   /**
@@ -188,8 +229,10 @@ public record View(
     }
     List<Mark> implied =
         revocations(Stream.concat(editor.ended().stream(), editor.keysOfRemoved().stream()));
-    return new View(index, level, estate, marks.withDemoted(editor.demoted(), index + 1), staged)
-        .step(next, implied, stillStaged);
+    Step step =
+        new View(index, level, estate, marks.withDemoted(editor.demoted(), index + 1), staged)
+            .step(next, implied, stillStaged);
+    return new Step(step.view(), implied, editor.editedDevices());
   }
 
   private static List<Mark> revocations(Stream<Subject> subjects) {
@@ -199,6 +242,7 @@ public record View(
   private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {
     Marks after = marks.with(written, index + 1);
     after = Feature.COUNTED_SHELLS.isOnAt(level) ? after.withOwnersOf(written, index + 1) : after;
+    after = hasNames() ? after.withSignInsOf(Retiring.revokedBy(written), index + 1) : after;
     return new Step(new View(index + 1, level, next, after, nextStaged), written);
   }
 

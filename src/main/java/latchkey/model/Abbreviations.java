@@ -4,13 +4,22 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.util.List;
 import java.util.Map;
+import latchkey.wire.Feature;
 
 /** Reads login names, and finds the principals of abbreviated ones. Any thread may call it. */
 public final class Abbreviations {
-  private record Index(Table<String, Account> accounts, Map<String, List<String>> byTag) {}
+  private record Index(Table<String, Account> accounts, Map<String, List<String>> byHash) {}
 
   /** Made again only when an abbreviated name comes after the accounts have changed. */
   private volatile Index index = new Index(Table.empty(), Map.of());
+
+  /** A tag is part of the principal's name below the level that has tags. */
+  public LoginName read(String typed, Estate estate, int level) {
+    LoginName name = read(typed, estate);
+    return name.isTagged() && !Feature.LOGIN_NAMES.isOnAt(level)
+        ? new LoginName(Names.fold(typed), 0)
+        : name;
+  }
 
   /** An abbreviated name stays so unless it fits exactly one principal. */
   public LoginName read(String typed, Estate estate) {
@@ -19,19 +28,24 @@ public final class Abbreviations {
       return name;
     }
     List<String> fitting =
-        byTag(estate.accounts()).getOrDefault(name.tag(), List.of()).stream()
+        byHash(estate.accounts()).getOrDefault(keyOf(name.hashLetters()), List.of()).stream()
             .filter(name::canBeOf)
             .toList();
     return fitting.size() == 1 ? new LoginName(fitting.getFirst(), name.number()) : name;
   }
 
-  private Map<String, List<String>> byTag(Table<String, Account> accounts) {
+  private static String keyOf(String hashLetters) {
+    return hashLetters.substring(0, LoginName.FEWEST_HASH_LETTERS);
+  }
+
+  private Map<String, List<String>> byHash(Table<String, Account> accounts) {
     Index known = index;
     if (known.accounts() != accounts) {
       var names = accounts.values().map(account -> account.principal().name());
-      known = new Index(accounts, names.collect(groupingBy(LoginName::tagOf)));
+      known =
+          new Index(accounts, names.collect(groupingBy(it -> keyOf(LoginName.hashLettersOf(it)))));
       index = known;
     }
-    return known.byTag();
+    return known.byHash();
   }
 }

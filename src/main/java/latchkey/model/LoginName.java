@@ -5,32 +5,49 @@ import java.util.stream.Stream;
 import latchkey.wire.Feature;
 
 /**
- * The name that is typed at a device: a principal's own, or that with a number. Each number has
- * lines of its own, so a numbered name gets past a bar without lifting it.
+ * The name that is typed at a device: a principal's own, or that with a suffix. Each suffix has
+ * lines of its own. It is a tag from feature level 5, and a number below that.
  *
- * <p>A numbered name is spelt {@code alice+1}, or {@code _alice.1} where {@code useradd} must take
- * it. If that is too long for the device, the principal is abbreviated to its first characters and
- * a tag, as in {@code svc-config+hqzkxwpfbma100000}. No principal's name has a {@code +} or starts
- * with {@code _}. Every spelling is read on every device, and names the same lines.
+ * <p>Such a name is spelt {@code alice+k7m2q9xd}, or {@code _alice.k7m2q9xd} where {@code useradd}
+ * must take it. If that is too long for the device, the principal is abbreviated to its first
+ * characters and some letters of its hash, as in {@code svc-conf+hqzkxwpfbmak7m2q9xd}. No
+ * principal's name has a {@code +} or starts with {@code _}. Every spelling is read on every
+ * device, and names the same lines.
  *
- * @param number 0 for the plain name
+ * @param number 0 for the plain name; otherwise its number, or its tag as {@link Tags} packs it
  */
 public record LoginName(String principal, long number) {
-  /** How a platform's numbered names are spelt. */
+  /** How a platform's names are spelt when they have a suffix. */
   public enum Spelling {
-    /** As in {@code alice+1}. */
+    /** As in {@code alice+k7m2q9xd}. */
     PLUS,
-    /** As in {@code _alice.1}. */
+    /** As in {@code _alice.k7m2q9xd}. */
     DOT
   }
 
   private static final int MAX_DIGITS = 15;
 
-  /** These hold 51 bits of a hash, and fit in 28 characters with any number. */
-  private static final int TAG_LETTERS = 11;
+  /** These hold 51 bits of a hash, and fit in 28 characters with any suffix. */
+  private static final int HASH_LETTERS = 11;
+
+  /** All that fit beside a tag in the shortest name that a platform may have. */
+  static final int FEWEST_HASH_LETTERS = 5;
 
   /**
-   * Folds the case. Text without a well-formed number is taken whole as a principal's name. An
+   * The name of this sign-in on this device, for as long as nothing retires it after this index.
+   */
+  public static LoginName ofSignIn(SignIn signIn, String device, long index) {
+    String hashed = signIn.serial() + " " + signIn.epoch() + " " + device + " " + index;
+    return new LoginName(signIn.principal(), Tags.ofSignIn(Digest.of(hashed).high()));
+  }
+
+  /** The name that all of the principal's sign-ins share after a retirement at this index. */
+  public static LoginName standing(String principal, long index) {
+    return new LoginName(principal, Tags.standing(Digest.of(principal + " " + index).high()));
+  }
+
+  /**
+   * Folds the case. Text without a well-formed suffix is taken whole as a principal's name. An
    * abbreviated name gets a principal that cannot exist, which {@link Abbreviations} can replace.
    */
   public static LoginName parse(String typed) {
@@ -41,24 +58,61 @@ public record LoginName(String principal, long number) {
     if (separator <= from) {
       return new LoginName(name, 0);
     }
-    int digits = skip(name, separator + 1, 'a', 'z');
-    int letters = digits - separator - 1;
-    if ((letters != 0 && letters != TAG_LETTERS) || !isNumber(name, digits)) {
+    long tag = Tags.atEndOf(name);
+    int afterLetters = skip(name, separator + 1, 'a', 'z');
+    int suffix = tag == 0 ? afterLetters : name.length() - Tags.LENGTH;
+    int letters = suffix - separator - 1;
+    int fewest = tag == 0 ? HASH_LETTERS : FEWEST_HASH_LETTERS;
+    boolean wellFormed =
+        (letters == 0 || (fewest <= letters && letters <= HASH_LETTERS))
+            && (tag == 0 ? isNumber(name, suffix) : suffix <= afterLetters);
+    if (!wellFormed) {
       return new LoginName(name, 0);
     }
-    String tag = letters == 0 ? "" : '+' + name.substring(separator + 1, digits);
+    String hash = letters == 0 ? "" : '+' + name.substring(separator + 1, suffix);
     return new LoginName(
-        name.substring(from, separator) + tag, Long.parseLong(name.substring(digits)));
+        name.substring(from, separator) + hash,
+        tag == 0 ? Long.parseLong(name.substring(suffix)) : tag);
+  }
+
+  /** Whether it has a tag or a number. */
+  public static boolean hasSuffix(String typed) {
+    return (typed.indexOf('+') > 0 || typed.startsWith("_")) && !parse(typed).isPlain();
   }
 
   public static boolean isNumbered(String typed) {
-    return (typed.indexOf('+') > 0 || typed.startsWith("_")) && parse(typed).number() != 0;
+    return hasSuffix(typed) && parse(typed).isNumbered();
+  }
+
+  /** Whether it has a number, which only feature levels 2 to 4 give out. */
+  public boolean isNumbered() {
+    return !isPlain() && !isTagged();
   }
 
   /** Whether it is a numbered name in a spelling that this feature level has. */
   public static boolean isNumberedAt(int level, String typed) {
     return isNumbered(typed)
         && (Feature.NAMES_THAT_FIT.isOnAt(level) || parse(typed).text().equals(Names.fold(typed)));
+  }
+
+  public static boolean isTag(long number) {
+    return Tags.isTag(number);
+  }
+
+  public static boolean isSignInTag(long number) {
+    return Tags.isOfASignIn(number);
+  }
+
+  public boolean isPlain() {
+    return number == 0;
+  }
+
+  public boolean isTagged() {
+    return isTag(number);
+  }
+
+  public boolean isOfASignIn() {
+    return isSignInTag(number);
   }
 
   public boolean isAbbreviated() {
@@ -68,19 +122,21 @@ public record LoginName(String principal, long number) {
   /** Whether this is one of that principal's names. */
   public boolean canBeOf(String other) {
     return isAbbreviated()
-        ? tag().equals(tagOf(other))
+        ? hashLettersOf(other).startsWith(hashLetters())
             && other.startsWith(principal.substring(0, principal.indexOf('+')))
         : principal.equals(other);
   }
 
   /** The usual spelling, whatever the device. */
   public String text() {
-    return number == 0 ? principal : principal + '+' + number;
+    return number == 0 ? principal : principal + '+' + suffix();
   }
 
   /** The spelling that a mint gives for such a device. */
   public String textOn(Platform platform, int level) {
-    return number != 0 && Feature.NAMES_THAT_FIT.isOnAt(level) ? fitting(platform) : text();
+    return isTagged() || (number != 0 && Feature.NAMES_THAT_FIT.isOnAt(level))
+        ? fitting(platform)
+        : text();
   }
 
   /** Each spelling that a mint may ever have given for such a device, the newest first. */
@@ -89,30 +145,37 @@ public record LoginName(String principal, long number) {
   }
 
   /** Of an abbreviated name. */
-  String tag() {
+  String hashLetters() {
     return principal.substring(principal.indexOf('+') + 1);
   }
 
-  static String tagOf(String principal) {
+  static String hashLettersOf(String principal) {
     long hash = Digest.of(principal).high() >>> 1;
-    var tag = new StringBuilder();
-    for (; tag.length() < TAG_LETTERS; hash /= 26) {
-      tag.append((char) ('a' + hash % 26));
+    var letters = new StringBuilder();
+    for (; letters.length() < HASH_LETTERS; hash /= 26) {
+      letters.append((char) ('a' + hash % 26));
     }
-    return tag.toString();
+    return letters.toString();
+  }
+
+  private String suffix() {
+    return isTagged() ? Tags.text(number) : Long.toString(number);
   }
 
   private String fitting(Platform platform) {
     String start = platform.spelling() == Spelling.DOT ? "_" : "";
     String separator = platform.spelling() == Spelling.DOT ? "." : "+";
-    int room = platform.longestUserName() - (start + separator + number).length();
-    return principal.length() <= room
-        ? start + principal + separator + number
-        : start
-            + principal.substring(0, Math.max(room - TAG_LETTERS, 1))
-            + separator
-            + tagOf(principal)
-            + number;
+    String suffix = suffix();
+    int room = platform.longestUserName() - start.length() - separator.length() - suffix.length();
+    if (principal.length() <= room) {
+      return start + principal + separator + suffix;
+    }
+    int letters = isTagged() ? Math.min(room - 1, HASH_LETTERS) : HASH_LETTERS;
+    return start
+        + principal.substring(0, Math.max(room - letters, 1))
+        + separator
+        + hashLettersOf(principal).substring(0, letters)
+        + suffix;
   }
 
   private static boolean isNumber(String text, int from) {

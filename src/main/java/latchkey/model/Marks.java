@@ -94,9 +94,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return loggedOutAt(signIn) != 0;
   }
 
-  /** The index of its logout, which only a job's sign-in can have; or 0. */
+  /** The index of its logout, or 0. Below feature level 5, only a job's sign-in can have one. */
   public long loggedOutAt(SignIn signIn) {
-    return signIn.keySerial() == 0 ? 0 : credentials.indexOf(LOGOUT + signIn.subject().id());
+    return credentials.indexOf(LOGOUT + signIn.subject().id());
   }
 
   /** The same as {@link #against(SignIn)}, but for its own logout. */
@@ -200,6 +200,25 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return new Marks(horizon, standings, credentials.with(owners, index));
   }
 
+  /** The index of the newest mark on any token of this one's sign-in for its device, or 0. */
+  public long newestOnTokensBeside(Minted token) {
+    return credentials.indexOf(
+        tokensId(token.signIn().principal(), token.device(), token.serial()));
+  }
+
+  /**
+   * Notes the sign-ins of the tokens among these. The horizon drops such a note only once it has
+   * passed that sign-in too, so no name that can still be used goes back to an older tag.
+   */
+  public Marks withSignInsOf(List<Subject> revoked, long index) {
+    List<String> ids =
+        revoked.stream()
+            .filter(it -> it.kind() == Subject.Kind.TOKEN)
+            .map(it -> tokensId(it.principal(), it.device(), it.serial()))
+            .toList();
+    return new Marks(horizon, standings, credentials.with(ids, index));
+  }
+
   public Marks with(List<Mark> marks, long index) {
     var table = standings.edit();
     var revoked = new ArrayList<String>();
@@ -280,6 +299,10 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   private long revokedAt(String subjectId) {
     Standing standing = standings.get(subjectId);
     return standing == null ? 0 : standing.revokedAt();
+  }
+
+  private static String tokensId(String principal, String device, long serial) {
+    return "tokens:" + (serial & Minted.SIGN_IN_BITS) + ':' + principal + ':' + device;
   }
 
   /** No subject has such an id. */

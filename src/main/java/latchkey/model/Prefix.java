@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -73,6 +74,17 @@ public record Prefix(long high, long low, int length) {
 
   public boolean contains(Prefix other) {
     return other.length >= length && equals(other.shortenedTo(length));
+  }
+
+  /** The fewest networks that make up this one but for a part of it. */
+  List<Prefix> without(Prefix part) {
+    var rest = new ArrayList<Prefix>();
+    for (int bits = length + 1; bits <= part.length; bits++) {
+      long lastHigh = mask(bits) ^ mask(bits - 1);
+      long lastLow = mask(bits - Long.SIZE) ^ mask(bits - Long.SIZE - 1);
+      rest.add(new Prefix(part.high ^ lastHigh, part.low ^ lastLow, bits));
+    }
+    return rest;
   }
 
   @Override

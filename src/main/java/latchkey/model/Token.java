@@ -16,7 +16,7 @@ public final class Token {
   public static final int MAX_SHARDS = 32;
 
   /** Without i, l, o and u, which people misread. */
-  private static final String ALPHABET = "abcdefghjkmnpqrstvwxyz0123456789";
+  static final String ALPHABET = "abcdefghjkmnpqrstvwxyz0123456789";
 
   private static final int BODY_LENGTH = 22;
 

@@ -1,0 +1,205 @@
+package latchkey.feed;
+
+import latchkey.model.Device;
+import latchkey.model.Fate;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.LoginName;
+import latchkey.model.Marks;
+import latchkey.model.Minted;
+import latchkey.model.Platform;
+import latchkey.model.Retirement;
+import latchkey.model.Retirements;
+import latchkey.model.Subject;
+import latchkey.model.Tenure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which login names are current under one view, and what has become of a login.
+ *
+ * <p>Two logins have the same tagged name only if no mark that could hit either came between them.
+ * So a mark that hits one is later than both, and retires the name of both. No accounting record,
+ * clock or state of a shard enters into this.
+ */
+public final class NameRules {
+  private final View view;
+  private final Marks marks;
+  private final Retirements retirements;
+
+  NameRules(View view) {
+    this.view = view;
+    marks = view.marks();
+    retirements = view.retirements();
+  }
+
+  /** The name under which only the tokens of this one's sign-in work on its device. */
+  public LoginName signInName(Minted token) {
+    return LoginName.ofSignIn(token.signIn(), token.device(), signInNameIndex(token));
+  }
+
+  /**
+   * The name under which all of the principal's tokens work: the plain one, unless it is retired.
+   */
+  public LoginName standingName(String principal, String device) {
+    return isPlainRetired(principal, device)
+        ? LoginName.standing(principal, retaggedAt(principal, device))
+        : new LoginName(principal, 0);
+  }
+
+  /** The name that a mint offers on such a device, unless its shard knows better. */
+  public LoginName offered(Minted token, Platform platform) {
+    String principal = token.signIn().principal();
+    if (platform.lineKind() != LineKind.SHARED) {
+      return new LoginName(principal, 0);
+    }
+    return platform.looksUpBeforeLogin() || !token.namesItsSignIn()
+        ? standingName(principal, token.device())
+        : signInName(token);
+  }
+
+  /** After a close, both the plain name and the last tagged one are. */
+  public boolean isStanding(LoginName name, String device) {
+    if (name.isPlain()) {
+      return !isPlainRetired(name.principal(), device);
+    }
+    long index = retaggedAt(name.principal(), device);
+    return index != 0 && name.equals(LoginName.standing(name.principal(), index));
+  }
+
+  /** Whether the principal, the device or the era waits for a close. */
+  public boolean isPlainRetired(String principal, String device) {
+    return retirements.ofPrincipal(principal).isOpen()
+        || retirements.ofDevice(device).isOpen()
+        || retirements.era().isOpen();
+  }
+
+  /** The newest index that a close of the principal or of the device has named, or 0. */
+  public long closeSaw(String principal, String device) {
+    return Math.max(
+        retirements.ofPrincipal(principal).closeSaw(), retirements.ofDevice(device).closeSaw());
+  }
+
+  /** Whether this token, if nothing else is against it, may be redeemed under the line's name. */
+  public boolean takes(Minted token, Line line) {
+    LoginName name = line.loginName();
+    if (name.isNumbered()) {
+      return false;
+    }
+    return switch (line.kind()) {
+      case SHARED -> isCurrent(name, token);
+      case OWN_PORT ->
+          name.isPlain()
+              ? movedAt(line) <= token.mintIndex() || isCurrent(name, token)
+              : isCurrent(name, token);
+      // A shell that logged in over RADIUS may ask about commands over TACACS+. Under the tag of
+      // another sign-in, or of a future index, it would get rights that its own mark does not end.
+      case UNASKED -> name.isPlain() || !mayAskAboutCommands(line) || isCurrent(name, token);
+    };
+  }
+
+  /**
+   * What has become of the login that this token opened.
+   *
+   * @param redeemedAt the index of the view that took it
+   * @param inDoubt a newer login may have replaced it on its own port, unseen by its shard
+   */
+  public Fate fate(Minted token, Line line, long redeemedAt, boolean inDoubt) {
+    Fate byMarks = fateByMarks(token);
+    return byMarks != Fate.REVOKED && isRetired(token, line, redeemedAt, inDoubt)
+        ? Fate.RETIRED
+        : byMarks;
+  }
+
+  /** The index at which the line's record took the address of its box, or 0. */
+  public long movedAt(Line line) {
+    Tenure tenure = tenureOf(line);
+    return tenure == null ? 0 : tenure.takenAt();
+  }
+
+  /** An edit that ends a device's logins leaves a mark too, which kills its unspent tokens. */
+  private Fate fateByMarks(Minted token) {
+    if (marks.revocationOf(token) == null) {
+      return marks.hasLoggedOut(token.signIn()) ? Fate.ENDED : Fate.LIVE;
+    }
+    Retirement device = retirements.ofDevice(token.device());
+    boolean onlyEdited =
+        device.endedAt() > token.mintIndex()
+            && device.retiredAt() <= token.mintIndex()
+            && marks.lockOn(Subject.device(token.device())) == 0
+            && marks.revocationOf(token.signIn()) == null
+            && !marks.namesToken(token.subject().id());
+    return onlyEdited ? Fate.ENDED : Fate.REVOKED;
+  }
+
+  private boolean isRetired(Minted token, Line line, long redeemedAt, boolean inDoubt) {
+    if (line.kind() == LineKind.UNASKED) {
+      return false;
+    }
+    if (LoginName.isSignInTag(line.number())) {
+      return signInNameRetiredAt(token) > redeemedAt;
+    }
+    if (LoginName.isTag(line.number())) {
+      return retaggedAt(line.user(), line.device()) > redeemedAt;
+    }
+    boolean retiredSince = plainRetiredAt(line.user(), line.device()) > redeemedAt;
+    if (retiredSince && (inDoubt || line.kind() == LineKind.SHARED)) {
+      return true;
+    }
+    // Nobody knows on which boxes a numbered name was barred.
+    boolean revokedSomewhere =
+        retiredSince || line.number() != 0 || isPlainRetired(line.user(), line.device());
+    Tenure tenure = revokedSomewhere ? tenureOf(line) : null;
+    if (tenure == null) {
+      return false;
+    }
+    // A region that is cut off may still take logins under the box's former record. Those that it
+    // could have replaced have all expired by the time that the horizon passes the edit.
+    boolean hadTwoRecords = tenure.leftAt() > marks.horizon();
+    return tenure.takenAt() > token.mintIndex() || (retiredSince && hadTwoRecords);
+  }
+
+  private boolean isCurrent(LoginName name, Minted token) {
+    return name.isOfASignIn()
+        ? token.namesItsSignIn() && name.equals(signInName(token))
+        : isStanding(name, token.device());
+  }
+
+  private long signInNameIndex(Minted token) {
+    return Math.max(signInNameRetiredAt(token), retirements.ofDevice(token.device()).endedAt());
+  }
+
+  private long signInNameRetiredAt(Minted token) {
+    return newest(
+        marks.newestOnTokensBeside(token),
+        retirements.ofDevice(token.device()).retiredAt(),
+        retirements.era().retiredAt());
+  }
+
+  private long plainRetiredAt(String principal, String device) {
+    return newest(
+        retirements.ofPrincipal(principal).retiredAt(),
+        retirements.ofDevice(device).retiredAt(),
+        retirements.era().retiredAt());
+  }
+
+  private long retaggedAt(String principal, String device) {
+    return newest(
+        retirements.ofPrincipal(principal).retaggedAt(),
+        retirements.ofDevice(device).retaggedAt(),
+        retirements.era().retaggedAt());
+  }
+
+  private @Nullable Tenure tenureOf(Line line) {
+    Device device = view.estate().devices().get(line.device());
+    return device == null ? null : retirements.tenures().of(device, line);
+  }
+
+  private boolean mayAskAboutCommands(Line line) {
+    Device device = view.estate().devices().get(line.device());
+    return device == null || device.platform().mayAskAboutCommands();
+  }
+
+  private static long newest(long first, long second, long third) {
+    return Math.max(first, Math.max(second, third));
+  }
+}

@@ -1,0 +1,61 @@
+package latchkey.feed;
+
+import static java.util.stream.Collectors.partitioningBy;
+
+import java.util.List;
+import java.util.Map;
+import latchkey.model.Mark;
+import latchkey.model.Retirements;
+import latchkey.model.Subject;
+import latchkey.wire.Feature;
+
+/** What each delta does to the {@link Retirements}. */
+final class Retiring {
+  private Retiring() {}
+
+  /** Those of the view that this step leads to. */
+  static Retirements after(View before, Delta delta, View.Step step) {
+    Retirements old = before.retirements();
+    View after = step.view();
+    long index = after.index();
+    return switch (delta) {
+      case Delta.Marked(List<Mark> marks) -> old.retiring(revokedBy(marks), index, after.estate());
+      case Delta.Edited _, Delta.SwitchedOn _ -> afterEdits(before, step);
+      case Delta.Closed(List<Subject> subjects, boolean era, long saw) ->
+          old.closing(subjects, era, index, saw);
+      case Delta.Upgraded(_, List<Subject> retired, boolean era) ->
+          begun(before, era).retiring(retired, index, after.estate());
+      // A cluster is founded in this way, and a restored one regains its level.
+      case Delta.Raised(int level) ->
+          old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level)
+              ? begun(before, Eras.of(index) > 0)
+              : old;
+      case Delta.Staged _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _, Delta.Lost _ ->
+          old;
+    };
+  }
+
+  static List<Subject> revokedBy(List<Mark> marks) {
+    return marks.stream().filter(mark -> mark.kind().revokes()).map(Mark::subject).toList();
+  }
+
+  /** The mark that an edit implies on a device only ends its logins. Any other is a revocation. */
+  private static Retirements afterEdits(View before, View.Step step) {
+    View after = step.view();
+    Map<Boolean, List<Subject>> isADevice =
+        revokedBy(step.marks()).stream()
+            .collect(partitioningBy(subject -> subject.kind() == Subject.Kind.DEVICE));
+    return before
+        .retirements()
+        .following(before.estate(), after.estate(), step.editedDevices(), after.index())
+        .ending(isADevice.getOrDefault(true, List.of()), after.index())
+        .retiring(isADevice.getOrDefault(false, List.of()), after.index(), after.estate());
+  }
+
+  /** Starts afresh, so that a mirror which kept its level through a restore agrees again. */
+  private static Retirements begun(View before, boolean retiresTheEra) {
+    long index = before.index() + 1;
+    Retirements fresh = Retirements.begun(index, before.estate(), before.lost().addresses());
+    return retiresTheEra ? fresh.retiringTheEra(index) : fresh;
+  }
+}

@@ -1,0 +1,128 @@
+package latchkey.model;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the addresses that one change of the inventory passes from record to record. A shell
+ * stays open on its box whatever the record is called, so a retirement must go with the address.
+ *
+ * <p>Each address is judged by the state before the change alone, so their order does not matter.
+ */
+final class AddressChange {
+  private final Retirements old;
+  private final Estate before;
+  private final Estate after;
+  private final long index;
+  private final Table<String, Retirement>.Editor devices;
+  private final List<Tenure> tenures = new ArrayList<>();
+  private final Set<Prefix> addresses = new HashSet<>();
+
+  AddressChange(Retirements old, Estate before, Estate after, long index) {
+    this.old = old;
+    this.before = before;
+    this.after = after;
+    this.index = index;
+    devices = old.devices().edit();
+  }
+
+  void follow(List<String> edited) {
+    edited.forEach(this::addAddressesOf);
+    if (old.tenures().mayHaveLostOnes()) {
+      after.devices().notIn(before.devices()).forEach(device -> addAddressesOf(device.name()));
+    }
+    if (addresses.stream().anyMatch(address -> !address.isHost())) {
+      // A network also takes the addresses inside it that nobody had.
+      old.tenures()
+          .byPrefix()
+          .values()
+          .filter(tenure -> tenure.leftBy().isPresent())
+          .forEach(tenure -> addresses.add(tenure.prefix()));
+    }
+    for (Prefix address : addresses) {
+      pass(address, before.deviceAt(address), after.deviceAt(address));
+    }
+  }
+
+  Table<String, Retirement> devices() {
+    return devices.done();
+  }
+
+  Tenures tenures() {
+    return old.tenures().with(tenures);
+  }
+
+  private void addAddressesOf(String name) {
+    Device was = before.devices().get(name);
+    Device now = after.devices().get(name);
+    if (was != null && now != null && isWider(now.prefix(), was.prefix())) {
+      // The boxes that it had already have not changed hands.
+      addresses.add(was.prefix());
+      addresses.addAll(now.prefix().without(was.prefix()));
+      return;
+    }
+    addresses.addAll(was == null ? List.of() : was.addresses());
+    addresses.addAll(now == null ? List.of() : now.addresses());
+  }
+
+  private static boolean isWider(Prefix network, Prefix other) {
+    return !other.isHost() && network.length() < other.length() && network.contains(other);
+  }
+
+  private void pass(Prefix address, @Nullable Device from, @Nullable Device to) {
+    Tenure known = old.tenures().at(address, from == null ? 0 : from.prefix().length());
+    Optional<Retirement> giver = from == null ? known.leftBy() : Optional.of(retirementOf(from));
+    if (to == null) {
+      if (from != null) {
+        tenures.add(new Tenure(address, known.takenAt(), index, giver));
+      }
+      return;
+    }
+    giver.filter(it -> !it.name().equals(to.name())).ifPresent(it -> inherit(to, it));
+    boolean taken = before.devices().get(to.name()) != null && !keepsItsLines(from, to);
+    boolean left =
+        from != null && !(from.name().equals(to.name()) && from.region().equals(to.region()));
+    var next =
+        new Tenure(
+            address,
+            taken ? index : known.takenAt(),
+            left ? index : known.leftAt(),
+            Optional.empty());
+    if (next.takenAt() != 0 || next.leftAt() != 0 || known.leftBy().isPresent()) {
+      tenures.add(next);
+    }
+  }
+
+  /** Whether the record's logins at this address are on the same box as before. */
+  private boolean keepsItsLines(@Nullable Device from, Device to) {
+    Device was = before.devices().get(to.name());
+    if (was == null || was.prefix().isHost() != to.prefix().isHost()) {
+      return false;
+    }
+    return to.prefix().isHost()
+        ? !Collections.disjoint(was.addresses(), to.addresses())
+        : was.equals(from);
+  }
+
+  /**
+   * A close says only that no revoked shell has the plain name. One with a tag may still be open,
+   * so even then the heir must not go back to an older tag.
+   */
+  private void inherit(Device heir, Retirement giver) {
+    if (giver.retiredAt() > old.ofDevice(giver.name()).closedAt()) {
+      Retirements.change(devices, heir.name(), it -> it.retired(index));
+    } else if (giver.retaggedAt() != 0) {
+      Retirements.change(devices, heir.name(), it -> it.retagged(index));
+    }
+  }
+
+  private Retirement retirementOf(Device device) {
+    Retirement known = old.devices().get(device.name());
+    return known == null ? Retirement.none(device.name()) : known;
+  }
+}

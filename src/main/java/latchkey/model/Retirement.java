@@ -1,0 +1,43 @@
+package latchkey.model;
+
+/**
+ * What has become of the login names of one principal, one device or the era. Each number is an
+ * index of the directory, or 0 for never.
+ *
+ * @param name the principal's or the device's; empty for the era
+ * @param retiredAt the newest change that retired its standing names, the plain one included
+ * @param retaggedAt the newest that retired its tagged standing name, and so at least {@code
+ *     retiredAt}
+ * @param endedAt the newest edit that ended every login on the device
+ * @param closedAt the newest close
+ * @param closeSaw the index that this close named
+ */
+public record Retirement(
+    String name, long retiredAt, long retaggedAt, long endedAt, long closedAt, long closeSaw) {
+  public static final Retirement NONE = none("");
+
+  static Retirement none(String name) {
+    return new Retirement(name, 0, 0, 0, 0, 0);
+  }
+
+  /** Whether the plain name waits for a close. */
+  public boolean isOpen() {
+    return retiredAt > closedAt;
+  }
+
+  Retirement retired(long index) {
+    return new Retirement(name, index, index, endedAt, closedAt, closeSaw);
+  }
+
+  Retirement retagged(long index) {
+    return new Retirement(name, retiredAt, index, endedAt, closedAt, closeSaw);
+  }
+
+  Retirement ended(long index) {
+    return new Retirement(name, retiredAt, retaggedAt, index, closedAt, closeSaw);
+  }
+
+  Retirement closed(long index, long saw) {
+    return new Retirement(name, retiredAt, retaggedAt, endedAt, index, Math.max(saw, closeSaw));
+  }
+}

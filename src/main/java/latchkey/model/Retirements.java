@@ -1,0 +1,123 @@
+package latchkey.model;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The indexes from which login names are made. Immutable. Nothing is ever dropped from it, not even
+ * with its principal or device, since a revoked shell may stay open for ever.
+ *
+ * @param begunAt the index at which the directory began to keep these, or 0 if it has not
+ * @param principals by name
+ * @param devices by name
+ */
+public record Retirements(
+    long begunAt,
+    Retirement era,
+    Table<String, Retirement> principals,
+    Table<String, Retirement> devices,
+    Tenures tenures) {
+  public static final Retirements NONE =
+      new Retirements(0, Retirement.NONE, Table.empty(), Table.empty(), Tenures.NONE);
+
+  public static Retirements of(
+      long begunAt,
+      Retirement era,
+      Collection<Retirement> principals,
+      Collection<Retirement> devices,
+      Collection<Tenure> tenures) {
+    return new Retirements(
+        begunAt, era, byName(principals), byName(devices), Tenures.NONE.with(tenures));
+  }
+
+  /**
+   * With nothing retired yet.
+   *
+   * @param lostAddresses those whose boxes may have revoked shells from under a record that was
+   *     lost. A record that takes one later has its plain names retired
+   */
+  public static Retirements begun(long index, Estate estate, List<Prefix> lostAddresses) {
+    List<Tenure> lost =
+        lostAddresses.stream()
+            .filter(address -> estate.deviceAt(address) == null)
+            .map(address -> Tenure.lost(address, index))
+            .toList();
+    return of(index, Retirement.NONE, List.of(), List.of(), lost);
+  }
+
+  public Retirement ofPrincipal(String name) {
+    return requireNonNullElse(principals.get(name), Retirement.NONE);
+  }
+
+  public Retirement ofDevice(String name) {
+    return requireNonNullElse(devices.get(name), Retirement.NONE);
+  }
+
+  /** A key's, a sign-in's or a token's is that of its principal. */
+  public Retirement of(Subject subject) {
+    return subject.kind() == Subject.Kind.DEVICE
+        ? ofDevice(subject.device())
+        : ofPrincipal(subject.principal());
+  }
+
+  /** After revocations or locks of these subjects. */
+  public Retirements retiring(List<Subject> subjects, long index, Estate estate) {
+    var removed = new HashSet<String>();
+    for (Subject subject : subjects) {
+      if (subject.kind() == Subject.Kind.DEVICE && !estate.mayHave(subject)) {
+        removed.add(subject.device()); // A local lock may be saved after its device's removal.
+      }
+    }
+    return with(subjects, it -> it.retired(index), tenures.afterMarksOn(removed, index));
+  }
+
+  public Retirements retiringTheEra(long index) {
+    return new Retirements(begunAt, era.retired(index), principals, devices, tenures);
+  }
+
+  /** After edits that ended every login on these devices. */
+  public Retirements ending(List<Subject> endedDevices, long index) {
+    return with(endedDevices, it -> it.ended(index), tenures);
+  }
+
+  public Retirements closing(List<Subject> subjects, boolean eraToo, long index, long saw) {
+    return new Retirements(
+            begunAt, eraToo ? era.closed(index, saw) : era, principals, devices, tenures)
+        .with(subjects, it -> it.closed(index, saw), tenures);
+  }
+
+  /** After a change that may have moved, added or removed the devices of these names. */
+  public Retirements following(Estate before, Estate after, List<String> edited, long index) {
+    var change = new AddressChange(this, before, after, index);
+    change.follow(edited);
+    return new Retirements(begunAt, era, principals, change.devices(), change.tenures());
+  }
+
+  private Retirements with(List<Subject> subjects, UnaryOperator<Retirement> change, Tenures next) {
+    var ofPrincipals = principals.edit();
+    var ofDevices = devices.edit();
+    for (Subject subject : subjects) {
+      if (subject.kind() == Subject.Kind.DEVICE) {
+        change(ofDevices, subject.device(), change);
+      } else {
+        change(ofPrincipals, subject.principal(), change);
+      }
+    }
+    return new Retirements(begunAt, era, ofPrincipals.done(), ofDevices.done(), next);
+  }
+
+  static void change(
+      Table<String, Retirement>.Editor table, String name, UnaryOperator<Retirement> change) {
+    table.put(name, change.apply(requireNonNullElse(table.get(name), Retirement.none(name))));
+  }
+
+  private static Table<String, Retirement> byName(Collection<Retirement> all) {
+    var table = NONE.principals.edit();
+    all.forEach(each -> table.put(each.name(), each));
+    return table.done();
+  }
+}
