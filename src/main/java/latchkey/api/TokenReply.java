@@ -1,9 +1,16 @@
 package latchkey.api;
 
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
-/** A token, the id that a mark can name, and the user name to type with it. */
-public record TokenReply(String token, String id, String user, Instant expiresAt) {
+/**
+ * A token, the id that a mark can name, and the user name to type with it.
+ *
+ * @param standingUser the name under which all of the principal's tokens for the device work, until
+ *     its next revocation; absent below feature level 5
+ */
+public record TokenReply(
+    String token, String id, String user, Instant expiresAt, @Nullable String standingUser) {
   @Override
   public String toString() {
     return "TokenReply[" + id + "]";

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Session;
@@ -32,12 +33,14 @@ final class AuthorizationCheck {
   /**
    * Returns the requests whose answers depended on the session's revoked login and nothing else.
    */
-  List<Request> check(Session session, Shell shell) {
+  List<Request> check(Session session, Function<Span, Shell> shellAt) {
     String role = cluster.run.principals().get(session.principal()).role();
     String platform = cluster.run.devices().get(session.device()).platform();
     var permitted = permittedByGrant.computeIfAbsent(new Grant(role, platform), this::permittedBy);
     boolean linux = platform.equals("linux");
     var telling = new ArrayList<Request>();
+    boolean good = false;
+    boolean ended = false;
     for (var exchange : session.exchanges()) {
       if (Need.of(exchange) != Need.LINE) {
         continue;
@@ -46,8 +49,10 @@ final class AuthorizationCheck {
       var request =
           cluster.request(
               session, Operation.of(session, exchange), Need.LINE, exchange, Span.of(exchange));
+      var shell = shellAt.apply(request.when());
       if (kind == Exchange.Kind.LOOK_UP || (linux && kind == Exchange.Kind.EXEC)) {
-        judge.weigh(request, credentials.lockDuty(session, request), Revocation.NONE);
+        var duty = credentials.lockDuty(session, request).and(shell.lookUpDuty(request));
+        judge.weigh(request, duty, Revocation.NONE);
       } else if (kind != Exchange.Kind.EXEC && !permitted.get(exchange.detail())) {
         judge.weigh(request, BY_RULE, Revocation.NONE);
       } else {
@@ -55,22 +60,38 @@ final class AuthorizationCheck {
         if (kind != Exchange.Kind.EXEC && tellsOfMark(request, shell)) {
           telling.add(request);
         }
+        if (isOfAGoodShell(request, shell)) {
+          good = true;
+          ended |=
+              request.answer() == Answer.NO
+                  && !exchange.isUnsure()
+                  && shell.mayBeBarredByOther(request.when());
+        }
       }
+    }
+    if (good && !session.probing()) {
+      judge
+          .findings()
+          .countGoodShell(session.ignoredName() ? platform + "_standing" : platform, ended);
     }
     return telling;
   }
 
+  private boolean isOfAGoodShell(Request request, Shell shell) {
+    return shell.kind() != Line.Kind.UNASKED
+        && shell.speaksForItsLogin(request.when())
+        && !shell.login().revocation().mayApply(request.when())
+        && shell.login().byAge(cluster.run, request.when()) instanceof Duty.Permit;
+  }
+
   private Duty byLine(Request request, Shell shell) {
     var login = shell.login();
-    var line = shell.line();
     var marked = credentials.duty(login.revocation(), request);
-    var barred = shell.barDuty(request, cluster);
-    if (!login.surelyOpen().contains(request.when())) {
+    var barred = shell.barDuty(request);
+    if (!shell.speaksForItsLogin(request.when())) {
       // No shell of this session is there to stop, so the request stands for the line's others.
       return barred.and(
-          line.mayHaveLiveShell(request, cluster)
-              ? new Duty.Either(Cause.NO_LOGIN)
-              : marked.and(NO_LOGIN));
+          shell.mayHaveLiveLogin(request) ? new Duty.Either(Cause.NO_LOGIN) : marked.and(NO_LOGIN));
     }
     var aged = login.byAge(cluster.run, request.when());
     boolean loggedOut = login.loggingOut().toUs() < request.when().fromUs();
@@ -78,14 +99,16 @@ final class AuthorizationCheck {
       if (aged instanceof Duty.Deny && !loggedOut) {
         judge.findings().countRevokedAndExpired();
       }
-      return line.kind == Line.Kind.UNBARRED && line.mayHaveLiveShell(request, cluster)
+      return shell.kind() == Line.Kind.UNASKED && shell.mayHaveLiveLogin(request)
           ? new Duty.Either(Cause.MARK)
           : marked;
     }
-    boolean mayHide = loggedOut && line.mayBeCrowded(request.when());
-    boolean mayBorrow =
-        aged instanceof Duty.Deny && (mayHide || line.mayHaveLiveShell(request, cluster));
+    boolean mayHide = loggedOut && shell.mayHideLogout(request.when());
+    boolean mayBorrow = aged instanceof Duty.Deny && (mayHide || shell.mayHaveLiveLogin(request));
     var unmarked = mayBorrow ? new Duty.Either(Cause.EXPIRY) : aged;
+    if (shell.mayBeForgotten(request.when())) {
+      unmarked = unmarked.and(new Duty.Either(Cause.NO_LOGIN));
+    }
     boolean hidesBehindMark =
         request.answer() == Answer.NO
             && marked instanceof Duty.Either
@@ -107,7 +130,7 @@ final class AuthorizationCheck {
     var login = shell.login();
     if (!login.revocation().mayApply(when)
         || request.forwarded()
-        || !login.surelyOpen().contains(when)
+        || !shell.speaksForItsLogin(when)
         || !(login.byAge(cluster.run, when) instanceof Duty.Permit)) {
       return false;
     }

@@ -6,11 +6,11 @@ public enum Cause {
   RULE,
   /** A mark or lock that may have been in force. */
   MARK,
-  /** A login on the same line may have been revoked. */
+  /** The revocation of another credential may have retired the login's name, or barred its line. */
   BAR,
   /** Another request may have spent the token or the code. */
   SPENT,
-  /** The session's login never opened, or its stop record had been sent. */
+  /** The session's login never opened, or the store may have dropped it after its stop record. */
   NO_LOGIN,
   /** A lifetime may have run out. */
   EXPIRY,

@@ -3,6 +3,7 @@ package latchkey.drill.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import latchkey.drill.history.Answer;
 import latchkey.drill.history.Change;
 import latchkey.drill.history.Entry;
 import latchkey.drill.history.FaultSpan;
@@ -32,6 +33,7 @@ public final class Checker {
   private final List<Search> searches = new ArrayList<>();
   private final List<ShutOut> shutOuts = new ArrayList<>();
   private final Marks marks = new Marks();
+  private final Commit commit = new Commit();
   private long sessions;
 
   private Checker(History history) {
@@ -51,7 +53,10 @@ public final class Checker {
 
   private void collect(Entry entry) {
     switch (entry) {
-      case Session _ -> sessions++;
+      case Session session -> {
+        sessions++;
+        commit.learn(session);
+      }
       case SignIn signIn -> signIns.add(signIn);
       case FaultSpan fault -> faults.add(fault);
       case Search search -> searches.add(search);
@@ -70,7 +75,7 @@ public final class Checker {
       forEachSession(cluster.restores::learn);
     }
     var credentials = new Credentials(cluster, marks, signIns);
-    var lines = new Lines(cluster, marks);
+    var lines = new Lines(cluster, marks, commit);
     var findings = new Findings();
     var judge =
         new Judge(
@@ -93,8 +98,9 @@ public final class Checker {
               cluster.powerLosses.learn(session);
               cluster.hangUps.learn(session);
             }
-            if (session.device() % shares == current && !session.exchanges().isEmpty()) {
-              lines.of(session).add(credentials.loginOf(session));
+            if (session.device() % shares == current
+                && session.mints().getLast().answer() == Answer.YES) {
+              lines.add(session, credentials.loginOf(session));
             }
           });
       lines.findBars();

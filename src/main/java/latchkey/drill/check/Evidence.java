@@ -65,7 +65,7 @@ record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
             + cluster.run.regions().get(signIn.region()));
     context.add("mint: " + describe(session.mints().getLast()));
     credentials.describeMarks(session).forEach(mark -> context.add("mark: " + mark));
-    lines.of(session).describe(request.when()).forEach(context::add);
+    lines.describe(session, request.when()).forEach(context::add);
     // The redemptions, starts and stops matter however long ago they were.
     session.exchanges().stream()
         .sorted(

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import latchkey.drill.history.Answer;
 
@@ -39,6 +40,7 @@ public final class Findings {
   private final Counts<Operation> requests = new Counts<>(Operation.class);
   private final Counts<Operation> unexplained = new Counts<>(Operation.class);
   private final Map<String, Map<String, Symptom>> symptoms = new LinkedHashMap<>();
+  private final Map<String, EndedShells> endedShells = new TreeMap<>();
 
   private long healToReopenMaxUs;
   private long unansweredCommands;
@@ -90,6 +92,11 @@ public final class Findings {
     return revokedAndExpired;
   }
 
+  /** By platform. Shells that chose the standing name are apart, as in {@code eos_standing}. */
+  public Map<String, EndedShells> endedShells() {
+    return endedShells;
+  }
+
   /** Whether some violation is a yes, which no lateness of the load can account for. */
   public boolean sawWrongYes() {
     return sawWrongYes;
@@ -131,6 +138,10 @@ public final class Findings {
 
   void countRevokedAndExpired() {
     revokedAndExpired++;
+  }
+
+  void countGoodShell(String platform, boolean ended) {
+    endedShells.merge(platform, new EndedShells(1, ended ? 1 : 0), EndedShells::plus);
   }
 
   void noteWrongYes() {

@@ -1,5 +1,8 @@
 package latchkey.drill.check;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Run;
@@ -104,6 +107,13 @@ record Login(
     }
     long expiryUs = mayOpenUs + run.limits().loginLifetimeUs() - Times.CLOCK_SLACK;
     return endedUs < expiryUs ? Times.NEVER : expiryUs;
+  }
+
+  static Stream<String> describeNearest(List<Login> logins, Line.Kind kind, Span when) {
+    return logins.stream()
+        .sorted(Comparator.comparingLong(login -> Math.abs(login.mayOpenUs() - when.fromUs())))
+        .limit(6)
+        .map(login -> kind + " line: " + login);
   }
 
   @Override

@@ -21,6 +21,9 @@ final class Marks {
   /** The marks on sign-ins and tokens, by the end of their ids, which says whose they are. */
   private final Map<String, List<Submission>> byOwner = new HashMap<>();
 
+  /** The same by the principal alone. */
+  private final Map<String, List<Submission>> byPrincipal = new HashMap<>();
+
   void learn(Change change) {
     var submission = Submission.of(changes.size(), change);
     changes.add(submission);
@@ -33,8 +36,25 @@ final class Marks {
           && mark.kind() != Mark.Kind.LOGOUT
           && (mark.subject() == Mark.Subject.SIGN_IN || mark.subject() == Mark.Subject.TOKEN)) {
         byOwner.computeIfAbsent(id[2], _ -> new ArrayList<>(1)).add(submission);
+        byPrincipal
+            .computeIfAbsent(id[2].split(":", 2)[0], _ -> new ArrayList<>(1))
+            .add(submission);
       }
     }
+  }
+
+  /** The revocations and locks of a principal, and of its sign-ins and tokens for any device. */
+  Stream<Submission> onAnyCredentialOf(String principal) {
+    return Stream.concat(
+        byPrincipal.getOrDefault(principal, List.of()).stream(),
+        revoking(Mark.Subject.PRINCIPAL, principal));
+  }
+
+  /** The changes that revoke or lock this very subject. */
+  Stream<Submission> revoking(Mark.Subject kind, String name) {
+    return on(kind, name).stream()
+        .filter(mark -> mark.kind() == Mark.Kind.REVOKE || mark.kind() == Mark.Kind.LOCK)
+        .map(Tried::change);
   }
 
   /** The changes that could name some login of this principal on this device. */
@@ -43,10 +63,7 @@ final class Marks {
         Stream.of(principal, principal + ":" + device)
             .flatMap(owner -> byOwner.getOrDefault(owner, List.of()).stream()),
         Stream.concat(
-                on(Mark.Subject.PRINCIPAL, principal).stream(),
-                on(Mark.Subject.DEVICE, device).stream())
-            .filter(mark -> mark.kind() != Mark.Kind.UNLOCK)
-            .map(Tried::change));
+            revoking(Mark.Subject.PRINCIPAL, principal), revoking(Mark.Subject.DEVICE, device)));
   }
 
   List<Submission> changes() {

@@ -1,6 +1,7 @@
 package latchkey.drill.check;
 
 import java.util.List;
+import java.util.function.Function;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Session;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks every showing of one token: P1, P2, and whether the one decision was right. */
 record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
 
-  void check(Session session, Shell shell) {
-    var revocation = credentials.withLogout(shell.login().revocation(), session);
+  void check(Session session, Login login, Function<Span, Shell> shellAt) {
+    var revocation = credentials.withLogout(login.revocation(), session);
     var requests = Copies.of(session);
     Copies winner = null;
     for (var copies : requests) {
@@ -38,10 +39,11 @@ record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
                         Span.of(session.mints().getLast()),
                         cluster.run.limits().tokenLifetimeUs(),
                         when));
-        judge.weigh(request, duty.and(shell.barDuty(request, cluster)), revocation);
+        var shell = shellAt.apply(when);
+        judge.weigh(request, duty.and(shell.barDuty(request)), revocation);
         if (duty instanceof Duty.Permit
             && copy.answer() == Answer.NO
-            && shell.wasSentOntoABar(request, cluster)) {
+            && shell.wasSentOntoABar(request)) {
           judge.test(
               Check.WRONG_DENIAL, request, false, "its mint gave a name whose line was barred");
         }

@@ -26,6 +26,11 @@ record Revocation(long fromUs, long savedUs, long refusedUs, @Nullable Submissio
         alone);
   }
 
+  /** The same, but it may also be dead from this time on. */
+  Revocation orFrom(long us) {
+    return us < fromUs ? new Revocation(us, savedUs, refusedUs, null) : this;
+  }
+
   boolean mayApply(Span when) {
     return fromUs <= when.toUs();
   }

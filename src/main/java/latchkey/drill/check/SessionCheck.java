@@ -29,15 +29,15 @@ final class SessionCheck {
     }
     var login = credentials.loginOf(session);
     var shell = lines.shellOf(session, login);
-    redemptions.check(session, shell);
+    redemptions.check(session, login, shell);
     var telling = authorizations.check(session, shell);
     if (!telling.isEmpty()) {
       enforcement.check(login.revocation(), telling);
       timeToDeny.learn(login.revocation(), telling);
     }
     for (var exchange : session.exchanges()) {
-      var need = Need.of(exchange);
-      if (need.isRecord()) {
+      if (Need.of(exchange).isRecord()) {
+        var need = session.hasLoginNames() ? Need.AUDIT : Need.of(exchange);
         judge.weigh(
             cluster.request(
                 session, Operation.of(session, exchange), need, exchange, Span.of(exchange)),

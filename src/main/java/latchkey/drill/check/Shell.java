@@ -1,37 +1,32 @@
 package latchkey.drill.check;
 
-import java.util.List;
+/** One session's login in its place on a line, under the rules of one feature level. */
+sealed interface Shell permits CountedShell, NamedShell {
+  Login login();
 
-/**
- * One session's login in its place on a line.
- *
- * @param bars those that may catch it
- */
-record Shell(Login login, Line line, List<Bar> bars) {
-  /** What the line's bars demand of a command or a redemption. */
-  Duty barDuty(Request request, Cluster cluster) {
-    var duty = line.byRevokedShells(request, cluster);
-    return mayBeCaught(request.when()) ? duty.and(new Duty.Either(Cause.BAR)) : duty;
-  }
+  Line.Kind kind();
+
+  /** Whether a request of this session surely comes from its own login. */
+  boolean speaksForItsLogin(Span when);
+
+  /** What its name and the line's other logins demand of a command or a redemption. */
+  Duty barDuty(Request request);
+
+  /** What its name demands of a look-up, which needs no login. */
+  Duty lookUpDuty(Request request);
 
   /** Whether its line had to refuse it, though its mint could have given it another name. */
-  boolean wasSentOntoABar(Request request, Cluster cluster) {
-    return line.byRevokedShells(request, cluster) instanceof Duty.Revoked
-        && !mayBeCaught(request.when());
-  }
+  boolean wasSentOntoABar(Request request);
 
-  /** Whether another mark may have barred it, so that a denial says nothing about its own. */
-  boolean mayBeBarredByOther(Span when) {
-    return bars.stream()
-        .anyMatch(bar -> bar.stands().overlaps(when) && !bar.by().equals(login.revocation()));
-  }
+  /** Whether another mark may have ended it, so that a denial says nothing about its own. */
+  boolean mayBeBarredByOther(Span when);
 
-  private boolean mayBeCaught(Span when) {
-    for (var bar : bars) {
-      if (bar.stands().overlaps(when)) {
-        return true;
-      }
-    }
-    return false;
-  }
+  /** Whether the line may have a live login, on which any request there rides. */
+  boolean mayHaveLiveLogin(Request request);
+
+  /** Whether the store may no longer know whose a logout ends. */
+  boolean mayHideLogout(Span when);
+
+  /** Whether the store may have dropped this login, though it is good. */
+  boolean mayBeForgotten(Span when);
 }

@@ -64,6 +64,15 @@ public final class Spans {
     return null;
   }
 
+  /** The first moment of the set from this one on, or {@link Times#NEVER}. */
+  long firstFrom(long us) {
+    return stream()
+        .filter(span -> span.toUs() >= us)
+        .mapToLong(span -> Math.max(us, span.fromUs()))
+        .findFirst()
+        .orElse(Times.NEVER);
+  }
+
   Spans map(Function<Span, Span> change) {
     return union(stream().map(change));
   }

@@ -15,6 +15,7 @@ import latchkey.wire.Since;
  * @param exchanges in the order in which they ended; none if no mint succeeded
  * @param user the login name that the device sent; empty in a file from before numbered names
  * @param ignoredName whether that is another of the principal's names than the mint gave
+ * @param standingName the one that the mint gave; empty below feature level 5, or with no token
  */
 public record Session(
     boolean probing,
@@ -28,8 +29,14 @@ public record Session(
     List<Call> mints,
     List<Exchange> exchanges,
     @Since(2) String user,
-    @Since(2) boolean ignoredName)
+    @Since(2) boolean ignoredName,
+    @Since(5) String standingName)
     implements Entry {
+
+  /** Whether its token was minted at feature level 5 or later. */
+  public boolean hasLoginNames() {
+    return !standingName.isEmpty();
+  }
 
   /** How the device redeemed the token. */
   public enum Protocol {

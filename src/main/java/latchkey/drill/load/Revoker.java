@@ -60,6 +60,9 @@ final class Revoker {
   /** Logouts come on top of the workload's marks, so that they displace none. */
   private static final double LOGOUTS_PER_MARK = 0.1;
 
+  /** So do the marks on connections that stay open with no session. */
+  private static final double LINGERERS_PER_MARK = 0.1;
+
   /** A logout must not absorb a revocation that follows it, while its shells are still probed. */
   private static final double REVOKED_LOGOUT_SHARE = 0.3;
 
@@ -114,6 +117,9 @@ final class Revoker {
     }
     if (stage.has(Feature.JOB_LOGOUT) && stage.chance(LOGOUTS_PER_MARK)) {
       logOutBusyJob(region);
+    }
+    if (stage.has(Feature.LOGIN_NAMES) && stage.chance(LINGERERS_PER_MARK)) {
+      anySite().linger(mark -> revoke(mark, region, new CompletableFuture<>()));
     }
   }
 

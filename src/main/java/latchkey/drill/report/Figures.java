@@ -12,6 +12,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import latchkey.drill.check.Cause;
 import latchkey.drill.check.Check;
+import latchkey.drill.check.EndedShells;
 import latchkey.drill.check.Operation;
 import latchkey.drill.check.Outcome;
 import latchkey.drill.check.Span;
@@ -38,6 +39,7 @@ record Figures(
     long barred,
     Sessions sessions,
     Logins logins,
+    Map<String, Ended> endedShells,
     Map<String, Long> explainedDenials,
     Map<String, Served> operations,
     Denying timeToDenyMs,
@@ -151,7 +153,22 @@ record Figures(
     }
   }
 
-  /** The offered load's logins, and the probes of shells that outlived theirs. */
+  /** One platform's good shells, and those of them that another credential's revocation ended. */
+  record Ended(long good, long ended, double share) {
+    static Map<String, Ended> of(Map<String, EndedShells> byPlatform) {
+      var all = new LinkedHashMap<String, Ended>();
+      byPlatform.forEach(
+          (platform, it) ->
+              all.put(platform, new Ended(it.good(), it.ended(), (double) it.ended() / it.good())));
+      return all;
+    }
+  }
+
+  /**
+   * The offered load's logins, and the probes of shells that outlived theirs.
+   *
+   * @param numbered those under any name but the plain one
+   */
   record Logins(long opened, long numbered, long revokedAndExpiredCases) {}
 
   /** The time to deny, and how much evidence each maximum rests on. */
@@ -226,6 +243,7 @@ record Figures(
         findings.denials(Cause.BAR),
         Sessions.of(measured.sessions, measured.timeline(Operation.MINT)),
         new Logins(measured.logins, measured.numberedLogins, findings.revokedAndExpired()),
+        Ended.of(findings.endedShells()),
         byName(Cause.values(), cause -> cause.name().toLowerCase(Locale.ROOT), findings::denials),
         operations,
         Denying.of(outcome.timeToDeny()),

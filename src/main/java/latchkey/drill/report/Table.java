@@ -17,6 +17,7 @@ record Table(String title, List<List<String>> rows) {
                 denials(figures),
                 sessions(figures),
                 logins(figures),
+                endedShells(figures),
                 operations(figures),
                 times(figures)));
     if (!figures.floods().isEmpty()) {
@@ -62,8 +63,17 @@ record Table(String title, List<List<String>> rows) {
     return new Table(
         "Logins",
         List.of(
-            row("", "opened", "under a numbered name", "commands of revoked, expired shells"),
+            row("", "opened", "under a tagged name", "commands of revoked, expired shells"),
             row("count", logins.opened(), logins.numbered(), logins.revokedAndExpiredCases())));
+  }
+
+  private static Table endedShells(Figures figures) {
+    var rows = new ArrayList<>(List.of(row("", "good", "ended", "% ended")));
+    figures
+        .endedShells()
+        .forEach(
+            (platform, it) -> rows.add(row(platform, it.good(), it.ended(), 100 * it.share())));
+    return new Table("Good shells that another credential's revocation ended", rows);
   }
 
   private static Table operations(Figures figures) {

@@ -66,6 +66,8 @@ public final class Script {
   private double ceilingS = 4 * 3600;
   private String user = "backup";
   private boolean ignoredName;
+  private String standingName = "";
+  private Session.Protocol protocol = Session.Protocol.TACACS_ASCII;
   private String address = "192.0.2.1";
   private int issued;
   private long index;
@@ -139,6 +141,17 @@ public final class Script {
     return this;
   }
 
+  /** From here on, mints are those of feature level 5, and give this standing name. */
+  public Script standing(String name) {
+    standingName = name;
+    return this;
+  }
+
+  Script over(Session.Protocol newProtocol) {
+    protocol = newProtocol;
+    return this;
+  }
+
   /** From here on, sessions come from this address. */
   Script from(String remoteAddress) {
     address = remoteAddress;
@@ -169,14 +182,15 @@ public final class Script {
             principal,
             signIn,
             device,
-            Session.Protocol.TACACS_ASCII,
+            protocol,
             WEST,
             address,
             "tty1",
             new ArrayList<>(List.of(mint)),
             new ArrayList<>(),
             user,
-            ignoredName));
+            ignoredName,
+            standingName));
   }
 
   /** The job signs in and mints, just before this time. */

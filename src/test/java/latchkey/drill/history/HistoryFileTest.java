@@ -31,7 +31,8 @@ class HistoryFileTest {
           List.of(CALL),
           List.of(new Exchange(Exchange.Kind.REDEEM, 0, 1, 3, 100, 5, 60, Answer.NO, "revoked")),
           "alice+1",
-          true);
+          true,
+          "alice");
   private static final Entry CHANGE =
       new Change(
           Change.Origin.FLOOD, List.of(Mark.revoke(Mark.Subject.TOKEN, "token:1")), List.of(CALL));
@@ -113,7 +114,8 @@ class HistoryFileTest {
                 List.of(CALL),
                 List.of(),
                 "",
-                false),
+                false,
+                ""),
             new FaultSpan(
                 Fault.Action.KILL,
                 0,

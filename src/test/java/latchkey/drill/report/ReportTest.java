@@ -7,6 +7,7 @@ import static latchkey.drill.check.Script.SHOW;
 import static latchkey.drill.check.Script.WEST_0;
 import static latchkey.drill.check.Script.WEST_1;
 import static latchkey.drill.check.Script.us;
+import static latchkey.drill.history.Answer.NO;
 import static latchkey.drill.history.Answer.TIMEOUT;
 import static latchkey.drill.history.Answer.UNAVAILABLE;
 import static latchkey.drill.history.Answer.YES;
@@ -253,6 +254,16 @@ class ReportTest {
 
   private Verdict.Result result() {
     return Report.of(drill.history()).verdict().result();
+  }
+
+  @Test
+  void goodShellsThatARetiredNameEndedAreCountedByPlatform() {
+    drill.standing("backup").logIn(Script.LINUX, 20).command(21, YES).command(40, NO);
+    drill.logIn(Script.LINUX, 20).command(21, YES);
+    drill.revoke(drill.logIn(IOS, 20).command(21, YES).command(40, NO), 30);
+
+    assertThat(json().at("/ended_shells/linux/share").asDouble()).isEqualTo(0.5);
+    assertThat(json().at("/ended_shells/ios/ended").asLong()).isZero();
   }
 
   private JsonNode json() {

@@ -72,6 +72,7 @@ public final class Ghosts {
                         result.calls(),
                         List.of(),
                         "",
-                        false)));
+                        false,
+                        "")));
   }
 }

@@ -1,5 +1,7 @@
 package latchkey.drill.load.device;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Optional;
@@ -23,6 +25,9 @@ final class Minter {
   private static final int UNAUTHORIZED = 401;
 
   private static final String JUMP_HOSTS = "192.0.2.";
+
+  /** Of the offered sessions on shared lines, those that keep to the standing name. */
+  private static final double STANDING_NAME_SHARE = 0.05;
 
   private final Stage stage;
   private final Plan plan;
@@ -94,10 +99,16 @@ final class Minter {
     TokenReply token = result.reply();
     Run.Principal user = plan.principal(holder.principal());
     String given = token == null ? user.name() : token.user();
+    String standing = token == null ? "" : requireNonNullElse(token.standingUser(), "");
+    boolean keepsToStanding =
+        !standing.isEmpty()
+            && !visit.probing()
+            && device.profile.sharesLines()
+            && stage.chance(STANDING_NAME_SHARE);
     var login =
         new Login(
             device,
-            visit.name().orElse(given),
+            visit.name().orElse(keepsToStanding ? standing : given),
             user.role().equals("operator") ? 15 : 1,
             // Below that feature, the checker's Linux lines must also be those of one address.
             device.profile == Profile.LINUX && !stage.has(Feature.LINUX_LINES)
@@ -122,7 +133,8 @@ final class Minter {
             result.calls(),
             new ArrayList<>(),
             login.user(),
-            !login.user().equals(given));
+            !login.user().equals(given),
+            standing);
     var shell = new Shell(stage, network, login, dialect, session);
     if (token == null || !stage.isOpenAt(stage.nowUs())) {
       shell.release();

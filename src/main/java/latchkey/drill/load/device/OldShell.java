@@ -13,15 +13,16 @@ import latchkey.drill.load.client.Accounts.Holder;
 import latchkey.drill.load.plan.Stage;
 
 /**
- * A shell on a shared line that stays open and silent until its login has expired, and is then
- * revoked. Its user tries to revive it with fresh logins from the same address, and it is probed
- * while those are open (P6).
+ * A connection on a shared line that seems to be gone, and is then revoked. Either it has been
+ * silent until its login expired, or its only session has stopped. Its user tries to revive it with
+ * fresh logins from the same address, and it is probed while those are open (P6).
  */
 public final class OldShell {
   /** How long after the expiry all of that takes. */
   public static final long AFTERMATH_US = 10 * SECOND;
 
   private static final long SURELY_EXPIRED_US = 2 * SECOND;
+  private static final long LINGER_US = SECOND;
   private static final long FRESH_LOGIN_US = 3 * SECOND;
   private static final double SIGN_IN_SHARE = 0.3;
 
@@ -50,7 +51,22 @@ public final class OldShell {
     this.revoker = revoker;
   }
 
-  void open(Traffic.Target target, long lifetimeUs) {
+  void outlive(Traffic.Target target, long lifetimeUs) {
+    open(target, lifetimeUs + SURELY_EXPIRED_US, _ -> {});
+  }
+
+  /** Its further sessions are probed before the mark too, when they must work. */
+  void linger(Traffic.Target target) {
+    open(
+        target,
+        LINGER_US,
+        script -> {
+          script.endSession();
+          watch.probeFor(script, LINGER_US);
+        });
+  }
+
+  private void open(Traffic.Target target, long quietUs, Consumer<Script> opened) {
     Holder holder = accounts.drawAny(stage.random());
     if (holder == null) {
       return;
@@ -59,7 +75,11 @@ public final class OldShell {
     String address = minter.remoteAddress(holder.principal(), region);
     var visit = new Visit(target, true, holder, region, address, Optional.empty());
     logIn(
-        visit, script -> stay(script, lifetimeUs + SURELY_EXPIRED_US, () -> revoke(visit, script)));
+        visit,
+        script -> {
+          opened.accept(script);
+          stay(script, quietUs, () -> revoke(visit, script));
+        });
   }
 
   private void revoke(Visit visit, Script old) {

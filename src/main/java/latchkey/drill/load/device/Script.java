@@ -26,6 +26,7 @@ final class Script {
   private final Weights commands;
   private final Roster roster;
   private long commandsLeft;
+  private boolean stopped;
 
   /** The commands, and each probe, keep the login open. */
   private int reasonsToStay = 1;
@@ -70,10 +71,16 @@ final class Script {
     if (--reasonsToStay > 0) {
       return;
     }
-    if (shell.device.sendsStops && stage.isOpenAt(stage.nowUs())) {
+    endSession();
+    shell.release();
+  }
+
+  /** Sends the stop record, once. The connection stays for as long as there is a reason. */
+  void endSession() {
+    if (!stopped && shell.device.sendsStops && stage.isOpenAt(stage.nowUs())) {
+      stopped = true;
       stop(shell.dialect.request(Kind.STOP_RECORD, 0));
     }
-    shell.release();
   }
 
   private void redeemed(boolean login, Runnable opened) {

@@ -4,6 +4,7 @@ import static latchkey.drill.history.Clock.MILLISECOND;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -85,22 +86,23 @@ public final class Site {
    * @param revoker takes the mark, and tells when the change has its outcome
    */
   public void outlive(long lifetimeUs, Function<Mark, CompletableFuture<Boolean>> revoker) {
-    stage
-        .reactor()
-        .execute(
-            () ->
-                traffic
-                    .drawSharedLine()
-                    .ifPresent(
-                        target ->
-                            new OldShell(
-                                    stage,
-                                    minter,
-                                    accounts,
-                                    this::script,
-                                    watches.get(target.device().region),
-                                    revoker)
-                                .open(target, lifetimeUs)));
+    onASharedLine(revoker, (old, target) -> old.outlive(target, lifetimeUs));
+  }
+
+  /** The same for a connection that is kept open after the stop record of its only session. */
+  public void linger(Function<Mark, CompletableFuture<Boolean>> revoker) {
+    onASharedLine(revoker, OldShell::linger);
+  }
+
+  private void onASharedLine(
+      Function<Mark, CompletableFuture<Boolean>> revoker,
+      BiConsumer<OldShell, Traffic.Target> play) {
+    Consumer<Traffic.Target> playOn =
+        target -> {
+          Watch watch = watches.get(target.device().region);
+          play.accept(new OldShell(stage, minter, accounts, this::script, watch, revoker), target);
+        };
+    stage.reactor().execute(() -> traffic.drawSharedLine().ifPresent(playOn));
   }
 
   private void startHere() {

@@ -1,0 +1,151 @@
+package latchkey.drill.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import latchkey.drill.history.Mark;
+import latchkey.drill.history.Session;
+
+/** The lines of some devices from feature level 5 on, and the marks that retire their names. */
+final class NamedLines {
+  private record SignInOn(int device, String signIn) {}
+
+  private final Cluster cluster;
+  private final Marks marks;
+  private final Commit commit;
+  private final Map<Line, NamedLine> lines = new HashMap<>();
+  private final Map<SignInOn, List<Submission>> tokenMarks = new HashMap<>();
+  private final Map<Pair, Long> firstRadiusLoginUs = new HashMap<>();
+
+  NamedLines(Cluster cluster, Marks marks, Commit commit) {
+    this.cluster = cluster;
+    this.marks = marks;
+    this.commit = commit;
+  }
+
+  /** Takes every session that has a token, since a mark on an unspent one retires a name too. */
+  void add(Session session, Login login) {
+    marks
+        .revoking(Mark.Subject.TOKEN, session.mints().getLast().id())
+        .forEach(
+            mark ->
+                tokenMarks.computeIfAbsent(signInOn(session), _ -> new ArrayList<>()).add(mark));
+    if (login.mayOpenUs() == Times.NEVER) {
+      return;
+    }
+    of(session).add(login, session.hasLoginNames() ? Long.MIN_VALUE : commit.when().toUs());
+    if (session.protocol() == Session.Protocol.RADIUS) {
+      firstRadiusLoginUs.merge(Pair.of(session), login.mayOpenUs(), Math::min);
+    }
+  }
+
+  NamedLine of(Session session) {
+    return lines.computeIfAbsent(Line.of(cluster.run, session), key -> new NamedLine(key.kind()));
+  }
+
+  /** {@code barredUs} is from when a bar of the earlier level may have ended it for good. */
+  NamedShell shellOf(Session session, Login login, long barredUs) {
+    var line = of(session);
+    var retirement =
+        switch (line.kind) {
+          case UNASKED -> Revocation.NONE;
+          case UNIQUE_PORT -> Revocation.NONE.orFrom(line.sharerMayBeRevokedUs(login));
+          case SHARED -> after(session, login, retiring(session));
+        };
+    long doubtUs = doubtFromUs(session, login, line.kind);
+    if (doubtUs != Times.NEVER) {
+      long markedUs = after(session, login, onThePrincipal(session)).fromUs();
+      retirement = retirement.orFrom(Math.max(doubtUs, markedUs));
+    }
+    boolean nameInDoubt =
+        line.kind == Line.Kind.SHARED
+            && (!session.hasLoginNames() || (session.ignoredName() && !isStanding(session)));
+    return new NamedShell(
+        cluster,
+        login,
+        line,
+        retirement.orFrom(barredUs),
+        nameInDoubt,
+        keptUntilUs(session, login));
+  }
+
+  void clear() {
+    lines.clear();
+    tokenMarks.clear();
+    firstRadiusLoginUs.clear();
+  }
+
+  /** The changes that retire the session's name on a shared line, if they follow its mint. */
+  private Stream<Submission> retiring(Session session) {
+    if (!session.hasLoginNames()) {
+      return Stream.empty();
+    }
+    String device = cluster.run.devices().get(session.device()).name();
+    return Stream.concat(
+        marks.revoking(Mark.Subject.DEVICE, device),
+        isStanding(session)
+            ? onThePrincipal(session)
+            : tokenMarks.getOrDefault(signInOn(session), List.of()).stream());
+  }
+
+  /** On the other platforms a mint must offer a sign-in name, so its name is judged as one. */
+  private boolean isStanding(Session session) {
+    String platform = cluster.run.devices().get(session.device()).platform();
+    return session.user().equals(session.standingName())
+        && (session.ignoredName() || platform.equals("linux") || platform.equals("nxos"));
+  }
+
+  private Stream<Submission> onThePrincipal(Session session) {
+    return Stream.concat(
+        cluster.restores.stream(),
+        marks.onAnyCredentialOf(cluster.run.principals().get(session.principal()).name()));
+  }
+
+  /**
+   * Those of these changes that the session's mint may not have known of. Its own marks are left
+   * out, so that a denial can still be traced to them.
+   */
+  private Revocation after(Session session, Login login, Stream<Submission> changes) {
+    var mint = Span.of(session.mints().getLast());
+    boolean named = !session.ignoredName() || isStanding(session);
+    // An older login counts as redeemed at the commit.
+    long chosenUs = Math.max(mint.fromUs(), commit.when().fromUs());
+    var retirement = Revocation.NONE;
+    for (var change : changes.toList()) {
+      long knownUs =
+          Math.max(
+              cluster.deadlineUs(cluster.homeOf(session), change.savedUs()),
+              cluster.deadlineUs(session.clientRegion(), change.savedUs()));
+      if (chosenUs <= knownUs && change.submittedUs() != login.revocation().fromUs()) {
+        retirement = retirement.with(change, named && mint.toUs() < change.submittedUs());
+      }
+    }
+    return retirement;
+  }
+
+  /** From when any later revocation of its principal may end the login, whatever its name. */
+  private long doubtFromUs(Session session, Login login, Line.Kind kind) {
+    if (!session.hasLoginNames()) {
+      return commit.when().fromUs();
+    }
+    if (kind != Line.Kind.UNIQUE_PORT) {
+      return Times.NEVER;
+    }
+    // A newer login may have taken its port unseen: over RADIUS, or in a log that was then lost.
+    return Math.min(
+        firstRadiusLoginUs.getOrDefault(Pair.of(session), Times.NEVER),
+        cluster.region(cluster.homeOf(session)).storeMayBeDown.firstFrom(login.namedUs()));
+  }
+
+  /** A shard that is over its budget drops stopped logins, but none sooner than a token expires. */
+  private long keptUntilUs(Session session, Login login) {
+    long leastUs = login.mayOpenUs() + cluster.run.limits().tokenLifetimeUs() - Times.CLOCK_SLACK;
+    return session.hasLoginNames() ? Math.max(login.stopSentUs(), leastUs) : login.stopSentUs();
+  }
+
+  private static SignInOn signInOn(Session session) {
+    return new SignInOn(session.device(), session.signIn());
+  }
+}

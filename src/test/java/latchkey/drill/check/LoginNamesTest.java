@@ -1,0 +1,191 @@
+package latchkey.drill.check;
+
+import static latchkey.drill.check.Check.P6;
+import static latchkey.drill.check.Check.WRONG_DENIAL;
+import static latchkey.drill.check.Check.WRONG_PERMIT;
+import static latchkey.drill.check.Script.IOS;
+import static latchkey.drill.check.Script.JUNOS;
+import static latchkey.drill.check.Script.LINUX;
+import static latchkey.drill.check.Script.NXOS;
+import static latchkey.drill.check.Script.WEST;
+import static latchkey.drill.check.Script.WEST_0;
+import static latchkey.drill.history.Answer.NO;
+import static latchkey.drill.history.Answer.YES;
+import static latchkey.drill.history.Exchange.Kind.EXEC;
+import static latchkey.drill.history.Exchange.Kind.LOOK_UP;
+import static latchkey.drill.history.Exchange.Kind.REDEEM;
+import static latchkey.drill.history.Mark.Subject.SIGN_IN;
+import static latchkey.drill.history.Mark.Subject.TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.drill.history.Mark;
+import latchkey.drill.history.Session.Protocol;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules of feature level 5. {@link LineTest} has those of the levels before it. */
+class LoginNamesTest {
+  private static final String TAGGED = "backup+k7m2q9xd";
+  private static final String ELSEWHERE = "token:unknown:backup:another-device";
+
+  private final Script drill = new Script().standing("backup");
+  private final String signIn = drill.jobSignIn(0.5);
+
+  @ParameterizedTest
+  @ValueSource(ints = {IOS, NXOS, LINUX})
+  void aStopRecordExcusesNoPermitForARevokedLogin(int device) {
+    var shell = drill.logIn(device, 1).stop(2, YES).command(8, NO);
+    drill.revoke(shell, 5);
+    assertThat(drill.violations()).isEmpty();
+
+    shell.command(9, YES);
+    assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
+  }
+
+  @Test
+  void noLaterLoginMayTakeTheLineOfARevokedOneThatHasStopped() {
+    drill.revoke(drill.logIn(NXOS, 1).stop(2, YES), 5);
+    drill.insistingOn("backup").logIn(NXOS, 10).command(11, YES);
+
+    assertThat(drill.violations()).containsExactly(P6, P6, WRONG_PERMIT, WRONG_PERMIT);
+  }
+
+  @Test
+  void aMintMustNotOfferARetiredName() {
+    drill.revoke(drill.logIn(NXOS, 1), 5);
+    drill.token(NXOS, 10).send(REDEEM, 0, 10, WEST_0, NO);
+
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void aFurtherSessionMustWorkForATokensLifetimeAtLeast() {
+    var shell = drill.logIn(NXOS, 1).stop(2, YES).command(30, YES).command(70, NO);
+    assertThat(drill.violations()).isEmpty();
+
+    shell.command(31, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void aSignInNameIsRetiredOnlyByItsOwnTokensForThatDevice() {
+    drill.named(TAGGED);
+    logIn(NXOS, 1).command(20, NO);
+    drill.revoke(drill.mint(signIn, IOS, 2, YES), 5);
+    drill.revoke(drill.token(NXOS, 2), 5);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+
+    drill.revoke(drill.mint(signIn, NXOS, 2, YES), 6);
+    assertThat(drill.violations()).isEmpty();
+    assertThat(drill.findings().denials(Cause.BAR)).isOne();
+  }
+
+  @Test
+  void aStandingNameIsRetiredByAnyRevocationOfItsPrincipalButByNoLogout() {
+    var shell = logIn(LINUX, 1).command(20, NO).send(LOOK_UP, 0, 21, WEST_0, NO);
+    drill.mark(Mark.Kind.LOGOUT, SIGN_IN, drill.jobSignIn(2), 4);
+    drill.revoke(SIGN_IN, "sign-in:unknown:alice", 4.5);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL, WRONG_DENIAL);
+
+    drill.revoke(TOKEN, ELSEWHERE, 5);
+    assertThat(drill.violations()).isEmpty();
+
+    shell.command(22, YES).send(LOOK_UP, 0, 23, WEST_0, YES);
+    assertThat(drill.violations()).containsExactly(WRONG_PERMIT, WRONG_PERMIT);
+  }
+
+  @Test
+  void aRetiredNameExplainsALoginThatRacedTheMarkAndNoLaterOne() {
+    drill.revoke(TOKEN, ELSEWHERE, 5);
+    drill.token(LINUX, 6.9).send(REDEEM, 0, 9, WEST_0, NO);
+    assertThat(drill.violations()).isEmpty();
+
+    drill.token(LINUX, 7.1).send(REDEEM, 0, 9, WEST_0, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {IOS, JUNOS})
+  void somePlatformsNeverLoseThePlainName(int device) {
+    logIn(device, 1).send(EXEC, 0, 20, WEST_0, NO);
+    drill.revoke(TOKEN, ELSEWHERE, 5);
+
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void aPortIsInDoubtOnceItsPrincipalHasLoggedInOverRadius() {
+    logIn(IOS, 1).command(20, NO);
+    drill.over(Protocol.RADIUS).logIn(IOS, 2);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+
+    drill.revoke(TOKEN, ELSEWHERE, 5);
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
+  void aPortIsInDoubtAfterALossOfPowerThatFollowsItsLogin() {
+    drill.losePower(WEST, 3, 4);
+    logIn(IOS, 1).command(70, NO);
+    drill.revoke(TOKEN, ELSEWHERE, 60);
+    assertThat(drill.violations()).isEmpty();
+
+    drill.from("192.0.2.9").logIn(IOS, 50).command(70, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void aLogoutIsFinalUnderASignInNameButNotBesideALiveLoginUnderAStandingOne() {
+    logIn(NXOS, 1).command(8, YES);
+    drill.logIn(NXOS, 2).stop(3, YES);
+    drill.mark(Mark.Kind.LOGOUT, SIGN_IN, signIn, 5);
+    assertThat(drill.violations()).isEmpty();
+
+    drill.named(TAGGED);
+    logIn(NXOS, 1).command(8, YES);
+    assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
+  }
+
+  /** The level is committed between 40 and 41 s. */
+  @Nested
+  class AcrossTheCommit {
+    AcrossTheCommit() {
+      drill.token(JUNOS, 41);
+      drill.standing("").token(JUNOS, 40);
+    }
+
+    @Test
+    void aShellThatWasBarredAtTheCommitStaysBarredAfterItsStop() {
+      drill.revoke(drill.logIn(NXOS, 1).stop(60, YES), 5);
+      drill.standing("backup").logIn(NXOS, 70);
+
+      assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
+    }
+
+    @Test
+    void aNameThatAStopGaveBackBeforeTheCommitMustGoOnWorking() {
+      drill.revoke(drill.logIn(NXOS, 1).stop(8, YES), 5);
+      var good = drill.logIn(NXOS, 10).command(40.5, YES).command(70, YES);
+      assertThat(drill.violations()).isEmpty();
+
+      good.command(40.6, NO).command(71, NO);
+      assertThat(drill.violations()).containsExactly(WRONG_DENIAL, WRONG_DENIAL);
+    }
+
+    @Test
+    void anyLaterRevocationOfItsPrincipalMayEndAnOldLogin() {
+      drill.logIn(IOS, 1).command(70, NO);
+      drill.revoke(TOKEN, ELSEWHERE, 10);
+      assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+
+      drill.revoke(TOKEN, ELSEWHERE, 60);
+      assertThat(drill.violations()).isEmpty();
+    }
+  }
+
+  private Script.Shell logIn(int device, double at) {
+    return drill.mint(signIn, device, at, YES).send(REDEEM, 0, at + 0.1, WEST_0, YES);
+  }
+}
