@@ -472,8 +472,9 @@ components:
       properties:
         token: {type: string}
         id: {type: string}
-        user: {type: string}
+        user: {type: string, description: The name to log in under.}
         expires_at: {type: string, format: date-time}
+        standing_user: {type: string, description: "The name under which all of the principal's tokens for the device work, until its next revocation. Absent below feature level 5."}
     MarksRequest:
       type: object
       required: [request_id, marks]
@@ -489,8 +490,8 @@ components:
           type: string
           enum: [revoke, lock, unlock, logout]
           description: >-
-            A logout is the only mark in its request, and names the sign-in that sends it. A job's expires that
-            sign-in's logins and bars nothing. An engineer's is saved as a revocation.
+            A logout is the only mark in its request, and names the sign-in that sends it. It ends that
+            sign-in's logins and retires no name. Below feature level 5, an engineer's is saved as a revocation.
         principal: {type: string}
         device: {type: string}
         sign_in: {type: string}

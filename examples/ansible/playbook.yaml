@@ -7,7 +7,8 @@
   hosts: all
   gather_facts: false
   vars:
-    # The name has a number while a revoked shell may be open under the plain one.
+    # On most switches the name has a tag that belongs to the sign-in. The command keeps its
+    # sign-in, so the name from one lookup fits the token from the other.
     ansible_user: "{{ (lookup('pipe', 'latchkey token --json ' ~ (inventory_hostname | quote)) | from_json).user }}"
     ansible_password: "{{ lookup('pipe', 'latchkey token ' ~ (inventory_hostname | quote)) }}"
     ansible_ssh_args: -o ControlPath=none -o PubkeyAuthentication=no

@@ -3,8 +3,8 @@
 #
 #   LATCHKEY_SERVERS=https://lk1.example:8443 LATCHKEY_CA=ca.pem LATCHKEY_KEY=... token.sh core-1 [--json]
 #
-# Log in under the name that --json gives as "user". It is the job's own, unless a revoked shell may
-# still be open under that one. Without --json, a numbered name is told on standard error.
+# Log in under the name that --json gives as "user". On most switches it has a tag, which is new
+# for each sign-in. Without --json, a tagged name is told on standard error.
 #
 # No secret is an argument of any program, where other users could read it.
 set -euo pipefail

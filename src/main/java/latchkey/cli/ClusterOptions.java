@@ -1,5 +1,7 @@
 package latchkey.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -58,8 +60,9 @@ final class ClusterOptions {
       List<LabFile.Server> known =
           labRegion == null ? lab.get().servers() : lab.get().region(labRegion).servers();
       List<URI> urls = known.stream().map(server -> URI.create(server.api())).toList();
-      return where.connectOr(
-          urls, Path.of(lab.get().ca()), key().orElseGet(() -> labKey.apply(lab.get())));
+      return where
+          .connectOr(urls, Path.of(lab.get().ca()), key().orElseGet(() -> labKey.apply(lab.get())))
+          .keepingSignInsIn(requireNonNull(labDir));
     }
     if (labRegion != null) {
       throw new IllegalArgumentException("--region needs --lab");

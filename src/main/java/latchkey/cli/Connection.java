@@ -24,6 +24,7 @@ final class Connection implements AutoCloseable {
   private final @Nullable String key;
   private final HttpsTransport transport;
   private final Client client;
+  private Path signInFolder = SavedSignIn.folder();
 
   Connection(List<URI> servers, Path ca, @Nullable String key) throws IOException {
     this.servers = servers;
@@ -39,6 +40,12 @@ final class Connection implements AutoCloseable {
    */
   Connection urgently() {
     transport.treatAllAsUrgent();
+    return this;
+  }
+
+  /** For a lab, whose sign-ins should go when it does. */
+  Connection keepingSignInsIn(Path folder) {
+    signInFolder = folder;
     return this;
   }
 
@@ -67,7 +74,13 @@ final class Connection implements AutoCloseable {
   }
 
   TokenReply mint(String device) throws IOException {
-    return signedIn(credential -> await(client.mint(credential, device)));
+    Function<String, TokenReply> mint = credential -> await(client.mint(credential, device));
+    if (key == null) {
+      return mint.apply(credential());
+    }
+    var request = SignInRequest.withKey(key);
+    return new JobTokens(new KeptSignIn(signInFolder, key), () -> await(client.signIn(request)))
+        .mint(mint);
   }
 
   /**

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     description = {
       "End your sign-in, even an expired one, with its tokens and logins, and delete it from disk.",
-      "An engineer's logins are revoked. A job's only expire, so that its other runs go on."
+      "Your other sign-ins and their shells go on."
     },
     footer = {
       "",
@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
     })
 final class LogoutCommand implements Callable<Integer> {
   private static final String EXPIRY_NOTE =
-      "The job's logins have expired, and no line is barred. A shell that was left open may still work beside another run's.";
+      "A shell that was left open under your standing name may still work beside another of your logins. To rule that out, run: latchkey logout --revoke";
 
   private static final Set<String> ALREADY_DEAD =
       Set.of(Refusal.REVOKED.code(), Refusal.LOCKED.code());
@@ -48,7 +48,7 @@ final class LogoutCommand implements Callable<Integer> {
   @Option(
       names = "--revoke",
       description =
-          "Revoke a job's logins too, which bars their lines. It works after a logout too.")
+          "Revoke the sign-in, which also ends all of your shells under your standing name. It works after a logout too.")
   private boolean revoke;
 
   @Mixin private final ServerOptions where = new ServerOptions();
@@ -89,7 +89,7 @@ final class LogoutCommand implements Callable<Integer> {
   }
 
   private ChangeReply end(SavedSignIn saved) throws IOException {
-    if (!revoke && Boolean.TRUE.equals(saved.job())) {
+    if (!revoke) {
       try {
         return send("logout", saved);
       } catch (ProblemException e) {

@@ -1,6 +1,5 @@
 package latchkey.cli;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -30,14 +29,18 @@ record SavedSignIn(
   }
 
   static Path file() {
+    return folder().resolve("sign-in.json");
+  }
+
+  static Path folder() {
     String home = System.getenv("LATCHKEY_HOME");
     String userHome = requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
     Path folder =
         home != null && !home.isEmpty() ? Path.of(home) : Path.of(userHome, ".config", "latchkey");
-    return folder.toAbsolutePath().resolve("sign-in.json");
+    return folder.toAbsolutePath();
   }
 
-  /** Where a job's sign-in goes at its logout. All that it can still do is revoke itself. */
+  /** Where a sign-in goes at its logout. All that it can still do is revoke itself. */
   static Path loggedOutFile() {
     return file().resolveSibling("logged-out.json");
   }
@@ -61,7 +64,7 @@ record SavedSignIn(
   }
 
   void save() throws IOException {
-    Files.createDirectories(requireNonNull(file().getParent()));
+    Files.createDirectories(folder());
     SecretFile.write(file(), Json.pretty(this));
   }
 }

@@ -6,7 +6,6 @@ import java.util.concurrent.Callable;
 import latchkey.api.TokenReply;
 import latchkey.lab.LabFile;
 import latchkey.model.LoginName;
-import latchkey.model.Subject;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -43,12 +42,7 @@ final class TokenCommand implements Callable<Integer> {
   }
 
   private static Optional<String> noteOnTheName(TokenReply token) {
-    if (!LoginName.isNumbered(token.user())) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "Log in as %s. A revoked shell may still be open there under the name %s."
-            .formatted(token.user(), Subject.parse(Subject.Kind.TOKEN, token.id()).principal()));
+    return Optional.of(token.user()).filter(LoginName::hasSuffix).map("Log in as %s."::formatted);
   }
 
   static String firstJobKey(LabFile lab) {

@@ -52,7 +52,11 @@ public final class Platforms {
   }
 
   /** Whether a device can have this platform in a cluster at this feature level. */
-  public static boolean isUsableAt(int level, Platform platform) {
-    return Feature.PLATFORM_RECORDS.isOnAt(level) || Platform.FIRST_SIX.contains(platform);
+  public static boolean isUsableAt(int level, PlatformProfile profile) {
+    Feature needed =
+        profile.equals(ShippedPlatforms.LINUX_RADIUS)
+            ? Feature.LOGIN_NAMES
+            : Feature.PLATFORM_RECORDS;
+    return needed.isOnAt(level) || Platform.FIRST_SIX.contains(profile.platform());
   }
 }

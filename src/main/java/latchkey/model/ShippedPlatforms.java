@@ -35,6 +35,24 @@ final class ShippedPlatforms {
   private static final String LEVEL = "priv-lvl=$privilege";
   private static final String SHELL_LEVEL = "shell:" + LEVEL;
 
+  /** Management-Privilege-Level, of RFC 5607 §6.4. */
+  private static final List<Reply> LINUX_REPLIES =
+      always(List.of(LEVEL), number(0, 136, "$privilege"));
+
+  /** Shipped since feature level 5. */
+  static final PlatformProfile LINUX_RADIUS =
+      new PlatformProfile(
+          new Platform("linux-radius", LineKind.UNASKED, false, false, 32, LoginName.Spelling.DOT),
+          "Linux over RADIUS",
+          OBSERVED,
+          "For a stock sshd with pam_radius_auth, which takes only the host's own accounts.",
+          serving("*"),
+          ShippedGrammars.LINUX,
+          LINUX_REPLIES,
+          false,
+          false,
+          1);
+
   static final List<PlatformProfile> ALL =
       List.of(
           new PlatformProfile(
@@ -90,11 +108,11 @@ final class ShippedPlatforms {
               "From the source of pam_tacplus, and of SONiC's and Cumulus's clients.",
               serving("*"),
               ShippedGrammars.LINUX,
-              // Management-Privilege-Level, of RFC 5607 §6.4.
-              always(List.of(LEVEL), number(0, 136, "$privilege")),
+              LINUX_REPLIES,
               false,
               false,
               1),
+          LINUX_RADIUS,
           profile(
               Platform.plain("sros", LineKind.SHARED, 32),
               "Nokia SR OS",

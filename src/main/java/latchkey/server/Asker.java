@@ -65,21 +65,21 @@ public record Asker(
 
   /**
    * An audit record's fields: one that leads, then this line's, then the rest. The user is the
-   * principal, and a numbered name has a field of its own.
+   * principal, and any other of its names has a field of its own.
    *
    * @param shownUser {@link #user}, or nothing where that may be a mistyped secret
    */
   public String[] auditFields(String name, String value, String shownUser, String... rest) {
-    boolean numbered = line.number() != 0 && !shownUser.isEmpty();
+    boolean hasSuffix = line.number() != 0 && !shownUser.isEmpty();
     var all = new String[LEADING_FIELDS + rest.length];
     all[0] = name;
     all[1] = value;
     all[2] = "device";
     all[3] = device.name();
     all[4] = "user";
-    all[5] = numbered ? line.user() : shownUser;
+    all[5] = hasSuffix ? line.user() : shownUser;
     all[6] = "login_name";
-    all[7] = numbered ? shownUser : "";
+    all[7] = hasSuffix ? shownUser : "";
     all[8] = "port";
     all[9] = port;
     all[10] = "remote_address";

@@ -13,14 +13,12 @@ import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
-import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.runtime.Pauses;
+import latchkey.server.CountedExecs.ExecId;
 import latchkey.store.LineSummary;
-import latchkey.store.StoreClient;
-import latchkey.store.StoreCommand;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
@@ -34,20 +32,10 @@ public final class Authorizer {
   /** An answer, and the request as it was named for that. */
   private record Decided(Asker asker, Authorization answer) {}
 
-  /** Every try at one exec goes under the same number, so that its shell counts once. */
-  private final class ExecId {
-    private long number;
-
-    /** Call it on the loop. */
-    long get() {
-      number = number == 0 ? core.around.random().nextLong() | 1 : number;
-      return number;
-    }
-  }
-
   private final Core core;
   private final LineCache cache;
   private final Naming naming;
+  private final CountedExecs counted;
   private final Pauses pauses;
   private final Map<Layout.Shard, LineReads> reads = new ConcurrentHashMap<>();
   private final LongAdder permits = new LongAdder();
@@ -56,12 +44,13 @@ public final class Authorizer {
     this.core = core;
     this.cache = cache;
     naming = new Naming(core);
+    counted = new CountedExecs(core, cache);
     pauses = new Pauses(core.loop::monotonicMs);
     core.loop.every(Pauses.ASK_EVERY_MS, pauses::count);
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
-    return asker.device().platform().looksUpBeforeLogin() || isCounted(asker.line())
+    return asker.device().platform().looksUpBeforeLogin() || counted.isCounted(asker.line())
         ? later(asker, null)
         : authorize(asker, null);
   }
@@ -97,7 +86,7 @@ public final class Authorizer {
   /** Every time limit counts a pause, so a request that has run out in one is asked once more. */
   private CompletableFuture<Authorization> later(Asker asker, @Nullable String command) {
     int pausesBefore = pauses.count();
-    var id = new ExecId();
+    var id = counted.new ExecId();
     return decide(asker, command, id)
         .exceptionallyCompose(
             failure ->
@@ -130,13 +119,19 @@ public final class Authorizer {
           .thenCompose(
               _ -> {
                 Authorization answer = lookUp(line);
-                return answer instanceof Authorization.Permit && countsALookUp(line)
-                    ? countInTurn(asker, id, startMs).thenApply(_ -> answer)
-                    : completedFuture(answer);
+                if (answer instanceof Authorization.Deny) {
+                  return completedFuture(answer);
+                }
+                if (counted.countsALookUp(line)) {
+                  return counted.countInTurn(asker, id, startMs).thenApply(_ -> answer);
+                }
+                return hasACurrentName(line)
+                    ? completedFuture(answer)
+                    : lookUpAtHome(asker, startMs);
               });
     }
-    if (command == null && isCounted(line)) {
-      return countInTurn(asker, id, startMs);
+    if (command == null && counted.isCounted(line)) {
+      return counted.countInTurn(asker, id, startMs);
     }
     return naming
         .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
@@ -147,76 +142,9 @@ public final class Authorizer {
                     : byLine(summary, rightsOn(line), command));
   }
 
-  /**
-   * A look-up also comes before a further session of an open login, so its shard must hear of it.
-   */
-  private boolean countsALookUp(Line line) {
-    return line.kind() == LineKind.SHARED && Feature.SHELLS_IN_DOUBT.isOnAt(core.mirror.level());
-  }
-
-  private CompletableFuture<Authorization> countInTurn(Asker asker, ExecId id, long startMs) {
-    StoreClient home = core.homeOf(asker.device());
-    return core.turns.call(
-        Turns.Rank.EXEC, () -> core.held(startMs, home, count(asker, id, home, startMs)));
-  }
-
   private Authorization denial(Asker asker, Refusal reason) {
     boolean isGone = reason == Refusal.NO_STORE && !naming.hasARecord(asker);
     return new Authorization.Deny(isGone ? Refusal.UNKNOWN_SUBJECT : reason);
-  }
-
-  /** With no lease this server cannot yet say what the level or the user's rights are. */
-  private boolean isCounted(Line line) {
-    return line.kind() == LineKind.SHARED
-        && (!core.lease.standing().serves()
-            || (Feature.COUNTED_SHELLS.isOnAt(core.mirror.level()) && rightsOn(line) != null));
-  }
-
-  /**
-   * One login can carry several shells, so a shared line counts each before it may open. A shell
-   * that was counted and then denied would stay counted, so its rights are read before the count.
-   */
-  private CompletableFuture<Authorization> count(
-      Asker asker, ExecId id, StoreClient home, long startMs) {
-    Line line = asker.line();
-    long endMs = startMs + Core.DEVICE_PATIENCE_MS;
-    long permit = id.get();
-    return core.lease
-        .require(endMs - core.loop.monotonicMs())
-        .thenCompose(
-            _ -> {
-              naming.requireProven(asker);
-              core.localLocks().checkClear(line.user(), line.device());
-              Rights rights = rightsOn(line);
-              long untilMs = core.lease.timeMs() + endMs - core.loop.monotonicMs();
-              // A shard that finds it late while this server still waits has a clock that is ahead.
-              return sendExec(asker, home, permit, untilMs, endMs)
-                  .exceptionallyCompose(
-                      failure ->
-                          isTooLate(failure) && core.loop.monotonicMs() < endMs
-                              ? sendExec(asker, home, permit, 0, endMs)
-                              : failedFuture(failure))
-                  .thenApply(
-                      summary -> {
-                        cache.put(line, summary, startMs);
-                        return byLine(summary, rights, null);
-                      });
-            });
-  }
-
-  private CompletableFuture<LineSummary> sendExec(
-      Asker asker, StoreClient home, long permit, long untilMs, long endMs) {
-    StoreCommand.FromServer exec =
-        Feature.COUNTED_SHELLS.isOnAt(core.mirror.level())
-            ? new StoreCommand.Exec(asker.line(), asker.address(), permit, untilMs)
-            : new StoreCommand.Inspect(asker.line());
-    long leftMs = endMs - core.loop.monotonicMs();
-    return home.decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs);
-  }
-
-  private static boolean isTooLate(Throwable failure) {
-    Refused refused = Refused.in(failure);
-    return refused != null && refused.refusal() == Refusal.CONFLICT;
   }
 
   private @Nullable Rights rightsOn(Line line) {
@@ -228,7 +156,7 @@ public final class Authorizer {
         core.around.layout().homeOf(device), it -> new LineReads(core, core.shard(it), cache));
   }
 
-  private Authorization byLine(
+  static Authorization byLine(
       LineSummary summary, @Nullable Rights rights, @Nullable String command) {
     return summary.refusal().isPresent()
         ? new Authorization.Deny(summary.refusal().get())
@@ -245,6 +173,35 @@ public final class Authorizer {
     }
     Refusal refusal = view.againstALookUp(line);
     return refusal != null ? new Authorization.Deny(refusal) : byRules(rights, null);
+  }
+
+  /** A device that looks users up may keep an account for each name that it is told of. */
+  private boolean hasACurrentName(Line line) {
+    View view = core.view();
+    return !Feature.LOGIN_NAMES.isOnAt(view.level())
+        || view.names().isStanding(line.loginName(), line.device());
+  }
+
+  /**
+   * For a name that is not current here. The shard that offered it may have newer marks, or a good
+   * login under it from before the upgrade.
+   */
+  private CompletableFuture<Authorization> lookUpAtHome(Asker asker, long startMs) {
+    Line line = asker.line();
+    return naming
+        .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
+        .thenCompose(
+            summary ->
+                core.progress
+                    .await(
+                        () -> core.mirror.index() >= summary.markIndex(),
+                        startMs + Core.HOLD_MS - core.loop.monotonicMs())
+                    .thenApply(
+                        caughtUp ->
+                            summary.refusal().isEmpty() || hasACurrentName(line)
+                                ? lookUp(line)
+                                : new Authorization.Deny(
+                                    caughtUp ? Refusal.BARRED : Refusal.NO_LEASE)));
   }
 
   private static Authorization byRules(@Nullable Rights rights, @Nullable String command) {

@@ -109,13 +109,7 @@ public final class Broker {
       Hashing passwords,
       BooleanSupplier portsOpen) {
     var core = new Core(around, keyring, audit, mirror, portsOpen);
-    var broker =
-        new Broker(
-            core,
-            new LineCache(around.loop(), mirror.touches(), core::localLocks),
-            passwords,
-            portsOpen,
-            new Opening(core));
+    var broker = new Broker(core, new LineCache(core), passwords, portsOpen, new Opening(core));
     around.loop().execute(broker::follow);
     return broker;
   }
@@ -214,27 +208,32 @@ public final class Broker {
   /** Reads the user name that a device has sent. The first feature level has no numbered names. */
   public LoginName loginName(int level, String typed) {
     return Feature.COUNTED_SHELLS.isOnAt(level)
-        ? core.loginName(typed)
+        ? core.loginName(typed, level)
         : new LoginName(Names.fold(typed), 0);
   }
 
   /**
-   * Makes a device's request at the feature level by which its user's name is to be read. A
-   * numbered name may come from a server that heard of the upgrade first, so it waits a little.
+   * Makes a device's request at the feature level by which its user's name is to be read. A name
+   * with a tag or a number may come from a server that heard of the upgrade first, so it waits a
+   * little.
    */
   public <T> CompletableFuture<T> atLevelFor(
       String user, IntFunction<CompletableFuture<T>> request) {
+    LoginName name = LoginName.parse(user);
+    Feature needed = name.isTagged() ? Feature.LOGIN_NAMES : Feature.COUNTED_SHELLS;
     int level = view().level();
-    if (Feature.COUNTED_SHELLS.isOnAt(level) || !LoginName.isNumbered(user)) {
+    if (needed.isOnAt(level) || name.isPlain()) {
       return request.apply(level);
     }
+    long waitMs =
+        switch (core.lease.standing()) {
+          case CURRENT -> UPGRADE_NEWS_MS;
+          case UNSURE -> name.isTagged() ? Core.HOLD_MS : 0;
+          case CUT, STALE -> 0;
+        };
     CompletableFuture<T> result =
         core.loop
-            .call(
-                () ->
-                    core.progress.await(
-                        () -> Feature.COUNTED_SHELLS.isOnAt(core.mirror.level()),
-                        core.lease.standing() == Standing.CURRENT ? UPGRADE_NEWS_MS : 0))
+            .call(() -> core.progress.await(() -> needed.isOnAt(core.mirror.level()), waitMs))
             .thenCompose(_ -> request.apply(view().level()));
     // The request counts its own time only from the end of that wait.
     return core.failingAfter(Core.DEVICE_PATIENCE_MS, Refusal.NO_LEASE, result);

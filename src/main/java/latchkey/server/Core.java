@@ -144,6 +144,11 @@ final class Core {
     return abbreviations.read(typed, view().estate());
   }
 
+  /** As a request is read at this feature level. */
+  LoginName loginName(String typed, int level) {
+    return abbreviations.read(typed, view().estate(), level);
+  }
+
   /** As a mint spells it for this device. */
   String spell(LoginName name, Platform platform) {
     return name.textOn(platform, mirror.level());

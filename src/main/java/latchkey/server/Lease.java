@@ -112,7 +112,12 @@ final class Lease {
 
   /** The witness's time, carried forward. 0 until the witness has answered. */
   long timeMs() {
+    return timeAt(loop.monotonicMs());
+  }
+
+  /** The same at this reading of the monotonic clock. */
+  long timeAt(long monotonicMs) {
     Terms held = terms;
-    return held == null ? 0 : loop.monotonicMs() + held.timeOffsetMs();
+    return held == null ? 0 : monotonicMs + held.timeOffsetMs();
   }
 }

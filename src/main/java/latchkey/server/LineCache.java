@@ -1,27 +1,44 @@
 package latchkey.server;
 
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import latchkey.feed.Touches;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Line;
-import latchkey.model.LocalLocks;
 import latchkey.model.Prefix;
 import latchkey.model.Rights;
-import latchkey.runtime.Loop;
 import latchkey.store.LineSummary;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lines that were lately found live. It never holds a denial. Safe to share between threads.
+ * The lines that their shards have found live. It never holds a denial. Any thread may read it, and
+ * the loop changes it.
+ *
+ * <p>A yes names the index that its shard had. Whatever can revoke a shell on the line is either a
+ * later change in the directory, which {@link latchkey.feed.Touches} shows, or a local lock. That
+ * includes a newer login which takes the line's port unseen, since a mark on it names the same user
+ * and device. So a yes may be kept until its login expires, if this server sees its region's locks.
  */
 final class LineCache {
-  /** How long a line that was closed through another server may still pass here. */
-  private static final long LIFETIME_MS = 5000;
+  static final int MAX_LINES = 100_000;
 
-  private static final int MAX_LINES = 500_000;
+  /** For another region's line, and for every line while stop records still end rights. */
+  private static final long BRIEF_MS = 5000;
+
+  /** A line in use is read this often, so that its shard lists it again after a stray stop. */
+  private static final long REFRESH_MS = 15_000;
+
+  private static final long SWEEP_EVERY_MS = 5000;
+  private static final int SWEPT_AT_A_TIME = 5000;
+
+  /** How long a line may be idle once every session that started here has stopped. */
+  private static final long AFTER_THE_LAST_STOP_MS = 5000;
+
+  /** When the cache is full, the idlest of this many makes room. */
+  private static final int CANDIDATES = 8;
 
   /**
    * One live line. It is renewed in place, since each new object that outlives a collection makes
@@ -33,23 +50,25 @@ final class LineCache {
 
     private volatile long markIndex;
     private volatile long endMs;
+
+    /** The same in group time, which may be set forward meanwhile. */
+    private volatile long expiresAtMs;
+
     private volatile long refreshAtMs;
-    private volatile boolean refreshing;
+    private volatile long usedAtMs;
     private volatile @Nullable Worked worked;
 
-    private void renew(LineSummary summary, long askedAtMs) {
-      markIndex = summary.markIndex();
-      endMs = askedAtMs + Math.min(LIFETIME_MS, summary.liveForMs());
-      refreshAtMs = askedAtMs + LIFETIME_MS / 2;
-      refreshing = false;
-    }
+    /** By the records that came to this server. These two decide only how soon memory is freed. */
+    private int sessions;
 
-    /** True about once, when the entry is half spent, so that a busy line never has to wait. */
+    private boolean seemsStopped;
+
+    /** True about once in each period, so that a busy line never has to wait. */
     boolean claimRefresh(long nowMs) {
-      if (nowMs < refreshAtMs || refreshing) {
+      if (nowMs < refreshAtMs) {
         return false;
       }
-      refreshing = true;
+      refreshAtMs = nowMs + REFRESH_MS;
       return true;
     }
 
@@ -72,31 +91,71 @@ final class LineCache {
       worked = new Worked(estate, asker.device(), asker.address(), rights);
       return rights;
     }
+
+    /** An idle entry would otherwise hold a whole former estate in memory. */
+    private void releaseAllBut(Estate estate) {
+      Worked known = worked;
+      if (known != null && known.estate() != estate) {
+        worked = null;
+      }
+    }
   }
 
   private final Map<Line, Entry> entries = new ConcurrentHashMap<>();
-  private final Touches touches;
-  private final Supplier<LocalLocks> localLocks;
+  private final Core core;
+  private Iterator<Map.Entry<Line, Entry>> candidates = Collections.emptyIterator();
 
-  LineCache(Loop loop, Touches touches, Supplier<LocalLocks> localLocks) {
-    this.localLocks = localLocks;
-    this.touches = touches;
-    loop.every(LIFETIME_MS, () -> dropOld(loop.monotonicMs()));
+  LineCache(Core core) {
+    this.core = core;
+    core.loop.every(SWEEP_EVERY_MS, () -> sweep(entries.entrySet().iterator()));
   }
 
-  /** Null unless the line was live lately, by a shard that had every mark that might hit it. */
+  /** Null unless the line is live, by a shard that had every mark that might hit it. */
   @Nullable Entry get(Line line, long nowMs) {
     Entry entry = entries.get(line);
-    return entry != null && nowMs < entry.endMs && entry.markIndex >= touches.latest(line)
-        ? entry
-        : null;
+    if (entry == null || !holds(line, entry, nowMs)) {
+      return null;
+    }
+    entry.usedAtMs = nowMs;
+    return entry;
   }
 
   void put(Line line, LineSummary summary, long askedAtMs) {
-    if (summary.refusal().isPresent() || entries.size() >= MAX_LINES || isLocked(line)) {
+    if (summary.refusal().isPresent() || line.isOverRadius() || isLocked(line)) {
       forget(line);
-    } else {
-      entries.computeIfAbsent(line, _ -> new Entry()).renew(summary, askedAtMs);
+      return;
+    }
+    if (entries.size() >= MAX_LINES && !entries.containsKey(line)) {
+      makeRoom();
+    }
+    long nowMs = core.loop.monotonicMs();
+    boolean kept = mayKeep(line);
+    Entry entry = entries.computeIfAbsent(line, _ -> new Entry());
+    entry.markIndex = summary.markIndex();
+    entry.endMs =
+        askedAtMs + (kept ? summary.liveForMs() : Math.min(BRIEF_MS, summary.liveForMs()));
+    entry.expiresAtMs = kept ? core.lease.timeMs() + entry.endMs - nowMs : Long.MAX_VALUE;
+    entry.refreshAtMs = askedAtMs + (kept ? REFRESH_MS : BRIEF_MS / 2);
+    entry.usedAtMs = nowMs;
+    entry.seemsStopped = false;
+  }
+
+  void sessionStarted(Line line) {
+    Entry entry = entries.get(line);
+    if (entry != null) {
+      entry.sessions++;
+      entry.seemsStopped = false;
+    }
+  }
+
+  /** Call it once the shard has the record, which then hears of the line's next command. */
+  void sessionStopped(Line line) {
+    Entry entry = entries.get(line);
+    if (entry != null) {
+      entry.sessions = Math.max(0, entry.sessions - 1);
+      entry.seemsStopped = entry.sessions == 0;
+      entry.usedAtMs = core.loop.monotonicMs();
+      entry.refreshAtMs = entry.usedAtMs;
     }
   }
 
@@ -109,11 +168,51 @@ final class LineCache {
     entries.keySet().removeIf(this::isLocked);
   }
 
-  private boolean isLocked(Line line) {
-    return localLocks.get().against(line) != null;
+  private boolean holds(Line line, Entry entry, long nowMs) {
+    return nowMs < entry.endMs
+        && core.lease.timeAt(nowMs) < entry.expiresAtMs
+        && entry.markIndex >= core.mirror.touches().latest(line);
   }
 
-  private void dropOld(long nowMs) {
-    entries.values().removeIf(entry -> nowMs >= entry.endMs);
+  private boolean mayKeep(Line line) {
+    Device device = core.view().estate().devices().get(line.device());
+    return Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
+        && device != null
+        && device.region().equals(core.around.self().region());
+  }
+
+  private boolean isLocked(Line line) {
+    return core.localLocks().against(line) != null;
+  }
+
+  private void makeRoom() {
+    Map.Entry<Line, Entry> idlest = nextCandidate();
+    for (int i = 1; i < CANDIDATES; i++) {
+      Map.Entry<Line, Entry> other = nextCandidate();
+      idlest = other.getValue().usedAtMs < idlest.getValue().usedAtMs ? other : idlest;
+    }
+    forget(idlest.getKey());
+  }
+
+  private Map.Entry<Line, Entry> nextCandidate() {
+    candidates = candidates.hasNext() ? candidates : entries.entrySet().iterator();
+    return candidates.next();
+  }
+
+  private void sweep(Iterator<Map.Entry<Line, Entry>> rest) {
+    long nowMs = core.loop.monotonicMs();
+    Estate estate = core.view().estate();
+    for (int i = 0; i < SWEPT_AT_A_TIME && rest.hasNext(); i++) {
+      Map.Entry<Line, Entry> next = rest.next();
+      Entry entry = next.getValue();
+      entry.releaseAllBut(estate);
+      if (!holds(next.getKey(), entry, nowMs)
+          || (entry.seemsStopped && nowMs - entry.usedAtMs > AFTER_THE_LAST_STOP_MS)) {
+        rest.remove();
+      }
+    }
+    if (rest.hasNext()) {
+      core.loop.schedule(0, () -> sweep(rest));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package latchkey.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import latchkey.store.LineSummary;
 import latchkey.store.LiveLines;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,13 +119,10 @@ final class LineReads {
     core.held(oldest.cameAtMs(), shard, asked)
         .whenComplete(
             (live, failure) -> {
-              for (int i = 0; i < batch.size(); i++) {
-                Read read = batch.get(i);
-                if (failure == null) {
-                  answer(read, live.summaries().get(i), oldest.cameAtMs());
-                } else if (read.answer() != null) {
-                  read.answer().completeExceptionally(failure);
-                }
+              if (failure == null) {
+                confirm(answer(batch, live));
+              } else {
+                fail(batch, failure);
               }
               ended();
             });
@@ -136,17 +135,55 @@ final class LineReads {
     }
   }
 
-  private void answer(Read read, Optional<LineSummary> live, long askedAtMs) {
-    CompletableFuture<LineSummary> answer = read.answer();
-    live.ifPresentOrElse(
-        summary -> cache.put(read.line(), summary, askedAtMs), () -> cache.forget(read.line()));
-    if (answer != null && !answer.isDone()) {
-      live.ifPresentOrElse(answer::complete, () -> confirm(read, answer));
+  /** Returns the reads that got no summary, and that somebody still waits for. */
+  private List<Read> answer(List<Read> batch, LiveLines lines) {
+    var unanswered = new ArrayList<Read>();
+    for (int i = 0; i < batch.size(); i++) {
+      Read read = batch.get(i);
+      Optional<LineSummary> summary = lines.summaries().get(i);
+      summary.ifPresentOrElse(
+          it -> cache.put(read.line(), it, batch.getFirst().cameAtMs()),
+          () -> cache.forget(read.line()));
+      if (read.answer() != null && !read.answer().isDone()) {
+        summary.ifPresentOrElse(read.answer()::complete, () -> unanswered.add(read));
+      }
+    }
+    return unanswered;
+  }
+
+  private static void fail(List<Read> batch, Throwable failure) {
+    for (Read read : batch) {
+      if (read.answer() != null) {
+        read.answer().completeExceptionally(failure);
+      }
     }
   }
 
   /** A deposed leader may not know of a new login, so a denial has to pass through the log. */
-  private void confirm(Read read, CompletableFuture<LineSummary> answer) {
+  private void confirm(List<Read> batch) {
+    if (batch.isEmpty() || !Feature.LOGIN_NAMES.isOnAt(core.mirror.level())) {
+      batch.forEach(read -> inspect(read, requireNonNull(read.answer())));
+      return;
+    }
+    Read oldest = batch.getFirst();
+    List<Line> lines = batch.stream().map(Read::line).toList();
+    core.held(
+            oldest.cameAtMs(),
+            shard,
+            shard.confirmLines(core.mirror.index(), lines, leftMs(oldest)))
+        .whenComplete(
+            (confirmed, failure) -> {
+              if (failure == null) {
+                // What is left has had its device's record changed, and is asked about again.
+                fail(answer(batch, confirmed), new Refused(Refusal.NO_STORE));
+              } else {
+                fail(batch, failure);
+              }
+            });
+  }
+
+  /** The same below feature level 5, where each line needs a command of its own. */
+  private void inspect(Read read, CompletableFuture<LineSummary> answer) {
     var inspect = new StoreCommand.Inspect(read.line());
     var asked = shard.decide(core.mirror.index(), () -> inspect, LineSummary.class, leftMs(read));
     core.held(read.cameAtMs(), shard, asked)

@@ -6,30 +6,27 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
-import latchkey.model.LineKind;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
-import latchkey.model.Standing;
 import latchkey.model.Token;
-import latchkey.store.RecordNotes;
 import latchkey.store.Redemption;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
+import latchkey.store.logins.SessionRecord;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
-/** Opens and closes logins for devices. The home shard decides; any thread may call this. */
+/** Opens logins, and passes on what devices say of their sessions. Any thread may call it. */
 public final class Logins {
   /** Words an acceptance from the estate under which its login is decided. */
   public interface Offer {
@@ -37,11 +34,6 @@ public final class Logins {
 
     byte[] to(Asker asker, Estate estate);
   }
-
-  /**
-   * A record that is lost leaves a shell counted for good, so it outlasts the device's patience.
-   */
-  private static final long RECORD_TIMEOUT_MS = 30_000;
 
   /**
    * Half of a receipt's life. An acceptance that has waited longer in a stalled server is withheld,
@@ -56,6 +48,8 @@ public final class Logins {
   private final Core core;
   private final LineCache cache;
   private final Naming naming;
+  private final SessionReports reports;
+  private final CountedRecords counted;
 
   /** Numbers them. It starts from the time, so that a server's runs do not repeat one another. */
   private final AtomicLong attempts;
@@ -64,6 +58,8 @@ public final class Logins {
     this.core = core;
     this.cache = cache;
     naming = new Naming(core);
+    reports = new SessionReports(core, cache);
+    counted = new CountedRecords(core, cache);
     attempts = new AtomicLong(core.loop.wallMs() * 1000);
   }
 
@@ -105,7 +101,7 @@ public final class Logins {
     // A receipt from the first feature level knows its request only by the name of that time.
     String name =
         core.view().estate().lineages().firstNameAt(asker.device().name(), asker.address());
-    Digest request = sameness(name, asker, protocolId);
+    Digest request = Sameness.of(name, asker, protocolId);
     Depositor depositor = core.depositorOf(token.shard());
     Bytes record = depositor.recordOf("redeem", fields(asker, "ok", attempt));
     return naming
@@ -138,7 +134,7 @@ public final class Logins {
     naming.requireProven(asker);
     return new StoreCommand.Sender(
         asker.address(),
-        sameness(textOf(asker.address()), asker, protocolId),
+        Sameness.of(textOf(asker.address()), asker, protocolId),
         new Bytes(attributes.to(asker, core.view().estate())),
         core.settings.rememberedShells());
   }
@@ -172,116 +168,32 @@ public final class Logins {
             });
   }
 
-  /** Counts a shell's start record. Fails unless the shard has it within 2 s. */
+  /** Completes when the device may have its reply, which waits for no shard from level 5. */
   public CompletableFuture<Done> shellStarted(Asker asker, ShellRecord record) {
-    Function<Asker, CompletableFuture<Done>> sending =
-        named -> {
-          // It may still be on its way when the level rises, and must then be read as one from
-          // before.
-          boolean counted = countsShells();
-          StoreCommand.Stamp stamp = stamp("start", named, record);
-          var sent = counted ? stamp : new StoreCommand.Stamp(0, record.times(), named.address());
-          var start = new StoreCommand.Start(named.line(), taskOf(named, record), sent);
-          return counted ? send(named, start) : sendWithNotes(named, start, stamp.id());
-        };
-    return tell(asker, taskOf(asker, record).isEmpty() ? unlessAtTheFirstLevel(sending) : sending);
+    return countsShells()
+        ? counted.shellStarted(asker, record)
+        : report(SessionRecord.Kind.START, asker, record);
   }
 
   /** The same for a stop record. */
   public CompletableFuture<Done> shellStopped(Asker asker, ShellRecord record) {
-    return tell(
-            asker,
-            onceProven(
-                named -> {
-                  StoreCommand.End end = endOf(named, record);
-                  return countsShells()
-                      ? send(named, end)
-                      : sendWithNotes(
-                          named,
-                          end,
-                          end.stamp().id(),
-                          RecordNotes.idOfStopped(named.line(), end.stop().task()));
-                }))
-        .whenComplete((_, _) -> cache.forget(asker.line()));
+    return countsShells()
+        ? counted.shellStopped(asker, record)
+        : report(SessionRecord.Kind.STOP, asker, record);
   }
 
-  /**
-   * For a record that ends shells, and so can lift a bar. Only a server with a lease knows that the
-   * record's key is still the device's.
-   */
-  private Function<Asker, CompletableFuture<Done>> onceProven(
-      Function<Asker, CompletableFuture<Done>> sending) {
-    Function<Asker, CompletableFuture<Done>> checking =
-        named -> {
-          if (core.lease.standing() == Standing.UNSURE) {
-            throw new Refused(Refusal.NO_LEASE);
-          }
-          naming.requireProven(named);
-          return sending.apply(named);
-        };
-    return named ->
-        (core.lease.standing() == Standing.UNSURE
-                ? core.loop.call(() -> core.lease.await(RECORD_TIMEOUT_MS))
-                : completedFuture(Done.DONE))
-            .thenCompose(_ -> checking.apply(named));
-  }
-
-  /**
-   * For a record that the first level has no use for. A server that has started from an old
-   * snapshot knows the level only once it has a lease.
-   */
-  private Function<Asker, CompletableFuture<Done>> unlessAtTheFirstLevel(
-      Function<Asker, CompletableFuture<Done>> sending) {
-    return named ->
-        countsShells()
-            ? sending.apply(named)
-            : core.loop
-                .call(() -> core.lease.require(RECORD_TIMEOUT_MS))
-                .thenCompose(
-                    _ -> countsShells() ? sending.apply(named) : completedFuture(Done.DONE));
+  /** The same for a record that the device has restarted. Only clocks could say what that ends. */
+  public CompletableFuture<Done> deviceRestarted(Asker asker, ShellRecord record) {
+    return countsShells() ? counted.deviceRestarted(asker, record) : completedFuture(Done.DONE);
   }
 
   private boolean countsShells() {
-    return Feature.COUNTED_SHELLS.isOnAt(core.mirror.level());
+    return !Feature.LOGIN_NAMES.isOnAt(core.mirror.level());
   }
 
-  /** Where the shard is not given a record's stamp, notes of it follow, for the next level. */
-  private CompletableFuture<Done> sendWithNotes(
-      Asker asker, StoreCommand.FromServer record, long... ids) {
-    CompletableFuture<Done> sent = send(asker, record);
-    if (asker.line().kind() != LineKind.UNASKED) {
-      for (long id : ids) {
-        var _ = sent.thenCompose(_ -> send(asker, RecordNotes.of(record.device(), id)));
-      }
-    }
-    return sent;
-  }
-
-  private static StoreCommand.End endOf(Asker asker, ShellRecord record) {
-    var stop =
-        new StoreCommand.Stop(
-            asker.line(),
-            taskOf(asker, record),
-            sameness(asker.device().name(), asker, bytesOf(record)),
-            record.elapsedMs().orElse(0));
-    return new StoreCommand.End(stop, record.elapsedMs().isPresent(), stamp("stop", asker, record));
-  }
-
-  /** The same for a record that the device has restarted, which says nothing without a time. */
-  public CompletableFuture<Done> deviceRestarted(Asker asker, ShellRecord record) {
-    return record.times().madeS() == 0
-        ? completedFuture(Done.DONE)
-        : tell(
-            asker,
-            onceProven(
-                unlessAtTheFirstLevel(
-                    named ->
-                        send(
-                            named,
-                            new StoreCommand.Restart(
-                                named.line().device(),
-                                named.line().box(),
-                                stamp("restart", named, record))))));
+  private CompletableFuture<Done> report(SessionRecord.Kind kind, Asker asker, ShellRecord record) {
+    reports.add(kind, asker, record);
+    return completedFuture(Done.DONE);
   }
 
   private CompletableFuture<Redemption> redeem(
@@ -316,36 +228,6 @@ public final class Logins {
               redemption.line().ifPresent(summary -> cache.put(line, summary, startMs));
               return redemption;
             });
-  }
-
-  /**
-   * The shard must know the device as this server does, since it may have just been moved there.
-   */
-  private CompletableFuture<Done> tell(
-      Asker asker, Function<Asker, CompletableFuture<Done>> sending) {
-    return core.failingAfter(
-        Core.DEVICE_PATIENCE_MS, Refusal.NO_STORE, naming.ask(asker, RECORD_TIMEOUT_MS, sending));
-  }
-
-  private CompletableFuture<Done> send(Asker asker, StoreCommand.FromServer command) {
-    return core.turns.call(
-        Turns.Rank.SHELL_RECORD,
-        () ->
-            core.homeOf(asker.device())
-                .decide(core.mirror.index(), () -> command, Done.class, RECORD_TIMEOUT_MS));
-  }
-
-  private static String taskOf(Asker asker, ShellRecord record) {
-    return asker.line().hasTaskIds() ? record.task() : "";
-  }
-
-  private static StoreCommand.Stamp stamp(String kind, Asker asker, ShellRecord record) {
-    long id = sameness(kind, asker, bytesOf(record)).high();
-    return new StoreCommand.Stamp(id, record.times(), asker.address());
-  }
-
-  private static byte[] bytesOf(ShellRecord record) {
-    return String.join("\0", record.fields()).getBytes(UTF_8);
   }
 
   private static String textOf(Prefix address) {
@@ -416,25 +298,30 @@ public final class Logins {
         redemption.resend() ? "true" : "");
   }
 
-  private static Digest sameness(String device, Asker asker, byte[] rest) {
-    return Digest.of(
-        SAMENESS.encode(
-            new Sameness(
-                device,
-                Names.fold(asker.user()),
-                asker.port(),
-                asker.remoteAddress(),
-                asker.line().isOverRadius(),
-                rest)));
-  }
-
-  private record Sameness(
+  /** What the copies of one request from a device have in common. Shards keep its hash. */
+  record Sameness(
       String device,
       String user,
       String port,
       String remoteAddress,
       boolean overRadius,
-      byte[] rest) {}
+      byte[] rest) {
+    private static final Codec<Sameness> CODEC = Codec.of(Sameness.class);
 
-  private static final Codec<Sameness> SAMENESS = Codec.of(Sameness.class);
+    static Digest of(String device, Asker asker, byte[] rest) {
+      return Digest.of(
+          CODEC.encode(
+              new Sameness(
+                  device,
+                  Names.fold(asker.user()),
+                  asker.port(),
+                  asker.remoteAddress(),
+                  asker.line().isOverRadius(),
+                  rest)));
+    }
+
+    static Digest ofRecord(String label, Asker asker, ShellRecord record) {
+      return of(label, asker, String.join("\0", record.fields()).getBytes(UTF_8));
+    }
+  }
 }

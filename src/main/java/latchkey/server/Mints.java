@@ -12,6 +12,7 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.LoginName;
+import latchkey.model.Minted;
 import latchkey.model.Names;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -24,12 +25,18 @@ import latchkey.store.Issued;
 import latchkey.store.MintGate;
 import latchkey.store.StoreCommand;
 import latchkey.wire.Bytes;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** Mints tokens, in the device's home shard. Any thread may call it. */
 public final class Mints {
-  /** A token that its shard has committed, and the name to log in with. */
-  public record MintedToken(Token token, String id, String user, long expiresAtMs) {}
+  /**
+   * A token that its shard has committed, and the name to log in with.
+   *
+   * @param standingUser the name that takes every token of its principal; empty below level 5
+   */
+  public record MintedToken(
+      Token token, String id, String user, long expiresAtMs, String standingUser) {}
 
   private static final long TIMEOUT_MS = 2500;
 
@@ -68,6 +75,19 @@ public final class Mints {
             });
   }
 
+  /** Any name that a shard offers is a standing one, unless it is the sign-in's own. */
+  private String standingUser(LoginName offered, Device device) {
+    View view = core.view();
+    if (!Feature.LOGIN_NAMES.isOnAt(view.level()) && !offered.isTagged()) {
+      return "";
+    }
+    return core.spell(
+        offered.isOfASignIn()
+            ? view.names().standingName(offered.principal(), device.name())
+            : offered,
+        device.platform());
+  }
+
   /** A token that may be revealed once its record is safe (P13). */
   private record Issue(MintedToken token, CompletableFuture<?> recorded) {}
 
@@ -76,7 +96,7 @@ public final class Mints {
     final SignIn signIn;
     final String deviceName;
     final String[] fields;
-    final long serial = core.around.random().nextLong();
+    final long serial;
     long latestMs;
     @Nullable Token token;
 
@@ -87,6 +107,7 @@ public final class Mints {
       this.signIn = signIn;
       this.deviceName = deviceName;
       this.fields = fields;
+      serial = Minted.serialFor(signIn, deviceName, core.around.random().nextLong());
     }
 
     /** A mint is where new load is chosen, so this is where an overload is turned away (P14). */
@@ -141,7 +162,12 @@ public final class Mints {
                 String user = core.spell(name, device.platform());
                 CompletableFuture<?> kept = Stake.GRANT.record(core, "mint", record);
                 return new Issue(
-                    new MintedToken(requireNonNull(token), id, user, issued.expiresAtMs()),
+                    new MintedToken(
+                        requireNonNull(token),
+                        id,
+                        user,
+                        issued.expiresAtMs(),
+                        standingUser(name, device)),
                     issued.deposited()
                         ? depositor.settleAfter(StoreCommand.Mint.depositId(serial), kept)
                         : kept);

@@ -52,6 +52,7 @@ final class Story {
   void runWithoutFaults() {
     logIn();
     revoke();
+    tryToRevive();
   }
 
   void run() {
@@ -95,6 +96,34 @@ final class Story {
         DENY_WHEN_CONNECTED,
         no(Refusal.REVOKED),
         () -> jobsShell.run(west, SHOW));
+  }
+
+  private void tryToRevive() {
+    tell.chapter("A new login revives no revoked shell, though NX-OS gives both the same port");
+    LabFile.Device nexus =
+        lab.file().devices().stream()
+            .filter(it -> it.platform().equals("nxos"))
+            .findFirst()
+            .orElseThrow();
+    User runner = job(2);
+    Terminal revoked = logInAsTold(runner, nexus);
+    tell.expect("The admin revokes job-2", YES, admin.revokes(east, runner));
+    tell.expectWithin(
+        "job-2 keeps running commands (limit 2 s)",
+        DENY_WHEN_CONNECTED,
+        no(Refusal.REVOKED),
+        () -> revoked.run(west, SHOW));
+    Terminal fresh = logInAsTold(runner, nexus);
+    tell.expect("The new shell runs 'show version'", YES, () -> fresh.run(west, SHOW));
+    tell.expect("The revoked one tries again", no(Refusal.REVOKED), () -> revoked.run(west, SHOW));
+  }
+
+  private Terminal logInAsTold(User user, LabFile.Device device) {
+    tell.expect(user.name + " signs in at west with its key", YES, user.signsIn(west));
+    tell.expect(user.name + " mints a token for " + device.name(), YES, user.mints(west, device));
+    var terminal = new Terminal(device, user.loginName(), "0");
+    tell.expect("It logs in as " + user.loginName(), YES, () -> terminal.logIn(west, user.token()));
+    return terminal;
   }
 
   private void cut() {

@@ -22,6 +22,7 @@ final class User {
   private final Supplier<SignInRequest> proof;
   private String credential = "";
   private String token = "";
+  private String loginName = "";
 
   private User(Transport transport, String name, Supplier<SignInRequest> proof) {
     this.transport = transport;
@@ -49,6 +50,11 @@ final class User {
     return token;
   }
 
+  /** The name that came with that token. */
+  String loginName() {
+    return loginName;
+  }
+
   Supplier<Answer> signsIn(LabFile.Server server) {
     SignInRequest request = proof.get();
     return () -> Answer.to(at(server).signIn(request), reply -> credential = reply.credential());
@@ -56,7 +62,12 @@ final class User {
 
   Supplier<Answer> mints(LabFile.Server server, LabFile.Device device) {
     return () ->
-        Answer.to(at(server).mint(credential, device.name()), reply -> token = reply.token());
+        Answer.to(
+            at(server).mint(credential, device.name()),
+            reply -> {
+              token = reply.token();
+              loginName = reply.user();
+            });
   }
 
   Supplier<Answer> revokes(LabFile.Server server, User victim) {

@@ -110,6 +110,9 @@ record CredentialEndpoints(Broker broker) {
               json.writeStringProperty("id", minted.id());
               json.writeStringProperty("user", minted.user());
               json.writeStringProperty("expires_at", time(minted.expiresAtMs()));
+              if (!minted.standingUser().isEmpty()) {
+                json.writeStringProperty("standing_user", minted.standingUser());
+              }
             }));
   }
 

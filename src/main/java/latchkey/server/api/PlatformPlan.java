@@ -56,7 +56,7 @@ final class PlatformPlan {
   /** The platform that a device's record names. */
   Platform named(String name) {
     Platform platform = profile(name).platform();
-    if (!Platforms.isUsableAt(level, platform)) {
+    if (!Platforms.isUsableAt(level, profile(name))) {
       throw Refused.invalid("The platform " + platform.label() + " needs" + NEEDS_LEVEL);
     }
     return platform;
@@ -114,7 +114,7 @@ final class PlatformPlan {
     if (profile == null) {
       List<String> names =
           profiles.values().stream()
-              .filter(it -> Platforms.isUsableAt(level, it.platform()))
+              .filter(it -> Platforms.isUsableAt(level, it))
               .map(PlatformProfile::name)
               .toList();
       throw Refused.invalid("A platform is one of " + String.join(", ", names) + ".");

@@ -81,7 +81,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   /** Makes a request once this server knows how to read the user's name. */
   <T> CompletableFuture<T> as(Asker asker, Function<Asker, CompletableFuture<T>> request) {
     String user = asker.user();
-    return asker.line().number() != 0 || !LoginName.isNumbered(user)
+    return asker.line().number() != 0 || !LoginName.hasSuffix(user)
         ? request.apply(asker)
         : broker.atLevelFor(
             user,
@@ -91,7 +91,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
                         .onlyFor(asker.provenFor())));
   }
 
-  /** What the user is told, which for a bar includes the way past it. */
+  /** What the user is told, which for a name that is out of use includes the one to use. */
   String explain(Refusal refusal, Asker asker, Redemption redemption) {
     if (refusal != Refusal.BARRED || redemption.freeNumber() == asker.line().number()) {
       return refusal.message();
@@ -102,7 +102,9 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
         + free.textOn(device.platform(), broker.view().level());
   }
 
-  /** Completes once the record is kept and, if it counts shells, the device's shard has it. */
+  /**
+   * Completes once the record is kept. Below feature level 5, its shard must have counted it too.
+   */
   CompletableFuture<Void> keep(Asker asker, Activity activity) {
     return metrics.accounting.time(() -> as(asker, it -> recordAndCount(it, activity)));
   }

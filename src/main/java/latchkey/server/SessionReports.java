@@ -1,0 +1,160 @@
+package latchkey.server;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import latchkey.model.Device;
+import latchkey.model.Layout;
+import latchkey.model.Standing;
+import latchkey.server.Logins.Sameness;
+import latchkey.store.Accounted;
+import latchkey.store.StoreClient;
+import latchkey.store.logins.SessionRecord;
+import latchkey.store.logins.SessionRecord.Kind;
+
+/**
+ * Tells shards of the starts and stops of sessions, in batches, after the devices have had their
+ * replies. Only listings, disconnects and clean-up depend on them. Any thread may add one.
+ */
+final class SessionReports {
+  private record Report(Kind kind, Asker asker, String task, long id, long cameAtMs) {}
+
+  /**
+   * How long each report waits for company. A read of its line lists a session again, so the read
+   * for its last command must also have time to arrive before its stop.
+   */
+  private static final long GATHER_MS = 50;
+
+  private static final long TIMEOUT_MS = 5000;
+  private static final long AGAIN_MS = 250;
+
+  /** For how long a report follows a device that its shards say is elsewhere. */
+  private static final long FOLLOW_MS = 30_000;
+
+  /** In each queue. Beyond this the oldest are lost, and their sessions may stay listed. */
+  private static final int MAX_WAITING = 50_000;
+
+  private final Core core;
+  private final LineCache cache;
+  private final Deque<Report> unsorted = new ArrayDeque<>();
+  private final Map<Layout.Shard, Outbox> outboxes = new LinkedHashMap<>();
+
+  SessionReports(Core core, LineCache cache) {
+    this.core = core;
+    this.cache = cache;
+  }
+
+  void add(Kind kind, Asker asker, ShellRecord record) {
+    long id = Sameness.ofRecord(kind == Kind.START ? "start" : "stop", asker, record).high();
+    add(new Report(kind, asker, record.task(), id, core.loop.monotonicMs()));
+  }
+
+  private synchronized void add(Report report) {
+    if (unsorted.isEmpty()) {
+      core.loop.schedule(GATHER_MS, this::sort);
+    }
+    append(unsorted, report);
+  }
+
+  /** With no lease this server cannot say which record a box has, or which key that takes. */
+  private synchronized List<Report> takeDue() {
+    var due = new ArrayList<Report>();
+    long latestMs = core.loop.monotonicMs() - GATHER_MS;
+    boolean leased = core.lease.standing() != Standing.UNSURE;
+    while (leased && !unsorted.isEmpty() && unsorted.getFirst().cameAtMs() <= latestMs) {
+      due.add(unsorted.removeFirst());
+    }
+    if (!unsorted.isEmpty()) {
+      core.loop.schedule(GATHER_MS, this::sort);
+    }
+    return due;
+  }
+
+  private void sort() {
+    for (Report report : takeDue()) {
+      Asker asker = report.asker();
+      Device record = core.view().estate().deviceAt(asker.address());
+      if (record != null && asker.provenFor().test(record)) {
+        append(
+            outboxes.computeIfAbsent(core.around.layout().homeOf(record), Outbox::new).waiting,
+            new Report(
+                report.kind(), asker.under(record), report.task(), report.id(), report.cameAtMs()));
+      }
+    }
+    outboxes.values().forEach(Outbox::send);
+  }
+
+  private static void append(Deque<Report> queue, Report report) {
+    if (queue.size() >= MAX_WAITING) {
+      queue.removeFirst();
+    }
+    queue.addLast(report);
+  }
+
+  private SessionRecord recordOf(Report report) {
+    var line = report.asker().line();
+    return new SessionRecord(
+        report.kind(),
+        line,
+        line.hasTaskIds() ? report.task() : "",
+        report.id(),
+        core.lease.timeAt(report.cameAtMs()));
+  }
+
+  /** One shard's reports. One batch is out at a time, so that they arrive in order. */
+  private final class Outbox {
+    final Deque<Report> waiting = new ArrayDeque<>();
+    private final StoreClient shard;
+    private boolean busy;
+
+    Outbox(Layout.Shard home) {
+      shard = core.shard(home);
+    }
+
+    void send() {
+      if (busy || waiting.isEmpty()) {
+        return;
+      }
+      busy = true;
+      var batch = new ArrayList<Report>();
+      while (!waiting.isEmpty() && batch.size() < SessionRecord.MAX_PER_BATCH) {
+        batch.add(waiting.removeFirst());
+      }
+      send(batch, batch.stream().map(SessionReports.this::recordOf).toList());
+    }
+
+    private void send(List<Report> batch, List<SessionRecord> records) {
+      shard
+          .account(core.mirror.index(), records, TIMEOUT_MS)
+          .whenComplete(
+              (accounted, failure) -> {
+                if (failure == null) {
+                  taken(batch, accounted);
+                } else {
+                  core.loop.schedule(AGAIN_MS, () -> send(batch, records));
+                }
+              });
+    }
+
+    private void taken(List<Report> batch, Accounted accounted) {
+      for (Report report : batch) {
+        if (report.kind() == Kind.START) {
+          cache.sessionStarted(report.asker().line());
+        } else {
+          cache.sessionStopped(report.asker().line());
+        }
+      }
+      for (long place : accounted.misplaced()) {
+        Report report = batch.get((int) place);
+        if (core.loop.monotonicMs() - report.cameAtMs() < FOLLOW_MS) {
+          add(report);
+        }
+      }
+      busy = false;
+      send();
+    }
+  }
+}

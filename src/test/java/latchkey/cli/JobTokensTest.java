@@ -1,0 +1,99 @@
+package latchkey.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import latchkey.api.Problem;
+import latchkey.api.SignInReply;
+import latchkey.api.TokenReply;
+import latchkey.client.ProblemException;
+import latchkey.model.Refusal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class JobTokensTest {
+  private static final Instant SIGN_INS_END = Instant.EPOCH.plusSeconds(3600);
+
+  private final Map<String, Refusal> refusals = new HashMap<>();
+  private Instant now = Instant.EPOCH;
+  private int signIns;
+  @TempDir Path home;
+
+  @Test
+  void theRunsOfOneKeyShareASignInThatItsFileDoesNotShow() throws IOException {
+    assertThat(run("key")).isEqualTo(run("key")).isEqualTo("job+credential-1");
+    assertThat(theFile()).content(ISO_8859_1).doesNotContain("credential");
+    assertThat(run("another key")).isEqualTo("job+credential-2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REVOKED", "SIGN_IN_EXPIRED", "BAD_SIGN_IN"})
+  void aDeadSignInIsReplacedForLaterRunsToo(Refusal why) {
+    run("key");
+    refusals.put("credential-1", why);
+
+    assertThat(run("key")).isEqualTo(run("key")).isEqualTo("job+credential-2");
+  }
+
+  @Test
+  void aRefusalThatNoSignInCuresCostsNone() {
+    refusals.put("credential-1", Refusal.NO_ROLE);
+
+    assertThatThrownBy(() -> run("key")).isInstanceOf(ProblemException.class);
+    assertThat(signIns).isOne();
+  }
+
+  @Test
+  void aDamagedFileIsReplaced() throws IOException {
+    run("key");
+    Files.writeString(theFile(), "x".repeat(10_000));
+
+    assertThat(run("key")).isEqualTo(run("key")).isEqualTo("job+credential-2");
+  }
+
+  @Test
+  void aRunThatCanKeepNoSignInGivesTheStandingName() throws IOException {
+    home = Files.createFile(home.resolve("no folder"));
+
+    assertThat(run("key")).isEqualTo("job");
+  }
+
+  @Test
+  void soDoesOneWhoseSignInIsAboutToExpire() {
+    now = SIGN_INS_END.minusSeconds(30);
+
+    assertThat(run("key")).isEqualTo("job");
+  }
+
+  /** Gives the name to log in with. */
+  private String run(String key) {
+    return new JobTokens(
+            new KeptSignIn(home, key),
+            () -> new SignInReply("credential-" + ++signIns, "id", SIGN_INS_END))
+        .mint(
+            credential -> {
+              Refusal refusal = refusals.get(credential);
+              if (refusal != null) {
+                throw new ProblemException(
+                    new Problem("", refusal.httpStatus(), refusal.code(), "", null, null));
+              }
+              return new TokenReply("token", "id", "job+" + credential, now.plusSeconds(60), "job");
+            })
+        .user();
+  }
+
+  private Path theFile() throws IOException {
+    try (var files = Files.list(home)) {
+      return files.findAny().orElseThrow();
+    }
+  }
+}
