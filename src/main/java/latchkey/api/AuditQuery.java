@@ -26,6 +26,7 @@ public record AuditQuery(
           "backup",
           "change",
           "close_line",
+          "close_name",
           "disconnect",
           "edit",
           "enrol",

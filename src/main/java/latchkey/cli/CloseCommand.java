@@ -18,6 +18,7 @@ import latchkey.api.CloseRequest;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
 import latchkey.api.LoginsReply;
+import latchkey.api.RetiredNamesReply;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
 import latchkey.model.LoginName;
@@ -33,13 +34,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "close",
     description = {
-      "End the logins on a line, or on the lines of a user or of a device, and lift their bars.",
-      "With only a user or only a device, lines that are in good use are left alone.",
-      "First list the lines, with `latchkey logins` or --dry-run. Each is closed only as you saw it.",
-      "Then check the box at the listed address: the next login would revive a revoked shell."
+      "With only --user, --device or --era: bring back the plain names that were retired.",
+      "With a user and a device: end the logins on a line, and take it off the list.",
+      "First list them, with `latchkey logins` or --dry-run. Each is closed only as you saw it.",
+      "Then check the boxes: the next login under a plain name would revive a revoked shell."
     },
     footer =
-        "%nExits 0, or 4 if a line is not as you last listed it or needs --address, or a region did not answer.")
+        "%nExits 0, or 4 if a name or a line is not as you last listed it or needs --address, or a region did not answer.")
 final class CloseCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 4;
   private static final int AT_ONCE = 16;
@@ -58,13 +59,35 @@ final class CloseCommand implements Callable<Integer> {
       List<LineSpec> inUse,
       List<LoginsReply.Row> moved,
       List<String> unanswered,
-      boolean dryRun) {}
+      boolean dryRun,
+      NameClosing.@Nullable Report names) {
+    static Report empty(List<String> unanswered, boolean dryRun) {
+      return new Report(
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          unanswered,
+          dryRun,
+          null);
+    }
+
+    Report with(NameClosing.Report ofNames) {
+      return new Report(closed, changed, unseen, inUse, moved, unanswered, dryRun, ofNames);
+    }
+
+    boolean isComplete() {
+      return Stream.of(changed, unseen, moved, unanswered).allMatch(List::isEmpty)
+          && (names == null || names.isComplete());
+    }
+  }
 
   @Parameters(
       index = "0",
       arity = "0..1",
       paramLabel = "USER",
-      description = "A principal, or one of its numbered names.")
+      description = "A principal, or any of its login names.")
   private @Nullable String user;
 
   @Parameters(index = "1", arity = "0..1", paramLabel = "DEVICE")
@@ -75,6 +98,12 @@ final class CloseCommand implements Callable<Integer> {
 
   @Option(names = "--device", paramLabel = "NAME", description = "By itself, of every user.")
   private @Nullable String deviceOption;
+
+  @Option(names = "--era", description = "Every plain name that a restore or an override retired.")
+  private boolean era;
+
+  @Option(names = "--all-names", description = "Every plain name that is retired, for any reason.")
+  private boolean allNames;
 
   @Option(names = "--from", paramLabel = "ADDRESS", description = "The line's remote address.")
   private @Nullable String from;
@@ -104,53 +133,74 @@ final class CloseCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     String who = either(user, userOption, "user");
     String where = either(device, deviceOption, "device");
-    if (who == null && where == null) {
-      throw new IllegalArgumentException("name a user and a device, or --user or --device alone");
+    boolean ofEverybody = era || allNames;
+    if ((who == null && where == null) != ofEverybody) {
+      throw new IllegalArgumentException(
+          "name a user and a device, or --user, --device, --era or --all-names alone");
     }
-    LoginName name = who == null ? null : LoginName.parse(who);
+    boolean whole = userOption != null ? where == null : who == null;
+    boolean narrowed = from != null || port != null || address != null;
     try (Connection connection = cluster.connect()) {
-      Client client = connection.client();
       String credential = connection.credential();
-      var query =
-          new LoginsQuery(
-              name == null || name.isAbbreviated() ? null : name.principal(), where, false, 0);
-      LoginsReply found = new LoginPages(client, credential, query).readAll();
-      boolean whole = userOption != null ? where == null : who == null;
-      Set<LineSpec> spared = whole && !all ? inGoodUse(found) : Set.of();
-      var report =
-          new Report(
-              new ArrayList<>(),
-              new ArrayList<>(),
-              new ArrayList<>(),
-              new ArrayList<>(),
-              new ArrayList<>(),
-              found.unanswered(),
-              dryRun);
-      var closing = new ArrayList<LineSpec>();
-      List<LoginsReply.Row> rows = chosen(found, name, whole);
-      if (dryRun) {
-        connection.seenLines().add(rows.stream().map(LoginsReply.Row::line).toList());
+      NameClosing names =
+          ofEverybody || (whole && !narrowed)
+              ? NameClosing.list(connection, credential).orElse(null)
+              : null;
+      if (ofEverybody && names == null) {
+        throw new IllegalStateException(
+            "no name is retired until an admin has run: latchkey upgrade");
       }
-      Map<LineSpec, LineSpec> seen = connection.seenLines().load();
-      for (LoginsReply.Row row : rows) {
-        LineSpec asSeen = seen.get(row.line().unseen());
-        if (spared.contains(row.line().unseen())) {
-          report.inUse().add(row.line());
-        } else if (address == null && row.formerAddress() != null) {
-          report.moved().add(row);
-        } else if (asSeen == null) {
-          report.unseen().add(row.line());
-        } else {
-          closing.add(asSeen);
+      var refusals = new ArrayList<String>();
+      Report report = Report.empty(List.of(), dryRun);
+      if (names == null || (all && !ofEverybody)) {
+        LoginName name = who == null ? null : LoginName.parse(who);
+        var query =
+            new LoginsQuery(
+                name == null || name.isAbbreviated() ? null : name.principal(), where, false, 0);
+        LoginsReply found = new LoginPages(connection.client(), credential, query).readAll();
+        report = Report.empty(found.unanswered(), dryRun);
+        if (names == null || found.rows().findAny().isPresent()) {
+          Set<LineSpec> spared = whole && !all ? inGoodUse(found) : Set.of();
+          List<LineSpec> lines = asSeen(connection, chosen(found, name, whole), spared, report);
+          refusals.addAll(close(connection.client(), credential, lines, report));
         }
       }
-      List<String> refusals = close(client, credential, closing, report);
+      if (names != null && report.isComplete()) {
+        List<String> ids =
+            allNames
+                ? names.listing().retired().stream()
+                    .map(RetiredNamesReply.Retired::subject)
+                    .toList()
+                : names.idsOf(who, where, era);
+        report = report.with(names.close(ids, reason, dryRun));
+      }
       output.report(report, describe(report, refusals));
-      boolean complete =
-          Stream.of(report.changed(), report.unseen(), report.moved(), report.unanswered())
-              .allMatch(List::isEmpty);
-      return complete ? 0 : INCOMPLETE;
+      return report.isComplete() ? 0 : INCOMPLETE;
     }
+  }
+
+  /** The lines that are to be closed, as this admin last saw them. The report gets the others. */
+  private List<LineSpec> asSeen(
+      Connection connection, List<LoginsReply.Row> rows, Set<LineSpec> spared, Report report)
+      throws IOException {
+    if (dryRun) {
+      connection.seenLines().add(rows.stream().map(LoginsReply.Row::line).toList());
+    }
+    Map<LineSpec, LineSpec> seen = connection.seenLines().load();
+    var closing = new ArrayList<LineSpec>();
+    for (LoginsReply.Row row : rows) {
+      LineSpec asSeen = seen.get(row.line().unseen());
+      if (spared.contains(row.line().unseen())) {
+        report.inUse().add(row.line());
+      } else if (address == null && row.formerAddress() != null) {
+        report.moved().add(row);
+      } else if (asSeen == null) {
+        report.unseen().add(row.line());
+      } else {
+        closing.add(asSeen);
+      }
+    }
+    return closing;
   }
 
   private List<LoginsReply.Row> chosen(LoginsReply found, @Nullable LoginName name, boolean whole) {
@@ -253,7 +303,8 @@ final class CloseCommand implements Callable<Integer> {
                         "Left open, since you have not listed it. Run `latchkey logins`, and then check its box: "
                             + LoginTable.describe(it)),
             report.moved().stream().map(CloseCommand::describeMoved),
-            report.unanswered().stream().map(it -> it + " did not answer. Ask a server there."))
+            report.unanswered().stream().map(it -> it + " did not answer. Ask a server there."),
+            Stream.ofNullable(report.names()).flatMap(it -> it.describe(report.dryRun()).stream()))
         .flatMap(lines -> lines)
         .collect(joining("\n"));
   }

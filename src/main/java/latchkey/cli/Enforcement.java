@@ -72,11 +72,6 @@ record Enforcement(
 
   private static final long POLL_NS = MILLISECONDS.toNanos(100);
 
-  /** Said of every mark, since no server can know which devices will send their stop records. */
-  static final String NAMES_NOTE =
-      "A shell that was left open keeps its login name out of use on that device until its stop record comes."
-          + " Where none comes, an admin frees the name with: latchkey logins close";
-
   private static final String SIGN_IN_NOTE =
       "A revocation ends only what exists now. Unless it is locked, a job's key still signs in, and so"
           + " do an engineer's password and code. To stop that: latchkey lock ";
@@ -112,7 +107,6 @@ record Enforcement(
     if (!canSignInAgain.isEmpty()) {
       lines.add(SIGN_IN_NOTE + String.join(" ", canSignInAgain));
     }
-    lines.add(NAMES_NOTE);
     return String.join("\n", lines);
   }
 

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import latchkey.cli.ListView.Column;
+import latchkey.model.LoginName;
 import latchkey.model.Names;
 import latchkey.model.Subject;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,10 @@ final class GetCommand implements Callable<Integer> {
 
   /** A principal's locks include those on its keys. */
   private static Predicate<JsonNode> isOf(String text) {
+    LoginName name = LoginName.parse(text.replaceFirst("^principal:", ""));
+    if (!name.isPlain()) {
+      return row -> name.canBeOf(Subject.ofId(row.path("name").asString()).principal());
+    }
     Subject asked = text.contains(":") ? Subject.ofId(text) : Subject.principal(text);
     return row -> {
       Subject locked = Subject.ofId(row.path("name").asString());

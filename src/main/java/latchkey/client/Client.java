@@ -25,6 +25,7 @@ import latchkey.api.AuditReply;
 import latchkey.api.BackupReply;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
+import latchkey.api.CloseNamesRequest;
 import latchkey.api.CloseRequest;
 import latchkey.api.ClusterReply;
 import latchkey.api.EnrolmentRequest;
@@ -46,6 +47,7 @@ import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.Problem;
 import latchkey.api.ResealRequest;
+import latchkey.api.RetiredNamesReply;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.api.StatusReply;
@@ -194,6 +196,14 @@ public final class Client {
 
   public CompletableFuture<WhoamiReply> whoami(String credential) {
     return call(get("/v1/whoami", credential), WhoamiReply.class);
+  }
+
+  public CompletableFuture<RetiredNamesReply> retiredNames(String credential) {
+    return call(get("/v1/retired-names", credential), RetiredNamesReply.class);
+  }
+
+  public CompletableFuture<ChangeReply> closeNames(String credential, CloseNamesRequest request) {
+    return change(post("/v1/closed-names", credential, request));
   }
 
   public CompletableFuture<LineSpec> closeLine(String credential, CloseRequest request) {

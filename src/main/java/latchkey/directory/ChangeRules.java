@@ -2,6 +2,7 @@ package latchkey.directory;
 
 import java.util.List;
 import java.util.function.LongPredicate;
+import latchkey.feed.Delta;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Authority;
@@ -12,6 +13,8 @@ import latchkey.model.Marks;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Retirement;
+import latchkey.model.Retirements;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Target;
@@ -61,6 +64,29 @@ public final class ChangeRules {
   static void checkKnown(Subject subject, Estate estate) {
     if (!estate.mayHave(subject)) {
       throw Target.unknown(List.of(new Target.One(subject)));
+    }
+  }
+
+  /** A close speaks only for the revocations that its admin had seen. */
+  static void checkClose(Delta.Closed close, View view) {
+    Retirements retirements = view.retirements();
+    for (Subject subject : close.subjects()) {
+      if (retirements.of(subject).equals(Retirement.NONE)) {
+        checkKnown(subject, view.estate());
+      }
+      checkSeen(subject.id(), retirements.of(subject), close.saw());
+    }
+    if (close.era()) {
+      checkSeen("the era", retirements.era(), close.saw());
+    }
+  }
+
+  private static void checkSeen(String whose, Retirement retirement, long saw) {
+    if (retirement.retiredAt() > saw) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "The names of %s were retired at index %d, after your listing. List them, and check the boxes again."
+              .formatted(whose, retirement.retiredAt()));
     }
   }
 

@@ -184,6 +184,14 @@ public final class DirectoryClient {
         Refusal.UNKNOWN_OUTCOME);
   }
 
+  /** As {@link #raise}. See {@link DirectoryRequest.Upgrade}. */
+  public CompletableFuture<Saved> upgrade(SignIn by, int level, long basis, List<Subject> retired) {
+    var request =
+        new DirectoryRequest.Upgrade(new DirectoryRequest.Raise(by, level), basis, retired);
+    return Refused.ifUndecided(
+        group.call(request, Saved.class, DECISION_TIMEOUT_MS), Refusal.UNKNOWN_OUTCOME);
+  }
+
   /**
    * Has a restored directory deny all that this view of an earlier era does. Gives an index from
    * which on it has done so. May be repeated.

@@ -1,7 +1,9 @@
 package latchkey.directory;
 
+import java.util.List;
 import latchkey.model.Account;
 import latchkey.model.Growth;
+import latchkey.model.Subject;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 
@@ -35,4 +37,11 @@ sealed interface DirectoryCommand {
   /** As {@link Raise}, for a level that was lost, and that a witness at this index has reached. */
   @Since(4)
   record Regain(int level, long index) implements DirectoryCommand {}
+
+  /**
+   * As {@link Raise}, and retires these plain names. Should the directory have moved on from the
+   * basis, the list may be short, and so it retires all.
+   */
+  @Since(5)
+  record Upgrade(int level, long basis, List<Subject> retired) implements DirectoryCommand {}
 }

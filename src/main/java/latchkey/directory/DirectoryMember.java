@@ -49,6 +49,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final GroupClient<DirectoryRequest> group;
   private final List<String> peers;
   private final Publisher publisher;
+  private final NamesUpgrade upgrade;
   private final Gate progress;
   private final DirectoryCommand.Found founding;
   private final Layout layout;
@@ -78,6 +79,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     replica = new Replica<>(loop, log, state, DirectoryCommand.CODEC, PACE, around.random());
     service = new GroupService<>(around, members, replica, DirectoryRequest.CODEC, this);
     publisher = Publisher.of(state.mirror(), loop);
+    upgrade = new NamesUpgrade(replica, state.mirror(), publisher);
     progress = new Gate(loop);
   }
 
@@ -105,7 +107,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     long markLifetimeMs = around.settings().markLifetime().toMillis() + PRUNE_SLACK_MS;
     loop.every(
         Math.min(MAX_PRUNE_PERIOD_MS, markLifetimeMs / 10),
-        () -> replica.submit(new DirectoryCommand.Prune(markLifetimeMs)));
+        () -> submit(new DirectoryCommand.Prune(markLifetimeMs)));
     replica.start(this::progressed);
   }
 
@@ -139,6 +141,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           DirectoryRequest.ListCodeLocks _,
           DirectoryRequest.Propose _,
           DirectoryRequest.Raise _,
+          DirectoryRequest.Upgrade _,
           DirectoryRequest.ReadLocks _ ->
           caller.kind() == Identity.Kind.SERVER;
     };
@@ -177,13 +180,13 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
                           state.lastRestore().lacking(index, state.mirror().view()), markIndex()));
       case DirectoryRequest.Deny(LateDenials late) -> deny(caller, late);
       case DirectoryRequest.Advance(Growth growth) ->
-          replica
-              .submit(new DirectoryCommand.Advance(growth))
+          submit(new DirectoryCommand.Advance(growth))
               .thenCompose(saved -> appliedByAPeer((Saved) saved));
       case DirectoryRequest.Raise raise -> replica.barrier().thenCompose(_ -> raise(raise));
+      case DirectoryRequest.Upgrade asked ->
+          upgrade.commit(asked).thenCompose(saved -> appliedByAPeer((Saved) saved));
       case DirectoryRequest.Propose(Proposal proposal) ->
-          replica
-              .submit(new DirectoryCommand.Proposed(proposal))
+          submit(new DirectoryCommand.Proposed(proposal))
               .thenCompose(
                   result ->
                       result instanceof Saved saved
@@ -202,6 +205,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     return state.isFounded() ? state.mirror().index() : 0;
   }
 
+  private CompletableFuture<Object> submit(DirectoryCommand change) {
+    return upgrade.inTurn(() -> replica.submit(change));
+  }
+
   private boolean isWitness(Identity caller) {
     return layout.members(layout.witnessOf(caller.region())).contains(caller.id());
   }
@@ -217,8 +224,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       return handle(caller, new DirectoryRequest.Propose(marks))
           .thenApply(saved -> new DirectoryRequest.Committed(((Saved) saved).index(), true));
     }
-    return replica
-        .submit(new DirectoryCommand.Proposed(marks))
+    return submit(new DirectoryCommand.Proposed(marks))
         .thenApply(
             saved -> {
               tellFollowers();
@@ -246,8 +252,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   private CompletableFuture<Object> deny(Identity caller, LateDenials late) {
-    return replica
-        .submit(new DirectoryCommand.Deny(late))
+    return submit(new DirectoryCommand.Deny(late))
         .thenCompose(
             result -> {
               var taken = (LastRestore.Taken) result;

@@ -1,5 +1,6 @@
 package latchkey.directory;
 
+import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Want;
 import latchkey.model.Growth;
@@ -95,4 +96,12 @@ sealed interface DirectoryRequest {
   /** From a shard that this growth adds. Gives {@link Saved}. */
   @Since(3)
   record Advance(Growth growth) implements DirectoryRequest {}
+
+  /**
+   * As {@link Raise}, from a level that counts shells.
+   *
+   * @param retired the principals and devices whose plain names some shard barred at the basis
+   */
+  @Since(5)
+  record Upgrade(Raise raise, long basis, List<Subject> retired) implements DirectoryRequest {}
 }

@@ -111,6 +111,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Found(Account admin, int level) ->
           isFounded() ? Done.DONE : found(admin, level);
       case DirectoryCommand.Raise(int level) -> raise(level);
+      case DirectoryCommand.Upgrade(int level, long basis, List<Subject> retired) ->
+          raise(level, new Delta.Upgraded(level, retired, basis != view().index()));
       case DirectoryCommand.Regain(int level, long index) -> regain(level, index);
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
@@ -143,13 +145,17 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   private Saved raise(int level) {
+    return raise(level, new Delta.Raised(level));
+  }
+
+  private Saved raise(int level, Delta commit) {
     if (level <= level()) {
       return new Saved(view().index());
     }
     if (!Feature.CODES_BY_SECRET.isOnAt(level())) {
       codes.recent(nowMs).forEach(this::inheritSpend);
     }
-    Saved saved = publish(new Delta.Raised(level));
+    Saved saved = publish(commit);
     lastRestore.noteDevices(view());
     return saved;
   }
@@ -200,6 +206,14 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
               by -> ChangeRules.checkMayMark(by, asked.marks(), view(), nowMs),
               () ->
                   write(asked.origin().by(), LocalLockRules.lifting(asked.marks(), locks, view())));
+      case Proposal.CloseNames(Proposal.Origin origin, Delta.Closed closed) ->
+          change(
+              origin,
+              by -> ChangeRules.checkAdmin(by, view(), nowMs),
+              () -> {
+                ChangeRules.checkClose(closed, view());
+                return publish(closed);
+              });
       case Proposal.Stage stage -> stage(stage);
       case Proposal.SwitchOn switchOn -> switchOn(switchOn);
       case Proposal.SpendCode spend ->

@@ -2,6 +2,7 @@ package latchkey.directory;
 
 import java.util.List;
 import java.util.Optional;
+import latchkey.feed.Delta;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
@@ -102,6 +103,10 @@ public sealed interface Proposal {
   /** Gives {@link Resolved}, for the change with this id. It changes nothing. */
   @Since(4)
   record Resolve(SignIn by, Digest id, List<Target> targets) implements Proposal {}
+
+  /** Gives {@link Saved}. */
+  @Since(5)
+  record CloseNames(Origin origin, Delta.Closed closed) implements Proposal {}
 
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}

@@ -7,6 +7,7 @@ import java.util.List;
 import latchkey.model.Mark;
 import latchkey.model.Refused;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +128,9 @@ public final class Mirror {
       touches.touch(mark.subject(), next.index());
     }
     touches.touchChanged(view.retirements(), next.retirements(), next.index());
-    if (next.marks().horizon() != view.marks().horizon()
+    // The horizon passes only logins that have expired, which matters only to a count of shells.
+    boolean counts = !Feature.LOGIN_NAMES.isOnAt(next.level());
+    if ((counts && next.marks().horizon() != view.marks().horizon())
         || !next.estate().lineages().equals(view.estate().lineages())) {
       touches.touchEverything(next.index());
     }

@@ -19,7 +19,8 @@ final class Retiring {
     View after = step.view();
     long index = after.index();
     return switch (delta) {
-      case Delta.Marked(List<Mark> marks) -> old.retiring(revokedBy(marks), index, after.estate());
+      case Delta.Marked(List<Mark> marks) ->
+          old.retiring(Mark.revokedBy(marks), index, after.estate());
       case Delta.Edited _, Delta.SwitchedOn _ -> afterEdits(before, step);
       case Delta.Closed(List<Subject> subjects, boolean era, long saw) ->
           old.closing(subjects, era, index, saw);
@@ -35,15 +36,11 @@ final class Retiring {
     };
   }
 
-  static List<Subject> revokedBy(List<Mark> marks) {
-    return marks.stream().filter(mark -> mark.kind().revokes()).map(Mark::subject).toList();
-  }
-
   /** The mark that an edit implies on a device only ends its logins. Any other is a revocation. */
   private static Retirements afterEdits(View before, View.Step step) {
     View after = step.view();
     Map<Boolean, List<Subject>> isADevice =
-        revokedBy(step.marks()).stream()
+        Mark.revokedBy(step.marks()).stream()
             .collect(partitioningBy(subject -> subject.kind() == Subject.Kind.DEVICE));
     return before
         .retirements()

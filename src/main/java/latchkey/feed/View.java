@@ -242,7 +242,7 @@ public record View(
   private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {
     Marks after = marks.with(written, index + 1);
     after = Feature.COUNTED_SHELLS.isOnAt(level) ? after.withOwnersOf(written, index + 1) : after;
-    after = hasNames() ? after.withSignInsOf(Retiring.revokedBy(written), index + 1) : after;
+    after = hasNames() ? after.withSignInsOf(Mark.revokedBy(written), index + 1) : after;
     return new Step(new View(index + 1, level, next, after, nextStaged), written);
   }
 

@@ -10,6 +10,8 @@ import latchkey.wire.Feature;
 public final class Abbreviations {
   private record Index(Table<String, Account> accounts, Map<String, List<String>> byHash) {}
 
+  private static final Abbreviations FOR_OPERATORS = new Abbreviations();
+
   /** Made again only when an abbreviated name comes after the accounts have changed. */
   private volatile Index index = new Index(Table.empty(), Map.of());
 
@@ -32,6 +34,18 @@ public final class Abbreviations {
             .filter(name::canBeOf)
             .toList();
     return fitting.size() == 1 ? new LoginName(fitting.getFirst(), name.number()) : name;
+  }
+
+  /**
+   * The principal that an operator means by any of its login names. An abbreviation that fits
+   * nobody is then unknown in the same way as any other name.
+   *
+   * @throws Refused if no principal could have such a name
+   */
+  public static String principalOf(String typed, Estate estate) {
+    LoginName name = FOR_OPERATORS.read(typed, estate);
+    return Names.principal(
+        name.isAbbreviated() ? name.principal().replace("+", "...") : name.principal());
   }
 
   private static String keyOf(String hashLetters) {

@@ -45,6 +45,11 @@ public record Mark(Kind kind, Subject subject, long lock) {
     return marks.stream().allMatch(mark -> mark.isOwnedBy(principal));
   }
 
+  /** The subjects of the revocations and the locks among these. */
+  public static List<Subject> revokedBy(List<Mark> marks) {
+    return marks.stream().filter(mark -> mark.kind().revokes()).map(Mark::subject).toList();
+  }
+
   boolean isOwnedBy(String principal) {
     return subject.kind().isCredential() && subject.principal().equals(principal);
   }

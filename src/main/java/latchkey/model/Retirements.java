@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The indexes from which login names are made. Immutable. Nothing is ever dropped from it, not even
@@ -62,6 +63,14 @@ public record Retirements(
     return subject.kind() == Subject.Kind.DEVICE
         ? ofDevice(subject.device())
         : ofPrincipal(subject.principal());
+  }
+
+  /** The principals and devices that wait for a close, and were retired after those others. */
+  public Stream<Subject> retiredSince(Retirements earlier) {
+    return Stream.concat(
+            principals.notIn(earlier.principals).map(it -> Subject.principal(it.name())),
+            devices.notIn(earlier.devices).map(it -> Subject.device(it.name())))
+        .filter(it -> of(it).isOpen() && of(it).retiredAt() > earlier.of(it).retiredAt());
   }
 
   /** After revocations or locks of these subjects. */

@@ -79,6 +79,11 @@ public record Subject(Kind kind, String principal, String device, long serial) {
     return Kind.PRINCIPAL.word + ':' + Names.fold(name);
   }
 
+  /** The principal that a key, a sign-in or a token belongs to. Any other subject is its own. */
+  public Subject owner() {
+    return kind == Kind.DEVICE ? this : principal(principal);
+  }
+
   /** Unique among all subjects, and no secret. */
   public String id() {
     return switch (kind) {

@@ -330,6 +330,20 @@ public final class Changes {
     return core.loop.call(() -> core.directory.codeLocksAfter(subjectId, most));
   }
 
+  public Closes closes() {
+    return new Closes(core, this);
+  }
+
+  /** For a change whose caller writes its audit records. */
+  CompletableFuture<Saved> change(
+      SignIn by,
+      String requestId,
+      Digest content,
+      Function<Proposal.Origin, CompletableFuture<Proposal>> prepare) {
+    return change(
+        Stake.CHANGE, Optional.of(by), requestId, content, prepare, _ -> completedFuture(true));
+  }
+
   /**
    * Until {@code prepare} has completed, nothing that could take effect has left this server.
    *
@@ -376,9 +390,11 @@ public final class Changes {
     return core.directory.save(proposal);
   }
 
-  /** An engineer logs out to be rid of whatever is still open, so that is a revocation. */
-  private static List<Mark> asMeantBy(SignIn by, List<Mark> marks) {
-    return by.keySerial() == 0 && marks.equals(List.of(Mark.logOut(by)))
+  /** Without sign-in names, only a revocation rids an engineer of whatever is still open. */
+  private List<Mark> asMeantBy(SignIn by, List<Mark> marks) {
+    return by.keySerial() == 0
+            && !Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
+            && marks.equals(List.of(Mark.logOut(by)))
         ? List.of(Mark.revoke(by.subject()))
         : marks;
   }

@@ -10,6 +10,7 @@ import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
+import latchkey.model.Abbreviations;
 import latchkey.model.Account;
 import latchkey.model.Authority;
 import latchkey.model.CodeSecrets;
@@ -17,7 +18,6 @@ import latchkey.model.Digest;
 import latchkey.model.Enrolment;
 import latchkey.model.Estate;
 import latchkey.model.Invitation;
-import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Passwords;
 import latchkey.model.Principal;
@@ -68,7 +68,12 @@ public final class Enrolments {
                           signIns
                               .judge(credential, Need.INVITE)
                               .thenApply(
-                                  admin -> invite(admin, Names.principal(user), now, arrival)));
+                                  admin ->
+                                      invite(
+                                          admin,
+                                          Abbreviations.principalOf(user, now.view().estate()),
+                                          now,
+                                          arrival)));
             });
     return core.audited(
         by,

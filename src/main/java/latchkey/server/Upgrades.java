@@ -9,12 +9,15 @@ import java.util.stream.Stream;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.Saved;
+import latchkey.feed.View;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
+import latchkey.model.Subject;
 import latchkey.store.RegionReport;
 import latchkey.store.StoreClient;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 
 /**
@@ -25,6 +28,9 @@ public final class Upgrades {
   /** For two machines whose clocks run at slightly different rates. */
   private static final long MARGIN_MS = 100;
 
+  /** An edit of the estate, or a new leader, makes a survey of the bars useless. */
+  private static final int SURVEYS = 5;
+
   private final Core core;
   private final Surroundings ahead;
 
@@ -33,9 +39,19 @@ public final class Upgrades {
     ahead = core.around.sendingAt(Level.NEWEST);
   }
 
-  /** Fails with {@link Refusal#CONFLICT}, naming each process in the way, unless there is none. */
-  public CompletableFuture<Void> check() {
-    return core.loop.call(this::requireSupport);
+  /**
+   * Fails with {@link Refusal#CONFLICT}, naming each process in the way, unless there is none.
+   * Gives the principals and devices whose plain names a commit would retire.
+   */
+  public CompletableFuture<List<Subject>> check() {
+    return core.loop.call(
+        () ->
+            requireSupport()
+                .thenCompose(
+                    _ ->
+                        hasNames()
+                            ? completedFuture(List.of())
+                            : BarredNames.at(core.view(), core)));
   }
 
   /** May be repeated. It fails as {@link #check} does, or as any change to the directory may. */
@@ -48,11 +64,45 @@ public final class Upgrades {
             () ->
                 requireSupport()
                     .thenCompose(_ -> Intent.write(core, "upgrade", fields))
-                    .thenCompose(_ -> new DirectoryClient(ahead).raise(by, Level.NEWEST))
-                    .thenCompose(saved -> core.reach(saved.index()).thenApply(_ -> saved))),
+                    .thenCompose(_ -> raise(by))
+                    .thenCompose(this::reached)),
         "upgrade",
         saved -> List.of("index", Long.toString(saved.index())),
         fields);
+  }
+
+  /** Older levels list their bars less fully, so the last that counts shells comes first. */
+  private CompletableFuture<Saved> raise(SignIn by) {
+    var directory = new DirectoryClient(ahead);
+    if (hasNames()) {
+      return directory.raise(by, Level.NEWEST);
+    }
+    CompletableFuture<?> listsEveryBar =
+        Feature.WHOLE_LISTINGS.isOnAt(core.mirror.level())
+            ? completedFuture(null)
+            : directory.raise(by, Feature.WHOLE_LISTINGS.level()).thenCompose(this::reached);
+    return listsEveryBar.thenCompose(_ -> retireBarredNames(directory, by, SURVEYS));
+  }
+
+  private CompletableFuture<Saved> retireBarredNames(
+      DirectoryClient directory, SignIn by, int tries) {
+    View view = core.view();
+    return BarredNames.at(view, core)
+        .thenCompose(barred -> directory.upgrade(by, Level.NEWEST, view.index(), barred))
+        .exceptionallyCompose(
+            failure ->
+                tries > 1 && Refused.reasonOf(failure) == Refusal.CONFLICT
+                    ? core.reach(view.index() + 1)
+                        .thenCompose(_ -> retireBarredNames(directory, by, tries - 1))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private boolean hasNames() {
+    return Feature.LOGIN_NAMES.isOnAt(core.mirror.level());
+  }
+
+  private CompletableFuture<Saved> reached(Saved saved) {
+    return core.reach(saved.index()).thenApply(_ -> saved);
   }
 
   private CompletableFuture<Void> requireSupport() {

@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new AuditEndpoints(broker, auditSearch).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());
     endpoints.addAll(new BackupEndpoints(broker, cluster).all());
+    endpoints.addAll(new NameEndpoints(broker).all());
     endpoints.addAll(new UpgradeEndpoints(broker).all());
     endpoints.addAll(new GrowthEndpoints(broker).all());
     endpoints.addAll(new StatusEndpoints(broker, auditSearch, processId, metrics).all());

@@ -15,6 +15,7 @@ import latchkey.audit.ClusterSearch;
 import latchkey.audit.Key;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
+import latchkey.model.Abbreviations;
 import latchkey.model.Authority;
 import latchkey.model.Names;
 import latchkey.model.Need;
@@ -108,9 +109,14 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
         .thenCombineAsync(stranded, (answer, regions) -> reply(by, answer, regions));
   }
 
-  private static List<Key> keys(Parameters given) {
+  private List<Key> keys(Parameters given) {
     var keys = new ArrayList<Key>();
-    given.find("user").ifPresent(it -> keys.add(new Key(Key.Kind.USER, Names.principal(it))));
+    given
+        .find("user")
+        .ifPresent(
+            it ->
+                keys.add(
+                    new Key(Key.Kind.USER, Abbreviations.principalOf(it, broker.view().estate()))));
     given.find("device").ifPresent(it -> keys.add(new Key(Key.Kind.DEVICE, Names.device(it))));
     given.find("event").ifPresent(it -> keys.add(new Key(Key.Kind.EVENT, event(it))));
     return keys;

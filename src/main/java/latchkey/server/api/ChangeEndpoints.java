@@ -31,6 +31,7 @@ import latchkey.api.ResealRequest;
 import latchkey.api.SubjectKind;
 import latchkey.directory.ChangeRules;
 import latchkey.directory.Locks;
+import latchkey.directory.Saved;
 import latchkey.feed.View;
 import latchkey.model.Authority;
 import latchkey.model.Digest;
@@ -41,6 +42,7 @@ import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Resealing;
+import latchkey.model.Retirements;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.server.Arrival;
@@ -52,6 +54,7 @@ import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Marks and changes of the estate. Each kind is parsed on a thread of its own, so that a batch of
@@ -311,7 +314,7 @@ final class ChangeEndpoints implements AutoCloseable {
                     Outcome.SAVED,
                     saved.index(),
                     saved.index() > basis.index() ? diff : ofARetry(diff),
-                    null))
+                    namesRetiredBy(saved, view)))
         .exceptionallyCompose(
             failure -> {
               Refused refused = Refused.in(failure);
@@ -329,6 +332,13 @@ final class ChangeEndpoints implements AutoCloseable {
                               : edit(call, arrival, editing, now, plansLeft - 1),
                       changeWorker);
             });
+  }
+
+  private @Nullable String namesRetiredBy(Saved saved, View basis) {
+    Retirements now = broker.view().retirements();
+    return RetiredNames.noteOn(
+        now.retiredSince(basis.retirements()).filter(it -> now.of(it).retiredAt() == saved.index()),
+        now);
   }
 
   /** The retry of a saved change is answered even if it would no longer pass the checks. */
@@ -363,11 +373,11 @@ final class ChangeEndpoints implements AutoCloseable {
             markWorker);
   }
 
-  private static Subject subjectIn(Map<String, List<String>> query) {
+  private Subject subjectIn(Map<String, List<String>> query) {
     for (SubjectKind kind : SubjectKind.values()) {
       List<String> names = query.getOrDefault(kind.field(), List.of());
       if (query.size() == 1 && names.size() == 1) {
-        return Specs.subject(kind, names.getFirst());
+        return Specs.subject(kind, names.getFirst(), broker.view().estate());
       }
     }
     throw Refused.invalid("Give exactly one of the parameters principal, device and key.");

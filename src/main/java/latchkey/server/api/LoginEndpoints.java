@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import latchkey.api.CloseRequest;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
+import latchkey.model.Abbreviations;
 import latchkey.model.Names;
 import latchkey.model.Refused;
 import latchkey.server.Broker;
@@ -54,7 +55,9 @@ record LoginEndpoints(Broker broker) {
     }
     var query =
         new LoginQuery(
-            given.containsKey("principal") ? Names.principal(text(given, "principal", "")) : "",
+            given.containsKey("principal")
+                ? Abbreviations.principalOf(text(given, "principal", ""), broker.view().estate())
+                : "",
             given.containsKey("device") ? Names.device(text(given, "device", "")) : "",
             either(text(given, "unstoppable", "false"), "unstoppable", "true", "false"));
     long index = number(text(given, "index", "0"), "index", 0, Long.MAX_VALUE);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.LocalLocksReply;
 import latchkey.api.MarksRequest;
@@ -42,7 +43,8 @@ record MarkCalls(Broker broker, Executor worker) {
             asked,
             call.source(),
             Bodies.arrival(call, broker))
-        .thenCompose(marked -> regionsInDoubt(asked).thenApply(silent -> saved(marked, silent)))
+        .thenCompose(
+            marked -> regionsInDoubt(asked).thenApply(silent -> saved(asked, marked, silent)))
         .exceptionallyCompose(failure -> failedFuture(pointingHere(failure, asked)));
   }
 
@@ -55,12 +57,25 @@ record MarkCalls(Broker broker, Executor worker) {
         : CompletableFuture.completedFuture(List.of());
   }
 
-  private static ChangeReply saved(Marking.Marked marked, List<String> silent) {
-    String detail =
+  private ChangeReply saved(List<Marking.Asked> asked, Marking.Marked marked, List<String> silent) {
+    Stream<Subject> named =
+        asked.stream()
+            .flatMap(
+                it ->
+                    it.target() instanceof Target.One(Subject one) ? Stream.of(one) : Stream.of());
+    String ofNames =
+        RetiredNames.noteOn(
+            Stream.concat(named, marked.members().stream()), broker.view().retirements());
+    String ofLocks =
         silent.isEmpty()
             ? null
             : "There is no answer from %s, so any local lock there still stands."
                 .formatted(String.join(" and ", silent));
+    String detail =
+        Stream.of(ofLocks, ofNames)
+            .flatMap(Stream::ofNullable)
+            .reduce((a, b) -> a + " " + b)
+            .orElse(null);
     return new ChangeReply(
         Outcome.SAVED, marked.saved().index(), null, detail, null, idsOf(marked.members()));
   }
@@ -118,14 +133,14 @@ record MarkCalls(Broker broker, Executor worker) {
     return Bodies.reply(new LocalLocksReply(locks, listing.unanswered()));
   }
 
-  private static List<Marking.Asked> askedIn(MarksRequest request, Consumer<Marking.Asked> check) {
+  private List<Marking.Asked> askedIn(MarksRequest request, Consumer<Marking.Asked> check) {
     var asked = new ArrayList<Marking.Asked>();
     var flaws = new Flaws();
     flaws.each(
         "/marks",
         request.marks(),
         (spec, _) -> {
-          asked.add(Specs.mark(spec));
+          asked.add(Specs.mark(spec, broker.view().estate()));
           check.accept(asked.getLast());
         });
     flaws.rejectIfAny();

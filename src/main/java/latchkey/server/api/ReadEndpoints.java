@@ -24,6 +24,7 @@ import latchkey.api.WhoamiReply;
 import latchkey.directory.CodeLocks;
 import latchkey.feed.View;
 import latchkey.linux.Priority;
+import latchkey.model.Abbreviations;
 import latchkey.model.AdminRight;
 import latchkey.model.Authority;
 import latchkey.model.Estate;
@@ -321,9 +322,9 @@ final class ReadEndpoints implements AutoCloseable {
                     : failedFuture(new Refused(Refusal.OVERLOADED)));
   }
 
-  private static String checked(RecordKind kind, String name) {
+  private String checked(RecordKind kind, String name) {
     return switch (kind) {
-      case PRINCIPAL -> Names.principal(name);
+      case PRINCIPAL -> Abbreviations.principalOf(name, broker.view().estate());
       case DEVICE -> Names.device(name);
       default -> Names.label(kind.word(), name);
     };

@@ -20,6 +20,7 @@ import latchkey.api.RoleSpec;
 import latchkey.api.Slugs;
 import latchkey.api.SubjectKind;
 import latchkey.feed.View;
+import latchkey.model.Abbreviations;
 import latchkey.model.AdminRight;
 import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
@@ -98,19 +99,19 @@ final class Specs {
     return id;
   }
 
-  private static String reason(MarkSpec spec) {
-    String reason = requireNonNullElse(spec.reason(), "");
+  static String reason(@Nullable String given) {
+    String reason = requireNonNullElse(given, "");
     if (reason.length() > MAX_REASON_LENGTH) {
       throw Refused.invalid("A reason has at most " + MAX_REASON_LENGTH + " characters.");
     }
     return reason;
   }
 
-  static Marking.Asked mark(MarkSpec spec) {
+  static Marking.Asked mark(MarkSpec spec, Estate estate) {
     var named = new ArrayList<Target>();
     for (SubjectKind kind : SubjectKind.values()) {
       Optional.ofNullable(spec.named(kind))
-          .ifPresent(name -> named.add(new Target.One(subject(kind, name))));
+          .ifPresent(name -> named.add(new Target.One(subject(kind, name, estate))));
     }
     Optional.ofNullable(spec.group())
         .ifPresent(name -> named.add(new Target.Group(false, Slugs.group(name))));
@@ -127,7 +128,7 @@ final class Specs {
         choice(Mark.Kind.values(), spec.kind()),
         named.getFirst(),
         requireNonNullElse(spec.lock(), 0L),
-        reason(spec));
+        reason(spec.reason()));
   }
 
   static Device knownDevice(View view, @Nullable String name) {
@@ -136,7 +137,10 @@ final class Specs {
   }
 
   static Principal knownPrincipal(View view, String name) {
-    return known(RecordKind.PRINCIPAL, Names.principal(name), view.estate().accounts()::get)
+    return known(
+            RecordKind.PRINCIPAL,
+            Abbreviations.principalOf(name, view.estate()),
+            view.estate().accounts()::get)
         .principal();
   }
 
@@ -148,8 +152,10 @@ final class Specs {
     return record;
   }
 
-  static Subject subject(SubjectKind kind, String name) {
-    return Subject.parse(Subject.Kind.valueOf(kind.name()), name);
+  static Subject subject(SubjectKind kind, String name, Estate estate) {
+    return kind == SubjectKind.PRINCIPAL
+        ? Subject.principal(Abbreviations.principalOf(name, estate))
+        : Subject.parse(Subject.Kind.valueOf(kind.name()), name);
   }
 
   List<Edit> principal(PrincipalSpec spec) {

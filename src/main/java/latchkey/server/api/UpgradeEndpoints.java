@@ -2,8 +2,12 @@ package latchkey.server.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import latchkey.api.LevelReply;
 import latchkey.api.UpgradeRequest;
+import latchkey.directory.Saved;
+import latchkey.model.Retirements;
+import latchkey.model.Subject;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
@@ -31,8 +35,23 @@ record UpgradeEndpoints(Broker broker) {
         .thenCompose(
             by ->
                 dryRun
-                    ? broker.upgrades().check().thenApply(_ -> broker.view().level())
-                    : broker.upgrades().commit(by, call.source()).thenApply(_ -> Level.NEWEST))
-        .thenApplyAsync(level -> Bodies.reply(new LevelReply(level, Level.NEWEST)));
+                    ? broker
+                        .upgrades()
+                        .check()
+                        .thenApply(barred -> reply(broker.view().level(), barred.stream()))
+                    : broker.upgrades().commit(by, call.source()).thenApply(this::committed))
+        .thenApplyAsync(Bodies::reply);
+  }
+
+  private LevelReply committed(Saved saved) {
+    Retirements now = broker.view().retirements();
+    return reply(
+        Level.NEWEST,
+        now.retiredSince(Retirements.NONE).filter(_ -> saved.index() == now.begunAt()));
+  }
+
+  private static LevelReply reply(int committed, Stream<Subject> retired) {
+    List<String> ids = retired.map(Subject::id).sorted().toList();
+    return new LevelReply(committed, Level.NEWEST, ids.isEmpty() ? null : ids);
   }
 }

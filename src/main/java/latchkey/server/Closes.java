@@ -1,0 +1,149 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import latchkey.directory.Proposal;
+import latchkey.directory.Saved;
+import latchkey.feed.Delta;
+import latchkey.feed.View;
+import latchkey.model.Digest;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.store.LoginQuery;
+import latchkey.wire.Feature;
+
+/** Brings retired plain names back, on an admin's word. Any thread may call it. */
+public final class Closes {
+  public static final String EVENT = "close_name";
+
+  /**
+   * What an admin looks at before checking the boxes.
+   *
+   * @param unanswered regions with a shard that may lack this view's index, and so may still take
+   *     logins under a name that is retired here
+   */
+  public record Listing(View view, List<String> unanswered) {}
+
+  /** No device has this name, so the answer shows only that the shard has reached an index. */
+  private static final LoginQuery NOTHING = new LoginQuery("-", "-", false);
+
+  private final Core core;
+  private final Changes changes;
+
+  Closes(Core core, Changes changes) {
+    this.core = core;
+    this.changes = changes;
+  }
+
+  /** The caller has judged whoever asks. */
+  public CompletableFuture<Listing> list() {
+    return core.loop.call(
+        () -> {
+          View view = core.view();
+          requireNames(view);
+          return regionsWithout(view.index()).thenApply(silent -> new Listing(view, silent));
+        });
+  }
+
+  /**
+   * Ends as any change does. It fails with {@link Refusal#CONFLICT} if one of the names was retired
+   * after the index that the admin saw, or if a region lacks that index.
+   */
+  public CompletableFuture<Saved> close(
+      SignIn by, String requestId, Delta.Closed closed, String reason, String source) {
+    Digest content = Digest.of(Delta.CODEC.encode(closed, Feature.LOGIN_NAMES.level()));
+    var records = new ArrayList<String[]>();
+    for (Subject subject : closed.subjects()) {
+      records.add(new String[] {"subject", subject.id()});
+    }
+    if (closed.era()) {
+      records.add(new String[] {"subject", "era"});
+    }
+    String[] shared = {
+      "sign_in",
+      by.subject().id(),
+      "request_id",
+      requestId,
+      "seen",
+      Long.toString(closed.saw()),
+      "reason",
+      reason,
+      "source",
+      source
+    };
+    records.replaceAll(own -> Stream.of(own, shared).flatMap(Stream::of).toArray(String[]::new));
+    CompletableFuture<Saved> result =
+        changes.change(
+            by,
+            requestId,
+            content,
+            origin ->
+                core.directory
+                    .checkMajority()
+                    .thenCompose(changes::viewAt)
+                    .thenCompose(view -> check(closed, view))
+                    .thenCompose(_ -> Intent.write(core, EVENT, records))
+                    .thenApply(_ -> new Proposal.CloseNames(origin, closed)));
+    return result
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                core.auditRefusal(Refused.reasonOf(failure), EVENT, shared);
+              }
+            })
+        .thenCompose(saved -> audit(saved, records).thenApply(_ -> saved));
+  }
+
+  private CompletableFuture<Void> audit(Saved saved, List<String[]> records) {
+    List<String> index = List.of("index", Long.toString(saved.index()));
+    return CompletableFuture.allOf(
+        records.stream()
+            .map(fields -> core.audited(completedFuture(saved), EVENT, _ -> index, fields))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> check(Delta.Closed closed, View view) {
+    requireNames(view);
+    if (closed.saw() < 1 || closed.saw() > view.index()) {
+      throw Refused.invalid("'seen' is the index that the retired names were listed with.");
+    }
+    return regionsWithout(closed.saw())
+        .thenAccept(
+            silent -> {
+              if (!silent.isEmpty()) {
+                throw new Refused(
+                    Refusal.CONFLICT,
+                    "There is no answer from %s, which may still take logins under these names. Close them once it is back."
+                        .formatted(String.join(" and ", silent)));
+              }
+            });
+  }
+
+  private static void requireNames(View view) {
+    if (!Feature.LOGIN_NAMES.isOnAt(view.level())) {
+      throw new Refused(
+          Refusal.CONFLICT, "No name is retired until an admin has run: latchkey upgrade");
+    }
+  }
+
+  private CompletableFuture<List<String>> regionsWithout(long index) {
+    return Upgrades.joined(
+            core.around.layout().shards().stream()
+                .map(
+                    shard -> {
+                      String region = core.around.layout().regions().get(shard.region()).name();
+                      return core.shard(shard)
+                          .logins(index, NOTHING, 0, 1)
+                          .handle(
+                              (_, failure) ->
+                                  failure == null ? List.<String>of() : List.of(region));
+                    }))
+        .thenApply(regions -> regions.stream().distinct().toList());
+  }
+}
