@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -19,6 +20,7 @@ import latchkey.api.MarkSpec;
 import latchkey.api.SubjectKind;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
+import latchkey.model.LoginName;
 import latchkey.model.Names;
 import latchkey.model.Subject;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +74,16 @@ record Enforcement(
 
   private static final long POLL_NS = MILLISECONDS.toNanos(100);
 
+  static final String NAMES_NOTE =
+      "A revocation retires the plain login name. An admin brings it back with: latchkey logins close";
+
   private static final String SIGN_IN_NOTE =
       "A revocation ends only what exists now. Unless it is locked, a job's key still signs in, and so"
           + " do an engineer's password and code. To stop that: latchkey lock ";
 
-  static Enforcement of(Client client, String credential, List<MarkSpec> marks, long index) {
+  static Enforcement of(Client client, String credential, List<MarkSpec> asked, long index) {
+    List<MarkSpec> marks =
+        asked.stream().map(it -> withItsPrincipal(it, client, credential)).toList();
     long startNs = System.nanoTime();
     BooleanSupplier patient = () -> System.nanoTime() - startNs < PATIENCE_NS;
     var logins = CompletableFuture.supplyAsync(() -> unstoppable(client, credential, marks, index));
@@ -108,6 +115,26 @@ record Enforcement(
       lines.add(SIGN_IN_NOTE + String.join(" ", canSignInAgain));
     }
     return String.join("\n", lines);
+  }
+
+  /** The mark may give any login name. Only a server can read an abbreviated one. */
+  private static MarkSpec withItsPrincipal(MarkSpec mark, Client client, String credential) {
+    String typed = mark.principal();
+    if (typed == null) {
+      return mark;
+    }
+    LoginName name = LoginName.parse(typed);
+    String principal =
+        name.isAbbreviated()
+            ? Connection.await(
+                    client.list(credential, "principals", Map.of("name", typed), null, 1))
+                .records()
+                .getFirst()
+                .path("name")
+                .asString()
+            : name.principal();
+    return MarkSpec.of(
+        requireNonNull(mark.kind()), SubjectKind.PRINCIPAL, principal, mark.reason());
   }
 
   /** A revoked key is dead for good, and a device signs nobody in. */

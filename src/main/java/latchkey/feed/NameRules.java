@@ -50,7 +50,8 @@ public final class NameRules {
   public LoginName offered(Minted token, Platform platform) {
     String principal = token.signIn().principal();
     if (platform.lineKind() != LineKind.SHARED) {
-      return new LoginName(principal, 0);
+      boolean inTwoRegions = platform.lineKind() == LineKind.OWN_PORT && hasCrossed(token.device());
+      return inTwoRegions ? standingName(principal, token.device()) : new LoginName(principal, 0);
     }
     return platform.looksUpBeforeLogin() || !token.namesItsSignIn()
         ? standingName(principal, token.device())
@@ -88,9 +89,7 @@ public final class NameRules {
     return switch (line.kind()) {
       case SHARED -> isCurrent(name, token);
       case OWN_PORT ->
-          name.isPlain()
-              ? movedAt(line) <= token.mintIndex() || isCurrent(name, token)
-              : isCurrent(name, token);
+          isCurrent(name, token) || (name.isPlain() && !mayBeShared(tenureOf(line), token));
       // A shell that logged in over RADIUS may ask about commands over TACACS+. Under the tag of
       // another sign-in, or of a future index, it would get rights that its own mark does not end.
       case UNASKED -> name.isPlain() || !mayAskAboutCommands(line) || isCurrent(name, token);
@@ -152,10 +151,23 @@ public final class NameRules {
     if (tenure == null) {
       return false;
     }
-    // A region that is cut off may still take logins under the box's former record. Those that it
-    // could have replaced have all expired by the time that the horizon passes the edit.
+    // The shard of the box's former record may have lagged, and taken a newer login.
     boolean hadTwoRecords = tenure.leftAt() > marks.horizon();
-    return tenure.takenAt() > token.mintIndex() || (retiredSince && hadTwoRecords);
+    return mayBeShared(tenure, token) || (retiredSince && hadTwoRecords);
+  }
+
+  /**
+   * Whether the token's port may hold a shell that its shard never saw. Another box may be at the
+   * address, or its former region may be cut off and still take logins. All logins from that time
+   * have expired before the horizon passes the edit.
+   */
+  private boolean mayBeShared(@Nullable Tenure tenure, Minted token) {
+    return tenure != null
+        && (tenure.takenAt() > token.mintIndex() || tenure.crossedAt() > marks.horizon());
+  }
+
+  private boolean hasCrossed(String device) {
+    return retirements.ofDevice(device).crossedAt() > marks.horizon();
   }
 
   private boolean isCurrent(LoginName name, Minted token) {

@@ -76,25 +76,26 @@ final class AddressChange {
 
   private void pass(Prefix address, @Nullable Device from, @Nullable Device to) {
     Tenure known = old.tenures().at(address, from == null ? 0 : from.prefix().length());
-    Optional<Retirement> giver = from == null ? known.leftBy() : Optional.of(retirementOf(from));
+    Optional<Tenure.Holder> giver = from == null ? known.leftBy() : Optional.of(asHolder(from));
     if (to == null) {
       if (from != null) {
-        tenures.add(new Tenure(address, known.takenAt(), index, giver));
+        tenures.add(new Tenure(address, known.takenAt(), index, known.crossedAt(), giver));
       }
       return;
     }
-    giver.filter(it -> !it.name().equals(to.name())).ifPresent(it -> inherit(to, it));
+    Optional<Retirement> ofAnother =
+        giver.map(Tenure.Holder::names).filter(it -> !it.name().equals(to.name()));
+    ofAnother.ifPresent(it -> inherit(to, it));
     boolean taken = before.devices().get(to.name()) != null && !keepsItsLines(from, to);
-    boolean left =
-        from != null && !(from.name().equals(to.name()) && from.region().equals(to.region()));
-    var next =
-        new Tenure(
-            address,
-            taken ? index : known.takenAt(),
-            left ? index : known.leftAt(),
-            Optional.empty());
-    if (next.takenAt() != 0 || next.leftAt() != 0 || known.leftBy().isPresent()) {
-      tenures.add(next);
+    boolean crossed = giver.filter(it -> !it.region().equals(to.region())).isPresent();
+    long leftAt = from != null && (crossed || ofAnother.isPresent()) ? index : known.leftAt();
+    long takenAt = taken ? index : known.takenAt();
+    if (takenAt != 0 || leftAt != 0 || known.leftBy().isPresent()) {
+      long crossedAt = crossed ? leftAt : known.crossedAt();
+      tenures.add(new Tenure(address, takenAt, leftAt, crossedAt, Optional.empty()));
+      if (crossedAt != 0) {
+        Retirements.change(devices, to.name(), it -> it.crossed(crossedAt));
+      }
     }
   }
 
@@ -121,8 +122,9 @@ final class AddressChange {
     }
   }
 
-  private Retirement retirementOf(Device device) {
+  private Tenure.Holder asHolder(Device device) {
     Retirement known = old.devices().get(device.name());
-    return known == null ? Retirement.none(device.name()) : known;
+    return new Tenure.Holder(
+        known == null ? Retirement.none(device.name()) : known, device.region());
   }
 }

@@ -9,15 +9,22 @@ package latchkey.model;
  * @param retaggedAt the newest that retired its tagged standing name, and so at least {@code
  *     retiredAt}
  * @param endedAt the newest edit that ended every login on the device
+ * @param crossedAt the newest {@link Tenure#crossedAt} of any address that the device has had
  * @param closedAt the newest close
  * @param closeSaw the index that this close named
  */
 public record Retirement(
-    String name, long retiredAt, long retaggedAt, long endedAt, long closedAt, long closeSaw) {
+    String name,
+    long retiredAt,
+    long retaggedAt,
+    long endedAt,
+    long crossedAt,
+    long closedAt,
+    long closeSaw) {
   public static final Retirement NONE = none("");
 
   static Retirement none(String name) {
-    return new Retirement(name, 0, 0, 0, 0, 0);
+    return new Retirement(name, 0, 0, 0, 0, 0, 0);
   }
 
   /** Whether the plain name waits for a close. */
@@ -26,18 +33,24 @@ public record Retirement(
   }
 
   Retirement retired(long index) {
-    return new Retirement(name, index, index, endedAt, closedAt, closeSaw);
+    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw);
   }
 
   Retirement retagged(long index) {
-    return new Retirement(name, retiredAt, index, endedAt, closedAt, closeSaw);
+    return new Retirement(name, retiredAt, index, endedAt, crossedAt, closedAt, closeSaw);
   }
 
   Retirement ended(long index) {
-    return new Retirement(name, retiredAt, retaggedAt, index, closedAt, closeSaw);
+    return new Retirement(name, retiredAt, retaggedAt, index, crossedAt, closedAt, closeSaw);
+  }
+
+  Retirement crossed(long index) {
+    return new Retirement(
+        name, retiredAt, retaggedAt, endedAt, Math.max(index, crossedAt), closedAt, closeSaw);
   }
 
   Retirement closed(long index, long saw) {
-    return new Retirement(name, retiredAt, retaggedAt, endedAt, index, Math.max(saw, closeSaw));
+    return new Retirement(
+        name, retiredAt, retaggedAt, endedAt, crossedAt, index, Math.max(saw, closeSaw));
   }
 }

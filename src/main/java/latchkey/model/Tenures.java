@@ -34,18 +34,18 @@ public final class Tenures {
     boolean inANetwork = !line.box().isEmpty() && lengths.length > 0;
     Tenure all = at(inANetwork ? Prefix.parse(line.box()) : own, own.length());
     for (Prefix other : device.otherAddresses()) {
-      all = merged(all, at(other, own.length()));
+      all = all.and(at(other, own.length()));
     }
     return all;
   }
 
   /** What is noted of this prefix, and of the networks around it that are at least this long. */
   Tenure at(Prefix prefix, int shortest) {
-    var all = new Tenure(prefix, 0, 0, Optional.empty());
+    var all = new Tenure(prefix, 0, 0, 0, Optional.empty());
     for (int length : lengths) {
       boolean applies = shortest <= length && length <= prefix.length();
       Tenure wider = applies ? byPrefix.get(prefix.shortenedTo(length)) : null;
-      all = wider == null ? all : merged(all, wider);
+      all = wider == null ? all : all.and(wider);
     }
     return all;
   }
@@ -69,10 +69,7 @@ public final class Tenures {
             .sorted(Comparator.reverseOrder())
             .mapToInt(Integer::intValue)
             .toArray(),
-        mayHaveLostOnes
-            || changed.stream()
-                .flatMap(it -> it.leftBy().stream())
-                .anyMatch(it -> it.name().isEmpty()));
+        mayHaveLostOnes || changed.stream().anyMatch(it -> it.wasLeftBy(String::isEmpty)));
   }
 
   /** So that whoever takes an address of these removed devices inherits this mark. */
@@ -83,22 +80,8 @@ public final class Tenures {
     return with(
         byPrefix
             .values()
-            .filter(it -> it.leftBy().filter(by -> removed.contains(by.name())).isPresent())
-            .map(
-                it ->
-                    new Tenure(
-                        it.prefix(),
-                        it.takenAt(),
-                        it.leftAt(),
-                        it.leftBy().map(by -> by.retired(index))))
+            .filter(it -> it.wasLeftBy(removed::contains))
+            .map(it -> it.retired(index))
             .toList());
-  }
-
-  private static Tenure merged(Tenure own, Tenure other) {
-    return new Tenure(
-        own.prefix(),
-        Math.max(own.takenAt(), other.takenAt()),
-        Math.max(own.leftAt(), other.leftAt()),
-        own.leftBy().or(other::leftBy));
   }
 }
