@@ -19,13 +19,12 @@ final class Retiring {
     View after = step.view();
     long index = after.index();
     return switch (delta) {
-      case Delta.Marked(List<Mark> marks) ->
-          old.retiring(Mark.revokedBy(marks), index, after.estate());
+      case Delta.Marked(List<Mark> marks) -> old.retiring(Mark.revokedBy(marks), index);
       case Delta.Edited _, Delta.SwitchedOn _ -> afterEdits(before, step);
       case Delta.Closed(List<Subject> subjects, boolean era, long saw) ->
           old.closing(subjects, era, index, saw);
       case Delta.Upgraded(_, List<Subject> retired, boolean era) ->
-          begun(before, era).retiring(retired, index, after.estate());
+          begun(before, era).retiring(retired, index);
       // A cluster is founded in this way, and a restored one regains its level.
       case Delta.Raised(int level) ->
           old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level)
@@ -46,7 +45,7 @@ final class Retiring {
         .retirements()
         .following(before.estate(), after.estate(), step.editedDevices(), after.index())
         .ending(isADevice.getOrDefault(true, List.of()), after.index())
-        .retiring(isADevice.getOrDefault(false, List.of()), after.index(), after.estate());
+        .retiring(isADevice.getOrDefault(false, List.of()), after.index());
   }
 
   /** Starts afresh, so that a mirror which kept its level through a restore agrees again. */

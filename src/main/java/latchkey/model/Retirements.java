@@ -1,10 +1,11 @@
 package latchkey.model;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -74,14 +75,13 @@ public record Retirements(
   }
 
   /** After revocations or locks of these subjects. */
-  public Retirements retiring(List<Subject> subjects, long index, Estate estate) {
-    var removed = new HashSet<String>();
-    for (Subject subject : subjects) {
-      if (subject.kind() == Subject.Kind.DEVICE && !estate.mayHave(subject)) {
-        removed.add(subject.device()); // A local lock may be saved after its device's removal.
-      }
-    }
-    return with(subjects, it -> it.retired(index), tenures.afterMarksOn(removed, index));
+  public Retirements retiring(List<Subject> subjects, long index) {
+    Set<String> marked =
+        subjects.stream()
+            .filter(it -> it.kind() == Subject.Kind.DEVICE)
+            .map(Subject::device)
+            .collect(toSet());
+    return with(subjects, it -> it.retired(index), tenures.afterMarksOn(marked, index));
   }
 
   public Retirements retiringTheEra(long index) {

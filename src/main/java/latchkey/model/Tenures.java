@@ -72,15 +72,15 @@ public final class Tenures {
         mayHaveLostOnes || changed.stream().anyMatch(it -> it.wasLeftBy(String::isEmpty)));
   }
 
-  /** So that whoever takes an address of these removed devices inherits this mark. */
-  Tenures afterMarksOn(Set<String> removed, long index) {
-    if (removed.isEmpty()) {
+  /** Whoever takes an address that one of these devices has left vacant inherits this mark too. */
+  Tenures afterMarksOn(Set<String> devices, long index) {
+    if (devices.isEmpty()) {
       return this;
     }
     return with(
         byPrefix
             .values()
-            .filter(it -> it.wasLeftBy(removed::contains))
+            .filter(it -> it.wasLeftBy(devices::contains))
             .map(it -> it.retired(index))
             .toList());
   }
