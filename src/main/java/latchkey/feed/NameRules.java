@@ -187,7 +187,8 @@ public final class NameRules {
         retirements.era().retiredAt());
   }
 
-  private long plainRetiredAt(String principal, String device) {
+  /** The index of the newest change that retired the plain name, closed or not; or 0. */
+  public long plainRetiredAt(String principal, String device) {
     return newest(
         retirements.ofPrincipal(principal).retiredAt(),
         retirements.ofDevice(device).retiredAt(),

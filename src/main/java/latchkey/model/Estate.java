@@ -108,6 +108,16 @@ public final class Estate {
     return holder != null && !holder.name().equals(line.device());
   }
 
+  /** The line with the name of the record that has its box now, if that is another. */
+  public Line underItsPresentRecord(Line line) {
+    Place last = lastPlaceOf(line.device());
+    if (last == null || (line.box().isEmpty() && devices.get(line.device()) != null)) {
+      return line;
+    }
+    Device holder = deviceAt(line.box().isEmpty() ? last.prefix() : Prefix.parse(line.box()));
+    return holder == null ? line : line.onDevice(holder.name());
+  }
+
   /** Null if either is unknown, or the one has no role on the other. */
   public @Nullable Rights rights(String principal, String device) {
     Account who = accounts.get(principal);

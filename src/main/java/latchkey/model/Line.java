@@ -76,6 +76,14 @@ public record Line(
     return new Line(device, user, remoteAddress, port, kind, number, other);
   }
 
+  public Line from(String address) {
+    return new Line(device, user, address, port, kind, number, box);
+  }
+
+  Line onDevice(String name) {
+    return new Line(name, user, remoteAddress, port, kind, number, box);
+  }
+
   private boolean isOfTheKindAt(Place place) {
     return isOverRadius() || kind == place.platform().lineKind();
   }

@@ -1,11 +1,18 @@
 package latchkey.model;
 
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * Proves whose an Acct-Session-Id is. The store only guesses which of a line's logins a record is
  * about. So the Access-Accept gives the token's id as its Class, the device's records repeat that
  * (RFC 2865 §5.25), and a shell's task holds both.
  */
 public final class RadiusSession {
+  private static final Pattern TOKEN_ID = Pattern.compile("token:([0-9a-f]{16}):");
+
   private RadiusSession() {}
 
   /** Just the session's id, unless the record has the Class of a token. */
@@ -33,6 +40,14 @@ public final class RadiusSession {
   /** The id of the token that a task names, or empty. */
   public static String tokenIn(String task) {
     return namesAToken(task) ? task.substring(0, Math.max(0, task.indexOf(' '))) : "";
+  }
+
+  /** The serial of that token, if the id is well formed. */
+  public static OptionalLong serialIn(String task) {
+    Matcher id = TOKEN_ID.matcher(task);
+    return id.lookingAt()
+        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(id.group(1)))
+        : OptionalLong.empty();
   }
 
   /** Whether the task is proven to be that of a shell of this token's. */

@@ -8,48 +8,44 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.feed.Mirror;
-import latchkey.model.Device;
+import latchkey.feed.View;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
-import latchkey.model.LocalLocks;
-import latchkey.model.LoginName;
 import latchkey.model.Minted;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.store.logins.Opening;
+import latchkey.store.shells.Cargo;
 import latchkey.store.shells.Inheritance;
-import latchkey.store.shells.LineState;
+import latchkey.store.shells.Loss;
 import latchkey.store.shells.Report;
 import latchkey.store.shells.Shells;
 import latchkey.store.shells.TrackedLine;
+import latchkey.store.tables.Holdings;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a shard's commands to its {@link Shells}, unless the device has left this shard. */
-final class CountedLines implements Lines {
+/**
+ * The engine of feature levels 2 to 4, which puts commands to {@link Shells}. Its answers are
+ * frozen.
+ */
+final class CountedLines implements Lines, Lines.Freight {
   final Shells shells;
 
   private final Mirror mirror;
-  private final Predicate<Place> isHome;
-  private final Predicate<String> hasLeft;
-  private final Supplier<LocalLocks> localLocks;
+  private final Home home;
   private final CountedListing listing;
 
-  CountedLines(
-      Mirror mirror,
-      Predicate<Place> isHome,
-      Predicate<String> hasLeft,
-      Supplier<LocalLocks> localLocks) {
-    this.localLocks = localLocks;
-    this.hasLeft = hasLeft;
-    this.mirror = mirror;
-    this.isHome = isHome;
+  CountedLines(Home home) {
+    this.home = home;
+    mirror = home.mirror();
     shells = new Shells(mirror);
-    listing = new CountedListing(shells, isHome, hasLeft);
+    listing = new CountedListing(shells, home.holds(), home.hasLeft());
   }
 
   @Override
@@ -63,9 +59,11 @@ final class CountedLines implements Lines {
   }
 
   @Override
-  public long freeNumber(String principal, String device) {
-    requireHome(device);
-    enforced().checkClear(principal, device);
+  public long nameFor(Minted token, long nowMs) {
+    String principal = token.signIn().principal();
+    String device = token.device();
+    home.require(device);
+    home.enforcedLocks().checkClear(principal, device);
     long number = shells.freeNumber(principal, device);
     if (Shells.isUsedUp(number)) {
       throw new Refused(
@@ -75,32 +73,29 @@ final class CountedLines implements Lines {
     return number;
   }
 
-  /** A server with an older inventory may name the line as no later command will. */
   @Override
   public boolean admits(Line line, Minted token, long mint, long given) {
-    if (!line.fits(requireHome(line.device()))) {
-      throw outdated();
-    }
+    home.requireFitting(line);
     return shells.admits(line, token, mint, given);
   }
 
   @Override
-  public void open(Line line, LineState.Opening opening, int budget) {
+  public void open(Line line, Opening opening, int budget) {
     shells.logIn(line, opening, budget);
   }
 
   @Override
-  public Object apply(StoreCommand.FromServer command, long nowMs) {
+  public Object apply(StoreCommand command, long newestMint, long nowMs) {
     switch (command) {
       case StoreCommand.Inspect(Line line) -> {
-        requireNumberRead(line, mirror.level());
+        home.requireNameRead(line);
         return summary(line, nowMs);
       }
       case StoreCommand.Exec(Line line, Prefix address, long permit, long untilMs) -> {
         if (untilMs != 0 && untilMs < nowMs) {
           throw new Refused(Refusal.CONFLICT);
         }
-        requireNumberRead(line, mirror.level());
+        home.requireNameRead(line);
         requireAt(line, address);
         Refusal locked = lockOn(line);
         if (locked != null && shells.countsLookUps(line)) {
@@ -109,7 +104,7 @@ final class CountedLines implements Lines {
         return summaryOf(unlessLocked(line, () -> shells.exec(line, permit, nowMs)), nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) -> {
-        requireNumberRead(line, mirror.level());
+        home.requireNameRead(line);
         requireAt(line, stamp.address());
         if (shells.hasShells(line) || !isLeftFromTheFirstLevel(line, task, stamp)) {
           long id = isStamped(stamp) ? stamp.id() : Digest.of(line + task).high();
@@ -120,7 +115,7 @@ final class CountedLines implements Lines {
           when RecordNotes.isOne(note) && Feature.CAUTIOUS_GUESSES.isOnAt(mirror.level()) ->
           shells.noteCounted(note.line().device(), note.record().high());
       case StoreCommand.End(StoreCommand.Stop stop, boolean timed, StoreCommand.Stamp stamp) -> {
-        requireNumberRead(stop.line(), mirror.level());
+        home.requireNameRead(stop.line());
         requireAt(stop.line(), stamp.address());
         long id = isStamped(stamp) ? stamp.id() : stop.record().high();
         long elapsedMs = timed ? stop.elapsedMs() : Report.UNTIMED;
@@ -139,14 +134,15 @@ final class CountedLines implements Lines {
         requireLastHome(close.line().device());
         shells.close(close.line(), close.scope(), close.seen(), nowMs);
       }
-      case StoreCommand.Stop _, StoreCommand.Mint _, StoreCommand.Redeem _ ->
-          throw Refused.invalid("No server sends that.");
+      case StoreCommand.Inherit inherit -> inherit(inherit, newestMint, nowMs);
+      default -> throw Refused.invalid("No server sends that.");
     }
     return Done.DONE;
   }
 
   /** A token is about to be spent. A host may take one from a user whose look-up was denied. */
-  void attempted(Line line, long nowMs) {
+  @Override
+  public void attempted(Line line, long nowMs) {
     if (shells.countsLookUps(line)
         && lockOn(line) == null
         && mirror.view().againstALookUp(line) == null) {
@@ -154,18 +150,21 @@ final class CountedLines implements Lines {
     }
   }
 
-  BusyLines busyBefore(long number, long nowMs) {
+  @Override
+  public BusyLines busyBefore(long number, long nowMs) {
     List<TrackedLine> newest = shells.linesBefore(number, LiveLines.MAX_LINES);
     return new BusyLines(
         newest.stream()
             .map(tracked -> new BusyLines.Live(tracked.line(), summary(tracked.line(), nowMs)))
             .filter(
-                live -> live.summary().refusal().isEmpty() && !hasLeft.test(live.line().device()))
+                live ->
+                    live.summary().refusal().isEmpty()
+                        && !home.hasLeft().test(live.line().device()))
             .toList(),
         newest.size() < LiveLines.MAX_LINES ? 0 : newest.getLast().number());
   }
 
-  Done inherit(StoreCommand.Inherit inherit, long newestMint, long nowMs) {
+  private void inherit(StoreCommand.Inherit inherit, long newestMint, long nowMs) {
     Lineages lineages = mirror.view().estate().lineages();
     Lineage heir = inherit.heir().map(lineages::whole).orElseGet(() -> presentHeir(inherit));
     Inheritance inheritance = shells.inheritance();
@@ -179,11 +178,10 @@ final class CountedLines implements Lines {
         inheritance.settle(heir);
       }
     }
-    return Done.DONE;
   }
 
   private Lineage presentHeir(StoreCommand.Inherit inherit) {
-    requireHome(inherit.device());
+    home.require(inherit.device());
     Lineage heir = mirror.view().estate().lineages().of(inherit.device());
     if (heir == null || heir.generation() != inherit.generation()) {
       throw new Refused(Refusal.CONFLICT);
@@ -191,17 +189,17 @@ final class CountedLines implements Lines {
     return heir;
   }
 
-  /** Comes before any command about the device. */
-  void catchUp(String name, long newestMint) {
+  @Override
+  public void catchUp(String name, long newestMint) {
     Lineage heir = mirror.view().estate().lineages().of(name);
-    if (heir != null && isHome.test(heir.place())) {
+    if (heir != null && home.holds().test(heir.place())) {
       shells.inheritance().catchUp(heir, newestMint);
     }
   }
 
   @Override
   public LoginPage page(StoreRequest.ListLogins request, long nowMs) {
-    return listing.page(request, mirror.view(), localLocks.get(), nowMs);
+    return listing.page(request, mirror.view(), home.localLocks().get(), nowMs);
   }
 
   @Override
@@ -209,16 +207,56 @@ final class CountedLines implements Lines {
     return shells.freeze();
   }
 
-  /** Into a new one. */
-  void restore(DataInputStream in) throws IOException {
+  @Override
+  public void restore(DataInputStream in, int version) throws IOException {
     shells.restore(in);
   }
 
-  /** A server that has yet to learn of this feature level takes a numbered name for a user's. */
-  static void requireNumberRead(Line line, int level) {
-    if (line.number() == 0 && LoginName.isNumberedAt(level, line.user())) {
-      throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the upgrade. Try again.");
+  @Override
+  public List<Holdings> holdings() {
+    return List.of(shells.weights());
+  }
+
+  @Override
+  public void follow(View before, long nowMs) {
+    if (Feature.BACKUPS.isOnAt(before.level())) {
+      shells.lostMoves().follow(before, home.holds(), nowMs);
     }
+  }
+
+  @Override
+  public void stateLost(long markIndexBefore, long nowMs) {
+    shells.stateLost(markIndexBefore, nowMs);
+  }
+
+  @Override
+  public Inheritance inheritance() {
+    return shells.inheritance();
+  }
+
+  @Override
+  public Lines.Freight freight() {
+    return this;
+  }
+
+  @Override
+  public Cargo.Terms terms() {
+    return shells.relocation().terms();
+  }
+
+  @Override
+  public void share(Loss senders) {
+    shells.relocation().share(senders);
+  }
+
+  @Override
+  public List<Load> remove(Predicate<String> devices) {
+    return shells.relocation().remove(devices).stream().map(it -> new Load(it, List.of())).toList();
+  }
+
+  @Override
+  public void add(Parcel parcel, boolean inDoubt, long nowMs) {
+    shells.relocation().add(parcel.terms(), parcel.cargo());
   }
 
   /**
@@ -240,38 +278,29 @@ final class CountedLines implements Lines {
     return stamp.id() != 0;
   }
 
-  /** This is the fence of a hand-over: once a device has left, nothing more is counted for it. */
-  private Place requireHome(String name) {
-    Device device = mirror.view().estate().devices().get(name);
-    if (device == null || !isHome.test(Place.of(device))) {
-      throw outdated();
-    }
-    return Place.of(device);
-  }
-
   /** A former home would find nothing to close, and report success. */
   private void requireLastHome(String name) {
     Place place = mirror.view().estate().lastPlaceOf(name);
-    if (place != null && !isHome.test(place) && Feature.HAND_OVER_BY_BOX.isOnAt(mirror.level())) {
-      throw movedSinceListed();
+    if (place != null
+        && !home.holds().test(place)
+        && Feature.HAND_OVER_BY_BOX.isOnAt(mirror.level())) {
+      throw Home.movedSinceListed();
     }
   }
 
   /** A server with an older inventory may name the line as this shard no longer does. */
   private void requireAt(Line line, Prefix address) {
     requireAt(line.device(), address);
-    if (Feature.HAND_OVER_BY_BOX.isOnAt(mirror.level())
-        && address.isHost()
-        && !line.fits(requireHome(line.device()))) {
-      throw outdated();
+    if (Feature.HAND_OVER_BY_BOX.isOnAt(mirror.level()) && address.isHost()) {
+      home.requireFitting(line);
     }
   }
 
   /** A server that has yet to learn of this feature level gives no address. */
   private void requireAt(String name, Prefix address) {
-    requireHome(name);
+    home.require(name);
     if (address.isHost() && !mirror.view().estate().isAt(name, address)) {
-      throw outdated();
+      throw Home.outdated();
     }
   }
 
@@ -282,27 +311,12 @@ final class CountedLines implements Lines {
         Math.max(0, verdict.untilMs() - nowMs));
   }
 
-  /** A server of another region knows nothing of this one's local locks. */
-  private LocalLocks enforced() {
-    return Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(mirror.level())
-        ? localLocks.get()
-        : LocalLocks.NONE;
-  }
-
-  @Nullable Refusal lockOn(Line line) {
-    return enforced().against(line);
+  private @Nullable Refusal lockOn(Line line) {
+    return home.enforcedLocks().against(line);
   }
 
   private Shells.Verdict unlessLocked(Line line, Supplier<Shells.Verdict> otherwise) {
     Refusal locked = lockOn(line);
     return locked == null ? otherwise.get() : new Shells.Verdict(locked, 0);
-  }
-
-  static Refused movedSinceListed() {
-    return new Refused(Refusal.CONFLICT, "The device has just moved. List it and close it again.");
-  }
-
-  static Refused outdated() {
-    return new Refused(Refusal.NO_STORE, "The device's record has just changed. Try again.");
   }
 }

@@ -13,11 +13,14 @@ import latchkey.model.Refusal;
 import latchkey.store.shells.Inheritance;
 import latchkey.store.shells.LineLogins;
 import latchkey.store.shells.LineState;
+import latchkey.store.shells.Scope;
 import latchkey.store.shells.ShellListing;
 import latchkey.store.shells.Shells;
 
 /** Answers requests for pages of a shard's logins, once it counts shells. No snapshot holds it. */
 final class CountedListing {
+  private static final int ROWS_PER_SURVEY = 2000;
+
   private final Shells shells;
   private final Predicate<Place> isHome;
   private final Predicate<String> hasLeft;
@@ -36,6 +39,15 @@ final class CountedListing {
   /** Not while a growth is bringing devices here. */
   LoginPage page(StoreRequest.ListLogins request, View view, LocalLocks locks, long nowMs) {
     LoginQuery query = request.query();
+    if (query.equals(LoginQuery.BARS)) {
+      var all =
+          new StoreRequest.ListLogins(
+              request.markIndex(),
+              new LoginQuery("", "", false),
+              request.after(),
+              Math.max(request.limit(), ROWS_PER_SURVEY));
+      return onlyBars(page(all, view, locks, nowMs));
+    }
     var filter =
         new ShellListing.Filter(query.principal(), query.device(), query.onlyUnstoppable());
     var ground = new ShellListing.Ground(request.markIndex(), locks, isHome, awaited(view));
@@ -46,6 +58,14 @@ final class CountedListing {
         List.of(),
         page.next(),
         page.unnamed());
+  }
+
+  private static LoginPage onlyBars(LoginPage page) {
+    return new LoginPage(
+        page.logins().stream().filter(it -> it.revoked() || it.lineRefusal().isPresent()).toList(),
+        page.bars(),
+        page.next(),
+        page.unnamed().stream().filter(it -> it.revoked() || it.scope() == Scope.DEVICE).toList());
   }
 
   private List<Lineage> awaited(View view) {

@@ -21,8 +21,8 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.Refusal;
-import latchkey.store.shells.LineState;
-import latchkey.store.shells.NumberedTable;
+import latchkey.store.logins.Opening;
+import latchkey.store.tables.NumberedTable;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
 
@@ -70,7 +70,7 @@ final class FirstLevelLines implements Lines {
   }
 
   @Override
-  public Object apply(StoreCommand.FromServer command, long nowMs) {
+  public Object apply(StoreCommand command, long newestMint, long nowMs) {
     switch (command) {
       case StoreCommand.Inspect(Line line) -> {
         noteCommand(line, nowMs);
@@ -91,7 +91,7 @@ final class FirstLevelLines implements Lines {
   }
 
   @Override
-  public long freeNumber(String principal, String device) {
+  public long nameFor(Minted token, long nowMs) {
     return 0;
   }
 
@@ -146,7 +146,7 @@ final class FirstLevelLines implements Lines {
   }
 
   @Override
-  public void open(Line line, LineState.Opening opening, int budget) {
+  public void open(Line line, Opening opening, int budget) {
     long mintNumber = opening.mint();
     OpenLine open = lines.computeIfAbsent(line, OpenLine::new);
     String formerTask = "";
@@ -413,7 +413,8 @@ final class FirstLevelLines implements Lines {
   }
 
   /** Into a new one. */
-  void restore(DataInputStream in, int version) throws IOException {
+  @Override
+  public void restore(DataInputStream in, int version) throws IOException {
     lastNumber = in.readLong();
     sweptAtMs = in.readLong();
     sweptNumber = in.readLong();

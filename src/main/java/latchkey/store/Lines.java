@@ -1,14 +1,26 @@
 package latchkey.store;
 
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import latchkey.feed.View;
 import latchkey.model.Line;
 import latchkey.model.Minted;
-import latchkey.store.shells.LineState;
+import latchkey.store.logins.Entry;
+import latchkey.store.logins.Opening;
+import latchkey.store.shells.Cargo;
+import latchkey.store.shells.Inheritance;
+import latchkey.store.shells.Loss;
+import latchkey.store.tables.Holdings;
 import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's logins and shells, by the line that commands will name, as one feature level has it.
+ * A shard's logins, by the line that commands will name. {@link NamedLines} is the engine in use.
+ * The others decide only below its feature level, and {@link Engines} alone chooses among them.
  */
-sealed interface Lines permits FirstLevelLines, CountedLines {
+sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
   /** No token that was minted before {@code oldestMint} can still be redeemed. */
   void advance(long nowMs, long oldestMint);
 
@@ -18,8 +30,29 @@ sealed interface Lines permits FirstLevelLines, CountedLines {
   /** The same. */
   LoginPage page(StoreRequest.ListLogins request, long nowMs);
 
-  /** The number of the name that the principal should log in with. */
-  long freeNumber(String principal, String device);
+  /** The same. */
+  default BusyLines busyBefore(long number, long nowMs) {
+    return BusyLines.NONE;
+  }
+
+  /** The same. Whether a command on this line should have it listed again. */
+  default boolean seemsStopped(Line line) {
+    return false;
+  }
+
+  /** What counts against each principal's share of the shard's memory. */
+  default List<Holdings> holdings() {
+    return List.of();
+  }
+
+  /** The number of the name that this token should log in with. */
+  long nameFor(Minted token, long nowMs);
+
+  /** A token has been minted that lasts so long. */
+  default void minted(long lifetimeMs) {}
+
+  /** A token is about to be spent on this line, whether or not it logs in. */
+  default void attempted(Line line, long nowMs) {}
 
   /**
    * @param mint the token's place among the shard's mints
@@ -28,10 +61,57 @@ sealed interface Lines permits FirstLevelLines, CountedLines {
   boolean admits(Line line, Minted token, long mint, long given);
 
   /** {@code budget} is 0 if the sender did not say. */
-  void open(Line line, LineState.Opening opening, int budget);
+  void open(Line line, Opening opening, int budget);
 
-  /** Decides any command of a server's that is not about a token. */
-  Object apply(StoreCommand.FromServer command, long nowMs);
+  /** Comes before any command of a server's about the device. */
+  default void catchUp(String device, long newestMint) {}
+
+  /** Decides any command about lines. */
+  Object apply(StoreCommand command, long newestMint, long nowMs);
+
+  /** The mirror has moved on from this view. */
+  default void follow(View before, long nowMs) {}
+
+  /** The shard has ended its unspent tokens, since it may have forgotten logins. */
+  default void mayHaveMissedLogins(long newestMint) {}
+
+  /** Shells may be open that this state lacks. No mark up to this index hit one. */
+  default void stateLost(long markIndexBefore, long nowMs) {}
+
+  /** The shard is known to have gone back to a state that it had at this index. */
+  default void wentBackTo(long markIndex) {}
+
+  /** Null at the first feature level, which has no growth. */
+  default @Nullable Freight freight() {
+    return null;
+  }
+
+  /** Null at a level where nothing is handed over. */
+  default @Nullable Inheritance inheritance() {
+    return null;
+  }
 
   FrozenPart freeze();
+
+  /** Into a new one. */
+  void restore(DataInputStream in, int version) throws IOException;
+
+  /** How an engine's lines move between shards in a growth. */
+  interface Freight {
+    /** One parcel's worth, in the form of either engine. */
+    record Load(Cargo cargo, List<Entry> entries) {
+      static final Load NONE = new Load(Cargo.NONE, List.of());
+    }
+
+    Cargo.Terms terms();
+
+    /** Devices have come from a shard with this loss. */
+    void share(Loss senders);
+
+    /** Gives at least one load. */
+    List<Load> remove(Predicate<String> devices);
+
+    /** {@code inDoubt} if this shard may have had the parcel before, and forgotten it. */
+    void add(Parcel parcel, boolean inDoubt, long nowMs);
+  }
 }

@@ -12,7 +12,7 @@ import latchkey.model.Refused;
 import latchkey.runtime.Backlog;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Throttle;
-import latchkey.store.shells.Holdings;
+import latchkey.store.tables.Holdings;
 
 /** What a shard's leader holds back before a mint reaches its log (P14). Call it on the loop. */
 public final class MintGate {

@@ -2,7 +2,9 @@ package latchkey.store;
 
 import java.util.List;
 import latchkey.model.Growth;
+import latchkey.store.logins.Entry;
 import latchkey.store.shells.Cargo;
+import latchkey.wire.Since;
 
 /**
  * One page of what moves in a step of a growth.
@@ -18,7 +20,8 @@ record Parcel(
     long newestMint,
     Cargo.Terms terms,
     List<Tokens.Unspent> tokens,
-    Cargo cargo) {
+    Cargo cargo,
+    @Since(5) List<Entry> entries) {
   boolean isLast() {
     return number == count - 1;
   }

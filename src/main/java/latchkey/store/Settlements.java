@@ -1,6 +1,5 @@
 package latchkey.store;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -76,7 +75,7 @@ final class Settlements {
   }
 
   private Inheritance inheritance() {
-    return requireNonNull(state.inheritance());
+    return Optional.ofNullable(state.inheritance()).orElseThrow(Home::outdated);
   }
 
   /** For one generation. Most fit in a single log entry, and are then all or nothing. */

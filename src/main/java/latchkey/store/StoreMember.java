@@ -32,6 +32,7 @@ import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Bequest;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
@@ -214,7 +215,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                       seen
                           ? completedFuture(state.transfers.parcel(step, number))
                           : failedFuture(behind()));
-      case StoreRequest.ReadLoss() -> onceChecked(() -> state.shells().relocation().loss());
+      case StoreRequest.ReadLoss() -> onceChecked(state.transfers::loss);
       case StoreRequest.Forward forward -> forwarded(forward);
       case StoreRequest.CountGuess guess -> completedFuture(guess).thenApply(witness()::countGuess);
     };
@@ -246,7 +247,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
               .thenCompose(
                   summary ->
                       state.isMisnamed(line, markIndex)
-                          ? failedFuture(CountedLines.outdated())
+                          ? failedFuture(Home.outdated())
                           : completedFuture(summary));
       default -> atIndex(markIndex, () -> submitOnceInherited(command));
     };
@@ -275,8 +276,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   private void requireHeld(String device) {
-    if (!state.transfers.holds(device)) {
-      throw CountedLines.outdated();
+    if (!state.transfers.holds(device) || state.inheritance() == null) {
+      throw Home.outdated();
     }
   }
 
@@ -361,7 +362,20 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
    * applied that mark, so even a deposed leader that has the sender's marks knows of it.
    */
   private LiveLines liveAmong(List<Line> lines, long markIndex) {
+    listAgain(lines);
     return read(lines, markIndex, summary -> summary.refusal().isEmpty());
+  }
+
+  /** A request shows that its line has a session, whatever the records have said. */
+  private void listAgain(List<Line> lines) {
+    List<SessionRecord> uses =
+        lines.stream()
+            .filter(state.lines()::seemsStopped)
+            .map(line -> new SessionRecord(SessionRecord.Kind.USE, line, "", 0, 0))
+            .toList();
+    if (!uses.isEmpty()) {
+      var _ = replica.submit(new StoreCommand.Account(uses));
+    }
   }
 
   private LiveLines read(List<Line> lines, long markIndex, Predicate<LineSummary> wanted) {
@@ -380,8 +394,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   /** Hundreds of servers may start at once, and none of them needs this. */
   private BusyLines busyBefore(long number) {
     mintGate.noteRequest();
-    return state.lines() instanceof CountedLines counted && mintGate.backlogMs() == 0
-        ? counted.busyBefore(number, replica.nowMs())
+    return mintGate.backlogMs() == 0
+        ? state.lines().busyBefore(number, replica.nowMs())
         : BusyLines.NONE;
   }
 

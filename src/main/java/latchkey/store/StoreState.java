@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import latchkey.consensus.Done;
@@ -16,12 +17,12 @@ import latchkey.model.LocalLock;
 import latchkey.model.LocalLocks;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
-import latchkey.store.shells.Holdings;
 import latchkey.store.shells.Inheritance;
 import latchkey.store.shells.Loss;
-import latchkey.store.shells.Shells;
+import latchkey.store.tables.Holdings;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. */
@@ -30,14 +31,16 @@ final class StoreState implements StateMachine<StoreCommand> {
   private static final int EXPIRY_BUDGET = 2000;
 
   final Mirror mirror = new Mirror();
-  final Tokens tokens = new Tokens(mirror, this::lines);
+  final Tokens tokens;
   final Deposits deposits = new Deposits();
   final Outages outages = new Outages();
   private final KeptLocks localLocks;
   private final PromiseKeeper promises = new PromiseKeeper();
   final Transfers transfers;
-  private final Predicate<Place> isHome;
-  private Lines lines = new FirstLevelLines(mirror);
+  private final Predicate<Place> inRegion;
+  private final Home home = new Home(mirror, this::isHome, this::hasLeft, this::localLocks);
+  private final Engines engines = new Engines(home);
+  private Lines lines = engines.at(Level.FIRST);
   private long nowMs;
   private long confirmedAtMs;
   private boolean overridden;
@@ -50,24 +53,25 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** {@code founded} is the number of shards that the region began with. */
   StoreState(Predicate<Place> inRegion, Layout.Shard shard, int founded) {
     localLocks = new KeptLocks(mirror, shard.isWitness());
-    transfers = new Transfers(mirror, tokens, this::shells, shard, founded);
-    isHome = inRegion.and(place -> transfers.holds(place.name()));
+    tokens = new Tokens(home, this::lines);
+    transfers = new Transfers(mirror, tokens, this::lines, shard, founded);
+    this.inRegion = inRegion;
   }
 
   boolean isHome(Place place) {
-    return isHome.test(place);
+    return inRegion.test(place) && transfers.holds(place.name());
   }
 
-  /** Not at the first feature level. */
-  Shells shells() {
-    return ((CountedLines) lines).shells;
+  private boolean hasLeft(String device) {
+    return transfers.isElsewhere(device);
   }
 
-  /** Each counts things of about one login's size. The first feature level counts no lines. */
+  /** Each counts things of about one token's size. */
   List<Holdings> holdings() {
-    return lines instanceof CountedLines counted
-        ? List.of(tokens.unspentHeld, tokens.receiptsHeld, counted.shells.weights())
-        : List.of(tokens.unspentHeld, tokens.receiptsHeld);
+    var all = new ArrayList<>(lines.holdings());
+    all.add(tokens.unspentHeld);
+    all.add(tokens.receiptsHeld);
+    return all;
   }
 
   LocalLocks localLocks() {
@@ -78,9 +82,9 @@ final class StoreState implements StateMachine<StoreCommand> {
     return lines;
   }
 
-  /** Null at the first feature level, where nothing is handed over. */
+  /** Null at a level where nothing is handed over. */
   @Nullable Inheritance inheritance() {
-    return lines instanceof CountedLines counted ? counted.shells.inheritance() : null;
+    return lines.inheritance();
   }
 
   /**
@@ -90,9 +94,10 @@ final class StoreState implements StateMachine<StoreCommand> {
   boolean isMisnamed(Line line, long markIndex) {
     Lineage lineage = mirror.view().estate().lineages().of(line.device());
     return markIndex < mirror.index()
-        && lineage != null
-        && (line.box().isEmpty() || lineage.place().prefix().isHost())
-        && lineage.hasMovedSince(markIndex);
+        && (mirror.view().names().movedAt(line) > markIndex
+            || (lineage != null
+                && (line.box().isEmpty() || lineage.place().prefix().isHost())
+                && lineage.hasMovedSince(markIndex)));
   }
 
   /**
@@ -101,7 +106,7 @@ final class StoreState implements StateMachine<StoreCommand> {
    */
   LoginPage page(StoreRequest.ListLogins request) {
     if (transfers.isDue() || transfers.hasSentSince(request.markIndex())) {
-      throw CountedLines.outdated();
+      throw Home.outdated();
     }
     return lines.page(request, nowMs);
   }
@@ -124,8 +129,8 @@ final class StoreState implements StateMachine<StoreCommand> {
   @Override
   public Object apply(StoreCommand command) {
     requireHere(command);
-    if (command instanceof StoreCommand.FromServer asked && lines instanceof CountedLines counted) {
-      counted.catchUp(asked.device(), tokens.newestMint());
+    if (command instanceof StoreCommand.FromServer asked) {
+      lines.catchUp(asked.device(), tokens.newestMint());
     }
     return switch (command) {
       case StoreCommand.Mint mint -> mint(mint);
@@ -136,11 +141,10 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Receive(Parcel parcel) ->
           done(() -> transfers.receive(parcel, outages.restartedAtMs(), nowMs));
       case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
-      case StoreCommand.Account _ -> throw CountedLines.outdated();
+
       case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
-      case StoreCommand.FromServer other -> lines.apply(other, nowMs);
-      case StoreCommand.Inherit inherit ->
-          ((CountedLines) lines).inherit(inherit, tokens.newestMint(), nowMs);
+      case StoreCommand.FromServer _, StoreCommand.Inherit _, StoreCommand.Account _ ->
+          lines.apply(command, tokens.newestMint(), nowMs);
       case StoreCommand.TakeLocks(List<LocalLock> locks) -> done(() -> localLocks.take(locks));
       case StoreCommand.HoldLocks(List<LocalLock> listed) -> done(() -> localLocks.hold(listed));
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
@@ -166,11 +170,11 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Close close
           when transfers.isElsewhere(close.device())
               || transfers.mayBeASendersTime(close.seen().atMs()) ->
-          throw CountedLines.movedSinceListed();
+          throw Home.movedSinceListed();
       case StoreCommand.FromServer asked when transfers.isElsewhere(asked.device()) ->
-          throw CountedLines.outdated();
+          throw Home.outdated();
       case StoreCommand.Inherit inherit when transfers.isElsewhere(inherit.device()) ->
-          throw CountedLines.outdated();
+          throw Home.outdated();
       default -> {}
     }
   }
@@ -182,7 +186,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   private Redemption redeem(StoreCommand.Redeem redeem) {
-    Refusal locked = lines instanceof CountedLines counted ? counted.lockOn(redeem.line()) : null;
+    Refusal locked = home.enforcedLocks().against(redeem.line());
     Redemption it = tokens.redeem(locked == null ? redeem : redeem.forbidden(locked), nowMs);
     boolean opened = it.refusal().isEmpty() && !it.resend();
     long id = StoreCommand.Redeem.depositId(redeem.hash());
@@ -213,6 +217,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     }
     if (Feature.CAUTIOUS_RESTORES.isOnAt(level())) {
       tokens.dropUnspent();
+      lines.mayHaveMissedLogins(tokens.newestMint());
       outages.beginDoubt();
     } else if (Feature.RESTORE_DETECTION.isOnAt(level())) {
       outages.noteEarlyRestart();
@@ -230,6 +235,8 @@ final class StoreState implements StateMachine<StoreCommand> {
   private void allowForLostState(long markIndexBefore) {
     outages.clear();
     tokens.dropUnspent();
+    lines.mayHaveMissedLogins(tokens.newestMint());
+    lines.wentBackTo(markIndexBefore);
     allowForLostShells(markIndexBefore);
     promises.forget();
     confirmedAtMs = 0;
@@ -238,9 +245,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   private void allowForLostShells(long markIndexBefore) {
     tokens.doubtNames();
     transfers.stateLost();
-    if (lines instanceof CountedLines counted) {
-      counted.shells.stateLost(markIndexBefore, nowMs);
-    }
+    lines.stateLost(markIndexBefore, nowMs);
   }
 
   @Override
@@ -272,15 +277,8 @@ final class StoreState implements StateMachine<StoreCommand> {
     confirmedAtMs = in.readLong();
     mirror.restore(in);
     tokens.restore(in);
-    if (version < snapshotVersion(Feature.COUNTED_SHELLS.level())) {
-      var first = new FirstLevelLines(mirror);
-      first.restore(in, version);
-      lines = first;
-    } else {
-      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere, this::localLocks);
-      counted.restore(in);
-      lines = counted;
-    }
+    lines = engines.at(version - 1);
+    lines.restore(in, version);
     promises.restore(in);
     outages.restore(in, version - 1);
     deposits.restore(in, version - 1);
@@ -294,24 +292,22 @@ final class StoreState implements StateMachine<StoreCommand> {
   private void accept(Page page) {
     View before = mirror.view();
     mirror.accept(page);
-    if (Feature.BACKUPS.isOnAt(before.level())) {
-      shells().lostMoves().follow(before, isHome, nowMs);
-    }
+    lines.follow(before, nowMs);
     localLocks.follow(before);
     migrateIfDue();
     transfers.follow(before.level(), nowMs);
   }
 
   private void migrateIfDue() {
-    if (Feature.COUNTED_SHELLS.isOnAt(mirror.level()) && lines instanceof FirstLevelLines first) {
-      var counted = new CountedLines(mirror, isHome, transfers::isElsewhere, this::localLocks);
-      LinesMigration.copy(first, counted.shells, mirror, tokens.newestMint(), nowMs);
+    Lines next = engines.after(lines, outages.doubt(), tokens.newestMint(), nowMs);
+    if (next != null) {
       // The first level keeps no note of a loss, and a shard on empty disks starts at that level.
-      if (overridden) {
-        counted.shells.stateLost(0, nowMs);
+      if (overridden && lines.freight() == null) {
+        next.stateLost(0, nowMs);
         transfers.stateLost();
       }
-      lines = counted;
+      lines = next;
+      migrateIfDue();
     }
   }
 

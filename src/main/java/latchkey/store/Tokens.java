@@ -21,8 +21,8 @@ import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
 import latchkey.store.StoreCommand.Sender;
-import latchkey.store.shells.Holdings;
-import latchkey.store.shells.LineState;
+import latchkey.store.logins.Opening;
+import latchkey.store.tables.Holdings;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
@@ -115,6 +115,7 @@ final class Tokens {
 
   final Holdings unspentHeld = new Holdings();
   final Holdings receiptsHeld = new Holdings();
+  private final Home home;
   private final Mirror mirror;
   private final Supplier<Lines> lines;
   private final SequencedMap<Digest, Unspent> unspent = new LinkedHashMap<>();
@@ -122,8 +123,9 @@ final class Tokens {
   private final SequencedMap<Digest, Forwarded> forwarded = new LinkedHashMap<>();
   private long lastNumber;
 
-  Tokens(Mirror mirror, Supplier<Lines> lines) {
-    this.mirror = mirror;
+  Tokens(Home home, Supplier<Lines> lines) {
+    this.home = home;
+    mirror = home.mirror();
     this.lines = lines;
   }
 
@@ -135,7 +137,8 @@ final class Tokens {
     if (refusal != null || unspent.size() >= MAX_UNSPENT) {
       throw new Refused(refusal != null ? refusal : Refusal.OVERLOADED);
     }
-    long name = lines.get().freeNumber(mint.signIn().principal(), mint.device());
+    long name = lines.get().nameFor(minted, nowMs);
+    lines.get().minted(mint.lifetimeMs());
     var token =
         new Unspent(mint.hash(), minted, ++lastNumber, nowMs + mint.lifetimeMs(), name, List.of());
     keep(token);
@@ -173,12 +176,10 @@ final class Tokens {
       return Redemption.refused(
           Refusal.UNKNOWN_TOKEN, token == null ? "" : token.minted().subject().id());
     }
-    if (Feature.COUNTED_SHELLS.isOnAt(mirror.level())) {
-      CountedLines.requireNumberRead(redeem.line(), mirror.level());
-    }
+    home.requireNameRead(redeem.line());
     if (!isFor(token.minted(), redeem)) {
       if (isMisnamed(token.minted(), redeem)) {
-        throw CountedLines.outdated();
+        throw Home.outdated();
       }
       return refuseMisuse(token, redeem, nowMs);
     }
@@ -264,9 +265,7 @@ final class Tokens {
 
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
-    if (lines.get() instanceof CountedLines counted) {
-      counted.attempted(line, nowMs);
-    }
+    lines.get().attempted(line, nowMs);
     Refusal refusal = objection(token, redeem);
     if (refusal != null) {
       return spend(token, redeem, refusal, nowMs).redemption(false, Optional.empty());
@@ -281,7 +280,7 @@ final class Tokens {
         .get()
         .open(
             line,
-            new LineState.Opening(
+            new Opening(
                 token.minted(), token.number(), lastNumber, nowMs, redeem.loginLifetimeMs()),
             redeem.sender().map(Sender::rememberedShells).orElse(0));
     return receipt.redemption(false, Optional.of(lines.get().summary(line, nowMs)));
@@ -323,7 +322,7 @@ final class Tokens {
             nowMs,
             redeem.sender().map(Sender::request),
             token.misused(),
-            refusal == Refusal.BARRED ? lines.get().freeNumber(line.user(), line.device()) : 0,
+            refusal == Refusal.BARRED ? lines.get().nameFor(token.minted(), nowMs) : 0,
             refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES);
     unspent.remove(token.hash());
     count(token, -1);

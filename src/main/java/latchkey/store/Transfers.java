@@ -1,5 +1,7 @@
 package latchkey.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -17,7 +19,6 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.shells.Cargo;
 import latchkey.store.shells.Loss;
-import latchkey.store.shells.Shells;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -56,7 +57,7 @@ final class Transfers {
 
   private final Mirror mirror;
   private final Tokens tokens;
-  private final Supplier<Shells> shells;
+  private final Supplier<Lines> lines;
   private final Layout.Shard shard;
   private final int founded;
 
@@ -95,11 +96,10 @@ final class Transfers {
   private final Set<Loss> allowedFor = new LinkedHashSet<>();
 
   /** {@code founded} is the number of shards that the region began with. */
-  Transfers(
-      Mirror mirror, Tokens tokens, Supplier<Shells> shells, Layout.Shard shard, int founded) {
+  Transfers(Mirror mirror, Tokens tokens, Supplier<Lines> lines, Layout.Shard shard, int founded) {
     this.mirror = mirror;
     this.tokens = tokens;
-    this.shells = shells;
+    this.lines = lines;
     this.shard = shard;
     this.founded = founded;
   }
@@ -161,6 +161,11 @@ final class Transfers {
     return leftAtIndex > markIndex;
   }
 
+  /** This shard's newest loss of state, or that of a sender. */
+  Loss loss() {
+    return freight().terms().loss();
+  }
+
   boolean hasAllowedFor(Loss senders) {
     return senders.block() == sendersLoss;
   }
@@ -178,7 +183,7 @@ final class Transfers {
     }
     // With no note of the last arrival, any loss counts that is newer than those shared here.
     return arrivedAtIndex == 0
-        ? senders.block() > shells.get().relocation().loss().block()
+        ? senders.block() > loss().block()
         : senders.markIndex() < arrivedAtIndex;
   }
 
@@ -241,7 +246,7 @@ final class Transfers {
     }
     tokens.adopt(
         parcel.leftAtMs() < restartedAtMs ? List.of() : parcel.tokens(), parcel.newestMint());
-    shells.get().relocation().add(parcel.terms(), parcel.cargo());
+    freight().add(parcel, parcel.leftAtMs() < restartedAtMs, nowMs);
     if (!parcel.isLast()) {
       return;
     }
@@ -257,7 +262,7 @@ final class Transfers {
     }
     if (inDoubt) {
       inDoubt = false;
-      distrust(shells.get().relocation().loss().markIndex(), nowMs);
+      distrust(loss().markIndex(), nowMs);
     }
   }
 
@@ -268,7 +273,7 @@ final class Transfers {
         allowedFor.add(senders);
       }
       sendersLoss = senders.block();
-      shells.get().relocation().share(senders);
+      freight().share(senders);
       distrust(senders.markIndex(), nowMs);
     }
   }
@@ -317,7 +322,7 @@ final class Transfers {
     if (IntStream.range(first, growth.done()).anyMatch(step -> isSender(growth, step))) {
       Predicate<String> gone = device -> leavesIn(growth, device, first, growth.done() - 1);
       tokens.drop(gone);
-      shells.get().relocation().remove(gone);
+      freight().remove(gone);
     }
     if (growth.done() == last && isSender(growth, last)) {
       Predicate<String> leaving = device -> leavesIn(growth, device, last, last);
@@ -326,31 +331,34 @@ final class Transfers {
           pack(
               growth.step(last),
               tokens.send(leaving, growth.receiverOf(last), growth.step(last)),
-              shells.get().relocation().remove(leaving),
+              freight().remove(leaving),
               nowMs);
     }
   }
 
   /** Tokens go first, since a line may be let go once no older token is left. */
   private List<Parcel> pack(
-      Growth.Step step, List<Tokens.Unspent> unspent, List<Cargo> cargo, long nowMs) {
+      Growth.Step step, List<Tokens.Unspent> unspent, List<Lines.Freight.Load> loads, long nowMs) {
     List<List<Tokens.Unspent>> lots =
         unspent.stream().gather(Gatherers.windowFixed(TOKENS_PER_PARCEL)).toList();
-    int firstCargo = Math.max(0, lots.size() - 1);
-    int count = firstCargo + cargo.size();
-    Cargo.Terms terms = shells.get().relocation().terms();
+    int firstLoad = Math.max(0, lots.size() - 1);
+    int count = firstLoad + loads.size();
+    Cargo.Terms terms = freight().terms();
     return IntStream.range(0, count)
         .mapToObj(
-            at ->
-                new Parcel(
-                    step,
-                    at,
-                    count,
-                    nowMs,
-                    tokens.newestMint(),
-                    terms,
-                    at < lots.size() ? lots.get(at) : List.of(),
-                    at < firstCargo ? Cargo.NONE : cargo.get(at - firstCargo)))
+            at -> {
+              var load = at < firstLoad ? Lines.Freight.Load.NONE : loads.get(at - firstLoad);
+              return new Parcel(
+                  step,
+                  at,
+                  count,
+                  nowMs,
+                  tokens.newestMint(),
+                  terms,
+                  at < lots.size() ? lots.get(at) : List.of(),
+                  load.cargo(),
+                  load.entries());
+            })
         .toList();
   }
 
@@ -374,7 +382,12 @@ final class Transfers {
 
   private void distrust(long markIndexBefore, long nowMs) {
     tokens.dropUnspent();
-    shells.get().stateLost(markIndexBefore, nowMs);
+    lines.get().mayHaveMissedLogins(tokens.newestMint());
+    lines.get().stateLost(markIndexBefore, nowMs);
+  }
+
+  private Lines.Freight freight() {
+    return requireNonNull(lines.get().freight());
   }
 
   private Growths growths() {

@@ -16,7 +16,6 @@ import latchkey.store.Shard.Session;
 import latchkey.store.shells.LineLogins;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.ShellListing.UnnamedRow;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClosesTest {
   private static final LoginQuery ALL = new LoginQuery("", "", false);
 
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private final Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
 
   @Test

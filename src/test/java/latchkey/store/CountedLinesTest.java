@@ -36,7 +36,7 @@ class CountedLinesTest {
   private static final LoginQuery ALL = new LoginQuery("", "", false);
 
   private final SplittableRandom random = new SplittableRandom(5);
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private final Device leaf = shard.put("leaf-1", "192.0.2.1", Platform.NXOS);
 
   @Test
@@ -384,7 +384,7 @@ class CountedLinesTest {
     Session good = old.logIn("alice", device);
     List<byte[]> both =
         List.of(
-            Delta.CODEC.encode(new Delta.Raised(Level.NEWEST)),
+            Delta.CODEC.encode(new Delta.Raised(Shard.COUNTING)),
             Delta.CODEC.encode(new Delta.Marked(List.of(Mark.logOut(run)))));
 
     old.state.apply(new StoreCommand.Accept(new Page.Deltas(old.state.mirror.index(), both)));

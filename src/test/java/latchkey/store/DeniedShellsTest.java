@@ -9,12 +9,11 @@ import latchkey.model.Platform;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
 import latchkey.testing.KnownIssue;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 /** The known ways in which a good shell is denied. */
 class DeniedShellsTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
 
   @Test

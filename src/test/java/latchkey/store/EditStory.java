@@ -24,7 +24,6 @@ import latchkey.store.Traffic.Box;
 import latchkey.store.Traffic.Server;
 import latchkey.store.Traffic.Shell;
 import latchkey.store.TwoShards.Home;
-import latchkey.wire.Level;
 
 /**
  * Some edits of the inventory and one fault, played on two shards.
@@ -112,7 +111,7 @@ final class EditStory {
     }
     edit(edit);
     if (fault.is(Fault.Kind.UPGRADE, at)) {
-      shards.publish(new Delta.Raised(Level.NEWEST));
+      shards.publish(new Delta.Raised(Shard.COUNTING));
     }
     if (fault.is(Fault.Kind.SNAPSHOT, at)) {
       shards.restartFromSnapshots();

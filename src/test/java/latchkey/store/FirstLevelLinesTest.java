@@ -17,7 +17,7 @@ import latchkey.model.LineKind;
 import latchkey.model.Mark;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
-import latchkey.store.shells.LineState;
+import latchkey.store.logins.Opening;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import org.junit.jupiter.api.Test;
@@ -302,9 +302,7 @@ class FirstLevelLinesTest {
     serial++;
     var signIn = new SignIn(LINE.user(), serial, 0, 0, Long.MAX_VALUE);
     var shell = new Shell(new Minted(signIn, LINE.device(), serial, 0), nowMs);
-    state
-        .lines()
-        .open(LINE, new LineState.Opening(shell.token(), serial, serial, nowMs, LIFETIME_MS), 0);
+    state.lines().open(LINE, new Opening(shell.token(), serial, serial, nowMs, LIFETIME_MS), 0);
     return shell;
   }
 

@@ -12,7 +12,6 @@ import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.testing.KnownIssue;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +22,7 @@ class FurtherSessionsTest {
   private static final LoginQuery ALL = new LoginQuery("", "", false);
   private static final long MINUTES_MS = 180_000;
 
-  private Shard shard = new Shard(Level.NEWEST);
+  private Shard shard = new Shard(Shard.COUNTING);
   private Device box = shard.put("box", "192.0.2.1", JUNOS);
 
   @ParameterizedTest

@@ -10,7 +10,6 @@ import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.RadiusSession;
 import latchkey.store.Shard.Session;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which logins on a RADIUS port are owed a disconnect, while its records are held back. */
 class HeldSessionsTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private Device box = shard.put("old", "192.0.2.1", JUNOS);
 
   @BeforeEach

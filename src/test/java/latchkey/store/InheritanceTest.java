@@ -13,12 +13,11 @@ import latchkey.model.Refusal;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 /** A shell stays open on its box, whatever becomes of the box's record. */
 class InheritanceTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private final Device leaf = shard.put("leaf-1", "192.0.2.1", Platform.NXOS);
 
   @Test

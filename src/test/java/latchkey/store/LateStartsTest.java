@@ -7,13 +7,12 @@ import latchkey.model.DeviceTimes;
 import latchkey.model.Platform;
 import latchkey.store.Shard.Session;
 import latchkey.testing.KnownIssue;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A further session whose start record comes after the first one's stop. */
 class LateStartsTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private final Device leaf = shard.put("leaf", "192.0.2.1", Platform.NXOS);
   private Session further;
 

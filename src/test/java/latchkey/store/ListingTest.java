@@ -20,7 +20,6 @@ import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.store.shells.Scope;
 import latchkey.testing.KnownIssue;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ListingTest {
   private static final LoginQuery ALICES = new LoginQuery("alice", "", false);
 
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
 
   @Test
   void aDeviceWhoseHandOverIsDueHasARowUnderEveryFilter() {
@@ -113,7 +112,7 @@ class ListingTest {
       shell.movedTo(shard.put("new", "192.0.2.1", NXOS, new Edit.RemoveDevice("old")));
     }
     if (abbreviated) {
-      var typed = LoginName.parse(shell.line.loginName().textOn(NXOS, Level.NEWEST));
+      var typed = LoginName.parse(shell.line.loginName().textOn(NXOS, Shard.COUNTING));
       assertThat(typed.isAbbreviated()).isTrue();
       shell.line = Line.of(shell.device.name(), NXOS.lineKind(), "", typed, Shard.JUMP_HOST, "");
     }
@@ -310,7 +309,7 @@ class ListingTest {
   }
 
   private static LoginPage pageBesideACoarseShellOn(String port) {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     shard.budget = 1;
     Device device = shard.put("box", "192.0.2.1", JUNOS);
     var old = shard.mint("alice", device);
@@ -354,7 +353,7 @@ class ListingTest {
     }
     old.handOverTo(old.put("heir", "192.0.3.2", JUNOS));
 
-    old.take(new Delta.Raised(Level.NEWEST));
+    old.take(new Delta.Raised(Shard.COUNTING));
 
     assertThat(old.page(ALICES, 0, 10).logins())
         .extracting(it -> it.login().line().device())

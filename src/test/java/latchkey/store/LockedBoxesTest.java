@@ -19,12 +19,11 @@ import latchkey.model.Platform;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 /** What a witness's own state makes of its local locks. */
 class LockedBoxesTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
 
   @Test
   void theShardRefusesWhicheverServerAsksAndListsTheLoginsAsRevoked() {
@@ -134,7 +133,7 @@ class LockedBoxesTest {
     old.put("second", "192.0.2.1", EOS, new Edit.RemoveDevice("first"));
     assertThat(old.state.localLocks().all()).containsExactly(lock);
 
-    old.take(new Delta.Raised(Level.NEWEST));
+    old.take(new Delta.Raised(Shard.COUNTING));
 
     assertThat(old.state.localLocks().against("alice", "second")).isEqualTo(DEVICE_LOCKED);
   }

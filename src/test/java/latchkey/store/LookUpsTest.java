@@ -17,12 +17,11 @@ import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 /** Each connection to a Linux host has one look-up, however many tokens it tries. */
 class LookUpsTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private final Device host = shard.put("host", "192.0.2.1", Platform.LINUX);
   private final Line line = shard.mint("alice", host).line;
 

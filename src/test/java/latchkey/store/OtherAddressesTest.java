@@ -24,7 +24,6 @@ import latchkey.store.Traffic.Box;
 import latchkey.store.Traffic.Shell;
 import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,7 +54,7 @@ class OtherAddressesTest {
 
   @Test
   void anAddressThatComesBackBringsBackNoShellThatHasEnded() {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device dual = device("a", "west", HOSTS.subList(0, 2));
     Device single = device("a", "west", HOSTS.subList(0, 1));
     shard.edit(new Edit.PutDevice(dual));
@@ -74,7 +73,7 @@ class OtherAddressesTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void norIfItsRecordHasChangedItsRegionOrNameMeanwhile(String name) {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device dual = device("a", "west", HOSTS.subList(0, 2));
     Device single = device("a", "west", HOSTS.subList(0, 1));
     shard.edit(new Edit.PutDevice(dual));
@@ -98,7 +97,7 @@ class OtherAddressesTest {
   @Test
   @KnownIssue
   void norDoesItDenyAGoodOneWhileItsFormerRegionIsCutOff() {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device moved = device("a", "west", HOSTS.subList(2, 3));
     shard.edit(new Edit.PutDevice(device("a", "east", HOSTS.subList(0, 2))));
     shard.edit(new Edit.PutDevice(device("a", "east", HOSTS.subList(2, 3))));
@@ -113,7 +112,7 @@ class OtherAddressesTest {
 
   @Test
   void norAfterItsFirstAddressHasChanged() {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device dual = device("a", "west", HOSTS.subList(0, 2));
     Device moved = device("a", "west", HOSTS.subList(2, 3));
     Device both = device("a", "west", List.of(HOSTS.get(2), HOSTS.get(1)));
@@ -134,7 +133,7 @@ class OtherAddressesTest {
   @Test
   @KnownIssue
   void norOneThatANewerLoginHasReplacedOnItsPort() {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device dual = device("a", "west", HOSTS.subList(0, 2), Platform.IOS);
     Device moved = device("a", "west", HOSTS.subList(2, 3), Platform.IOS);
     Device both = device("a", "west", List.of(HOSTS.get(2), HOSTS.get(1)), Platform.IOS);
@@ -152,7 +151,7 @@ class OtherAddressesTest {
   @ParameterizedTest
   @CsvSource({"false,true", "true,true", "false,false"})
   void norDoesAFirstAddressThatComesBack(boolean inANetwork, boolean hasAClock) {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
     Device ring = shard.put("ring", inANetwork ? "192.0.2.0/24" : "192.0.3.0/24", Platform.EOS);
     Shard.Session ended = shard.logIn("alice", leaf).start();
@@ -173,8 +172,8 @@ class OtherAddressesTest {
 
   @Test
   void norIfItsStopWentToAnotherRegion() {
-    var west = new Shard(Level.NEWEST);
-    var east = new Shard(Level.NEWEST);
+    var west = new Shard(Shard.COUNTING);
+    var east = new Shard(Shard.COUNTING);
     Device home = device("a", "west", HOSTS.subList(0, 1));
     Device away = device("a", "east", HOSTS.subList(1, 2));
     Consumer<Device> put =
@@ -195,7 +194,7 @@ class OtherAddressesTest {
 
   @Test
   void norIfALaterLoginAwaitedItsStart() {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
     Shard.Session ended = shard.logIn("alice", leaf).start();
     Device moved = shard.put("leaf", "192.0.4.1", Platform.EOS);
@@ -213,7 +212,7 @@ class OtherAddressesTest {
   @ParameterizedTest
   @CsvSource({"true,leaf", "false,spine", "true,spine"})
   void norIfItsStartCameAfterTheEditOrTheEditBackRenamesIt(boolean lateStart, String name) {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Shard.Session ended = shard.logIn("alice", shard.put("leaf", "192.0.2.1", Platform.EOS));
     if (!lateStart) {
       ended.start();
@@ -232,7 +231,7 @@ class OtherAddressesTest {
 
   @Test
   void butAnotherLoginsRecordsAtTheNewAddressEndNoShellWhoseStartWasLost() {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
     Shard.Session stolen = shard.logIn("alice", leaf);
     Shard.Session other = shard.logIn("alice", shard.put("leaf", "192.0.4.1", Platform.EOS));
@@ -246,7 +245,7 @@ class OtherAddressesTest {
 
   @Test
   void butAStopThatMayBeAnotherBoxsEndsNothingAtTheOldAddress() {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
     Shard.Session stolen = shard.logIn("alice", leaf).start();
     shard.revoke(stolen.token());
@@ -348,7 +347,7 @@ class OtherAddressesTest {
         .forEach(it -> edits.add(new Edit.PutPrincipal(it)));
     edits.add(new Edit.PutRole(new Role("operator", 15, List.of())));
     edits.add(new Edit.PutGrant(new Grant("all", List.of("*"), List.of("*"), "operator")));
-    shards.publish(new Delta.Raised(Level.NEWEST));
+    shards.publish(new Delta.Raised(Shard.COUNTING));
     shards.publish(new Delta.Edited(edits));
   }
 

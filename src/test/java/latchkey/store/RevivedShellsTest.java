@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** The known ways in which a shell runs that should not. */
 class RevivedShellsTest {
-  private Shard shard = new Shard(Level.NEWEST);
+  private Shard shard = new Shard(Shard.COUNTING);
   private Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
 
   @Test
@@ -48,7 +48,7 @@ class RevivedShellsTest {
 
   /** For a user with a mark, so long after the first moment of a minute. */
   private static long nameAfterARebuild(long afterMs) {
-    var rebuilt = new Shard(Level.NEWEST);
+    var rebuilt = new Shard(Shard.COUNTING);
     Device box = rebuilt.put("leaf", "192.0.2.1", Platform.EOS);
     rebuilt.runFor(afterMs);
     rebuilt.state.enterEra(1);
@@ -78,7 +78,7 @@ class RevivedShellsTest {
     leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
     Session old = shard.logIn("alice", leaf);
     shard.runFor(2 * Shard.LIFETIME_MS);
-    shard.take(new Delta.Raised(Level.NEWEST));
+    shard.take(new Delta.Raised(Shard.COUNTING));
 
     shard.revoke(old.token());
 

@@ -23,6 +23,7 @@ import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.LoginName;
 import latchkey.model.Mark;
+import latchkey.model.Minted;
 import latchkey.model.Place;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
@@ -36,26 +37,36 @@ import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Inherited;
 import latchkey.store.shells.Scope;
 import latchkey.wire.Bytes;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 
 /** One shard's state machine, with commands as a server and a device would cause them. */
 final class Shard {
+  /** The last level at which shells are counted. */
+  static final int COUNTING = Feature.LOGIN_NAMES.level() - 1;
+
   static final long LIFETIME_MS = 60_000;
   static final String JUMP_HOST = "jump-host";
 
   /** A token, and the shell that it opens. */
   final class Session {
-    final long serial = ++serials;
+    final long serial;
     final SignIn signIn;
     final long given;
     final long openedAtS = nowMs / 1000;
     Device device;
     Line line;
-    String task = "task " + serial;
+    String task;
 
     private Session(SignIn signIn, Device device) {
       this.signIn = signIn;
       this.device = device;
+      serials++;
+      serial =
+          Feature.LOGIN_NAMES.isOnAt(state.level())
+              ? Minted.serialFor(signIn, device.name(), serials << Integer.SIZE)
+              : serials;
+      task = "task " + serial;
       var mint = new StoreCommand.Mint(hash(), serial, signIn, device.name(), LIFETIME_MS);
       given = ((Issued) state.apply(mint)).number();
       line = lineUnder(given, JUMP_HOST);

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shells that a shard has little evidence of, or little room for. */
 class ShellsInDoubtTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private final Shard shard = new Shard(Shard.COUNTING);
   private final Device host = shard.put("host", "192.0.2.1", Platform.LINUX);
   private final Device leaf = shard.put("leaf", "192.0.2.2", Platform.EOS);
 
@@ -424,7 +424,7 @@ class ShellsInDoubtTest {
     for (Session shell : List.of(ended, good)) {
       first.state.apply(new StoreCommand.Start(shell.line, shell.task, StoreCommand.Stamp.NONE));
     }
-    first.take(new Delta.Raised(Level.NEWEST));
+    first.take(new Delta.Raised(Shard.COUNTING));
 
     ended.stop();
     first.runFor(Shard.LIFETIME_MS - 500);

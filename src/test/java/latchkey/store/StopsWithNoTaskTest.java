@@ -12,7 +12,6 @@ import latchkey.model.DeviceTimes;
 import latchkey.model.Platform;
 import latchkey.store.Shard.Session;
 import latchkey.testing.KnownIssue;
-import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +28,7 @@ class StopsWithNoTaskTest {
   void aLineEmptiesWithItsRecordsInAnyOrderAndNotBeforeItsLastStop(boolean saysWhenItBegan) {
     for (int seed = 0; seed < 3000; seed++) {
       var random = new Random(seed);
-      var shard = new Shard(Level.NEWEST);
+      var shard = new Shard(Shard.COUNTING);
       List<Sending> records = recordsOfSomeShells(shard, saysWhenItBegan, random);
       Collections.shuffle(records, random);
 
@@ -48,7 +47,7 @@ class StopsWithNoTaskTest {
   @CsvSource({"10,0,0", "10,0,60", "70,0,60", "70,10,60"})
   void theStopOfAFurtherSessionWhoseStartIsLostLeavesTheFirstListed(
       long madeS, long beganS, long elapsedS) {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Session first = withNoTask(shard.logIn("alice", junos(shard))).start();
     shard.runFor(10_000);
     Session further = withNoTask(shard.mint("alice", first.device));
@@ -65,7 +64,7 @@ class StopsWithNoTaskTest {
   @ParameterizedTest
   @CsvSource({"3600,0", "0,60"})
   void aShellsOwnStopEndsItThoughTheClockWasSetAheadOrItIsLate(long aheadS, long lateS) {
-    var shard = new Shard(Level.NEWEST);
+    var shard = new Shard(Shard.COUNTING);
     Session only = withNoTask(shard.logIn("alice", junos(shard))).start();
     shard.runFor(1000 * (30 + lateS));
 
@@ -90,7 +89,7 @@ class StopsWithNoTaskTest {
   private static void assertLinesEmpty(int sessions, boolean saysWhenItBegan) {
     for (int seed = 0; seed < 3000; seed++) {
       var random = new Random(seed);
-      var shard = new Shard(Level.NEWEST);
+      var shard = new Shard(Shard.COUNTING);
       Device junos = junos(shard);
       var steps = new TreeMap<Long, Runnable>();
       for (int at = 0; at < sessions; at++) {

@@ -12,6 +12,13 @@ import latchkey.model.Line;
 public record SessionRecord(Kind kind, Line line, String task, long id, long heardAtMs) {
   public static final int MAX_PER_BATCH = 1000;
 
+  /** With a time, which is no later than this. */
+  SessionRecord heardBy(long nowMs) {
+    return heardAtMs != 0 && heardAtMs <= nowMs
+        ? this
+        : new SessionRecord(kind, line, task, id, nowMs);
+  }
+
   /** What happened to the session. */
   public enum Kind {
     START,

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.SignIn;
+import latchkey.store.tables.Lists;
 
 /**
  * The logins that no mark had hit when an admin closed their line. The admin has looked for revoked

@@ -8,6 +8,7 @@ import latchkey.model.Lineage;
 import latchkey.model.Marks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,7 @@ record Closes(LineTable table, Numbering numbering) {
         && tracked.state().hasShells()
         && seen.generation() == Seen.ANY_GENERATION
         && table.has(Feature.HAND_OVER_BY_BOX)
-        && !Whereabouts.of(table, tracked).formerAddress().isEmpty()) {
+        && !table.whereaboutsOf(tracked).formerAddress().isEmpty()) {
       throw new Refused(
           Refusal.CONFLICT,
           "This device's record has changed its address. List the line, check the box at the address that is listed, and close the line as listed.");

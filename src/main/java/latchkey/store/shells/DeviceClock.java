@@ -2,6 +2,7 @@ package latchkey.store.shells;
 
 import java.util.List;
 import latchkey.model.DeviceTimes;
+import latchkey.store.tables.Lists;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,6 +3,7 @@ package latchkey.store.shells;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import latchkey.store.tables.Lists;
 
 /**
  * The logins of a line that has just emptied, on a device that opens shells with no exec request. A

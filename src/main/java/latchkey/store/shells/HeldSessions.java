@@ -3,6 +3,7 @@ package latchkey.store.shells;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.RadiusSession;
+import latchkey.store.tables.Lists;
 
 /**
  * What the records that are held back for a RADIUS line show of its sessions. A Disconnect-Request

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Since;
 
 /**

@@ -9,9 +9,10 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import latchkey.model.LineKind;
-import latchkey.model.Minted;
 import latchkey.model.RadiusSession;
 import latchkey.model.SignIn;
+import latchkey.store.logins.Opening;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Since;
 
 /**
@@ -39,14 +40,6 @@ public record LineState(
       LineLogins logins, ShellCount count, long expiresAtMs, long lastMint, long grewAtMs) {
     this(logins, count, expiresAtMs, lastMint, grewAtMs, ClosedLogins.NONE, EndedLogins.NONE);
   }
-
-  /**
-   * A token that has been redeemed.
-   *
-   * @param mint its place among the shard's mints
-   * @param lastMint the shard's newest mint now
-   */
-  public record Opening(Minted token, long mint, long lastMint, long nowMs, long lifetimeMs) {}
 
   public boolean hasShells() {
     return count.open() > 0;

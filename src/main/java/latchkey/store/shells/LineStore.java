@@ -12,6 +12,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.model.Line;
+import latchkey.store.tables.LineIndex;
+import latchkey.store.tables.NumberedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,23 +192,11 @@ final class LineStore {
   }
 
   private int keyOf(Line line) {
-    long hash = mix(mix(mix(seed + line.number(), line.remoteAddress()), line.port()), line.box());
+    long hash = LineIndex.hash(seed + line.number(), line.remoteAddress(), line.port(), line.box());
     return firstKeyOf(line.user()) | ((int) hash & LINE_BITS);
   }
 
   private int firstKeyOf(String principal) {
-    return (int) mix(seed ^ principal.hashCode()) & Integer.MAX_VALUE & ~LINE_BITS;
-  }
-
-  private static long mix(long hash, String text) {
-    long mixed = hash;
-    for (int at = 0; at < text.length(); at++) {
-      mixed = mix(mixed ^ text.charAt(at));
-    }
-    return mix(mixed);
-  }
-
-  private static long mix(long value) {
-    return Long.rotateLeft(value * 0x9e3779b97f4a7c15L, 29);
+    return (int) LineIndex.hash(seed ^ principal.hashCode()) & Integer.MAX_VALUE & ~LINE_BITS;
   }
 }

@@ -17,6 +17,8 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
+import latchkey.store.tables.Holdings;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -174,6 +176,11 @@ final class LineTable {
     return !record.isExposed() || mirror.touches().latest(principal, name) <= checkedAt
         ? record
         : record.after(marksSince(checkedAt, principal, name));
+  }
+
+  Whereabouts whereaboutsOf(TrackedLine it) {
+    return Whereabouts.of(
+        mirror.view().estate(), it.line().device(), it.line().box(), it.sinceIndex());
   }
 
   NewMarks marksSince(long index, String principal, String device) {

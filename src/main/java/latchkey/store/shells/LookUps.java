@@ -8,6 +8,7 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 

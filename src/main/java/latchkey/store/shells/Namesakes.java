@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Feature;
 
 /**

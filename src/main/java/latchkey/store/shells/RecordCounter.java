@@ -16,6 +16,7 @@ import latchkey.model.Marks;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Feature;
 
 /** Brings one copy of each start, stop and restart record to the lines that it is about. */

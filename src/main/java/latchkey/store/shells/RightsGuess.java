@@ -1,9 +1,10 @@
 package latchkey.store.shells;
 
-import static latchkey.store.shells.Lists.NOWHERE;
+import static latchkey.store.tables.Lists.NOWHERE;
 
 import java.util.List;
 import java.util.function.Predicate;
+import latchkey.store.tables.Lists;
 
 /**
  * Which place in a count a record is likely to be about, going by its timing. A guess decides only

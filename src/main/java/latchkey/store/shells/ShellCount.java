@@ -1,11 +1,12 @@
 package latchkey.store.shells;
 
-import static latchkey.store.shells.Lists.NOWHERE;
+import static latchkey.store.tables.Lists.NOWHERE;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import latchkey.store.tables.Lists;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 

@@ -173,7 +173,7 @@ public final class ShellListing {
         state = state.after(EveryMark.INSTANCE);
       }
       List<LineLogins.Named> logins = state.logins().named();
-      var where = Whereabouts.of(table, tracked);
+      var where = table.whereaboutsOf(tracked);
       LineState whole = state;
       var counts = new ArrayList<>(List.of(state.count()));
       for (TrackedLine part : otherPartsOf(tracked)) {
@@ -408,7 +408,7 @@ public final class ShellListing {
         record.isRevoked(),
         record.unasked(),
         new Closes(table, numbering).seen(device, principal, nowMs),
-        Whereabouts.of(table, name, "", 0),
+        Whereabouts.of(table.mirror.view().estate(), name, "", 0),
         record.unstoppable() && (locked || hasOnlyRevokedShells(device, principal)),
         List.of());
   }
@@ -445,7 +445,7 @@ public final class ShellListing {
         revoked,
         unasked,
         new Seen(nowMs, table.generationOf(name), revoked),
-        Whereabouts.of(table, name, "", 0),
+        Whereabouts.of(table.mirror.view().estate(), name, "", 0),
         false,
         List.of());
   }

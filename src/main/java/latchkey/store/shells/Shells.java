@@ -11,6 +11,9 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.Refusal;
+import latchkey.store.logins.LoginBook;
+import latchkey.store.logins.Opening;
+import latchkey.store.tables.Holdings;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +126,7 @@ public final class Shells {
    *
    * @param budget how much to remember exactly from now on, as {@link LineState#weight} counts it
    */
-  public void logIn(Line line, LineState.Opening opening, long budget) {
+  public void logIn(Line line, Opening opening, long budget) {
     sweep.keepTo(budget, opening.lifetimeMs());
     DeviceLines device = table.own(line.device());
     LineState before = table.stateOf(device, line);
@@ -220,6 +223,11 @@ public final class Shells {
   /** Whether a record with this id has been counted. */
   public boolean hasCounted(Line line, long id) {
     return records.contains(line.device(), id) || records.contains(SOME_DEVICE, id);
+  }
+
+  /** See {@link CarryOver}. */
+  public void carryOver(LoginBook book, long knownUpTo, long nowMs) {
+    new CarryOver(this, table, numbering, book, knownUpTo, nowMs).copyAll();
   }
 
   public FrozenPart freeze() {

@@ -1,5 +1,6 @@
 package latchkey.store.shells;
 
+import latchkey.model.Estate;
 import latchkey.model.Lineage;
 import latchkey.model.Place;
 
@@ -13,17 +14,13 @@ import latchkey.model.Place;
 public record Whereabouts(String address, String formerAddress) {
   public static final Whereabouts UNKNOWN = new Whereabouts("", "");
 
-  static Whereabouts of(LineTable table, TrackedLine tracked) {
-    return of(table, tracked.line().device(), tracked.line().box(), tracked.sinceIndex());
-  }
-
   /** Of shells that the device has counted since this index, on a box as a line has it. */
-  static Whereabouts of(LineTable table, String device, String box, long sinceIndex) {
-    Place place = table.mirror.view().estate().lastPlaceOf(device);
+  public static Whereabouts of(Estate estate, String device, String box, long sinceIndex) {
+    Place place = estate.lastPlaceOf(device);
     if (place == null || !box.isEmpty()) {
       return new Whereabouts(box, "");
     }
-    Lineage.Origin left = table.lineages().lastRenumbering(device);
+    Lineage.Origin left = estate.lineages().lastRenumbering(device);
     String former =
         left != null && sinceIndex < left.leftAt() ? left.from().place().prefix().toString() : "";
     return new Whereabouts(place.prefix().toString(), former);

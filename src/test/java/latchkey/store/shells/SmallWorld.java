@@ -8,6 +8,8 @@ import latchkey.model.DeviceTimes;
 import latchkey.model.LineKind;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
+import latchkey.store.logins.Opening;
+import latchkey.store.tables.Lists;
 
 /**
  * One user on one device, with what is really open there beside what the lines say. It gives every
@@ -160,8 +162,7 @@ record SmallWorld(
     var login = new Login(name, nowMs() + 1000 + LIFETIME_MS, real, false);
     var after = having(Lists.plus(logins, login), shells);
     var opening =
-        new LineState.Opening(
-            token(logins.size()), mint, logins.size() + 1, after.nowMs(), LIFETIME_MS);
+        new Opening(token(logins.size()), mint, logins.size() + 1, after.nowMs(), LIFETIME_MS);
     return after.on(name, line -> line.logIn(rules.kind(), opening, DOUBTS));
   }
 

@@ -1,16 +1,16 @@
-package latchkey.store.shells;
+package latchkey.store.tables;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** Changed copies of short, immutable lists. */
-final class Lists {
-  static final int NOWHERE = -1;
+public final class Lists {
+  public static final int NOWHERE = -1;
 
   private Lists() {}
 
-  static <T> int indexOf(List<T> items, Predicate<T> wanted) {
+  public static <T> int indexOf(List<T> items, Predicate<T> wanted) {
     for (int at = 0; at < items.size(); at++) {
       if (wanted.test(items.get(at))) {
         return at;
@@ -19,12 +19,12 @@ final class Lists {
     return NOWHERE;
   }
 
-  static <T> int lastIndexOf(List<T> items, Predicate<T> wanted) {
+  public static <T> int lastIndexOf(List<T> items, Predicate<T> wanted) {
     int fromTheEnd = indexOf(items.reversed(), wanted);
     return fromTheEnd == NOWHERE ? NOWHERE : items.size() - 1 - fromTheEnd;
   }
 
-  static <T> List<T> plus(List<T> items, T item) {
+  public static <T> List<T> plus(List<T> items, T item) {
     if (items.isEmpty()) {
       return List.of(item);
     }
@@ -33,20 +33,20 @@ final class Lists {
     return List.copyOf(copy);
   }
 
-  static <T> List<T> replacing(List<T> items, int at, T item) {
+  public static <T> List<T> replacing(List<T> items, int at, T item) {
     var copy = new ArrayList<>(items);
     copy.set(at, item);
     return List.copyOf(copy);
   }
 
-  static <T> List<T> without(List<T> items, int at) {
+  public static <T> List<T> without(List<T> items, int at) {
     var copy = new ArrayList<>(items);
     copy.remove(at);
     return List.copyOf(copy);
   }
 
   /** The same list if all are kept. */
-  static <T> List<T> keeping(List<T> items, Predicate<T> kept) {
+  public static <T> List<T> keeping(List<T> items, Predicate<T> kept) {
     return indexOf(items, kept.negate()) == NOWHERE
         ? items
         : List.copyOf(items.stream().filter(kept).toList());

@@ -1,4 +1,4 @@
-package latchkey.store.shells;
+package latchkey.store.tables;
 
 import java.util.ArrayList;
 import java.util.Arrays;

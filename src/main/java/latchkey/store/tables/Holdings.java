@@ -1,4 +1,4 @@
-package latchkey.store.shells;
+package latchkey.store.tables;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -17,8 +17,24 @@ public final class Holdings {
     }
   }
 
+  private static final long TOKEN_BYTES = 450;
+
   private final Map<String, Held> byPrincipal = new HashMap<>();
+  private final long perUnit;
   private long total;
+
+  public Holdings() {
+    this(1);
+  }
+
+  private Holdings(long perUnit) {
+    this.perUnit = perUnit;
+  }
+
+  /** One that is given bytes, and counts them in things of a token's size. */
+  public static Holdings ofBytes() {
+    return new Holdings(TOKEN_BYTES);
+  }
 
   public void add(String principal, long change) {
     if (change != 0) {
@@ -43,11 +59,11 @@ public final class Holdings {
 
   public long of(String principal) {
     Held held = byPrincipal.get(principal);
-    return held == null ? 0 : held.count;
+    return held == null ? 0 : held.count / perUnit;
   }
 
   public long total() {
-    return total;
+    return total / perUnit;
   }
 
   public void clear() {

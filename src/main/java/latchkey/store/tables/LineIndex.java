@@ -1,4 +1,4 @@
-package latchkey.store.shells;
+package latchkey.store.tables;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Values by keys that are not negative and need not differ, at eight bytes each. It is two sorted
  * arrays. Once those are long it forks by the next bit of the key, so an insertion stays cheap.
  */
-final class LineIndex<T> {
+public final class LineIndex<T> {
   private static final int MOST_UNFORKED = 128;
   private static final int[] NO_KEYS = {};
   private static final Object[] NO_VALUES = {};
@@ -23,7 +23,7 @@ final class LineIndex<T> {
   private @Nullable LineIndex<T> without;
   private @Nullable LineIndex<T> with;
 
-  LineIndex() {
+  public LineIndex() {
     this(1 << 30);
   }
 
@@ -31,7 +31,27 @@ final class LineIndex<T> {
     this.bit = bit;
   }
 
-  @Nullable T find(int key, Predicate<T> wanted) {
+  /** For making keys. */
+  public static long hash(long seed, String... texts) {
+    long mixed = mix(seed);
+    for (String text : texts) {
+      for (int at = 0; at < text.length(); at++) {
+        mixed = mix(mixed ^ text.charAt(at));
+      }
+      mixed = mix(mixed);
+    }
+    return mixed;
+  }
+
+  private static long mix(long value) {
+    return Long.rotateLeft(value * 0x9e3779b97f4a7c15L, 29);
+  }
+
+  public boolean isEmpty() {
+    return without == null || with == null ? size == 0 : without.isEmpty() && with.isEmpty();
+  }
+
+  public @Nullable T find(int key, Predicate<T> wanted) {
     LineIndex<T> leaf = leafOf(key);
     for (int at = leaf.placeOf(key); at < leaf.size && leaf.keys[at] == key; at++) {
       if (wanted.test(leaf.valueAt(at))) {
@@ -42,7 +62,7 @@ final class LineIndex<T> {
   }
 
   /** The ends are included. They must differ in their last bits alone, and in all of those. */
-  void forEach(int least, int most, Consumer<T> action) {
+  public void forEach(int least, int most, Consumer<T> action) {
     if (without != null && with != null) {
       if ((least & bit) == 0) {
         without.forEach(least, most, action);
@@ -56,7 +76,7 @@ final class LineIndex<T> {
     }
   }
 
-  void add(int key, T value) {
+  public void add(int key, T value) {
     LineIndex<T> leaf = leafOf(key);
     leaf.insert(key, value);
     if (leaf.size > MOST_UNFORKED && leaf.bit != 0) {
@@ -66,7 +86,7 @@ final class LineIndex<T> {
 
   /** That very object must be here under the key. Null removes it. */
   @SuppressWarnings("ReferenceEquality")
-  void replace(int key, T old, @Nullable T value) {
+  public void replace(int key, T old, @Nullable T value) {
     LineIndex<T> leaf = leafOf(key);
     int at = leaf.placeOf(key);
     while (leaf.values[at] != old) {

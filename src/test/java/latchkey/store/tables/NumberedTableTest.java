@@ -1,4 +1,4 @@
-package latchkey.store.shells;
+package latchkey.store.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

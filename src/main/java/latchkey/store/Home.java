@@ -1,0 +1,74 @@
+package latchkey.store;
+
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import latchkey.feed.Mirror;
+import latchkey.model.Device;
+import latchkey.model.Line;
+import latchkey.model.LocalLocks;
+import latchkey.model.LoginName;
+import latchkey.model.Place;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which devices a shard decides for, and what its region forbids on them.
+ *
+ * @param hasLeft names the devices that a growth has taken away, or has yet to bring
+ */
+record Home(
+    Mirror mirror,
+    Predicate<Place> holds,
+    Predicate<String> hasLeft,
+    Supplier<LocalLocks> localLocks) {
+  static Refused outdated() {
+    return new Refused(Refusal.NO_STORE, "The device's record has just changed. Try again.");
+  }
+
+  static Refused movedSinceListed() {
+    return new Refused(Refusal.CONFLICT, "The device has just moved. List it and close it again.");
+  }
+
+  /** Null unless there is such a device, and it is this shard's. */
+  @Nullable Device device(String name) {
+    Device device = mirror.view().estate().devices().get(name);
+    return device != null && holds.test(Place.of(device)) ? device : null;
+  }
+
+  /** Once a device has left, no login is opened for it. */
+  Device require(String name) {
+    Device device = device(name);
+    if (device == null) {
+      throw outdated();
+    }
+    return device;
+  }
+
+  /** A server with an older inventory may name the line as no later command will. */
+  void requireFitting(Line line) {
+    if (!line.fits(Place.of(require(line.device())))) {
+      throw outdated();
+    }
+  }
+
+  /** A server of another region knows nothing of this one's local locks. */
+  LocalLocks enforcedLocks() {
+    return Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(mirror.level())
+        ? localLocks.get()
+        : LocalLocks.NONE;
+  }
+
+  /** A server that has yet to learn of this feature level takes a suffix for part of the user. */
+  void requireNameRead(Line line) {
+    int level = mirror.level();
+    boolean misread =
+        Feature.LOGIN_NAMES.isOnAt(level)
+            ? LoginName.hasSuffix(line.user())
+            : Feature.COUNTED_SHELLS.isOnAt(level) && LoginName.isNumberedAt(level, line.user());
+    if (line.number() == 0 && misread) {
+      throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the upgrade. Try again.");
+    }
+  }
+}

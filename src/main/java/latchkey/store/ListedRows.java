@@ -1,0 +1,164 @@
+package latchkey.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import latchkey.model.Estate;
+import latchkey.model.Fate;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.LocalLocks;
+import latchkey.model.Marks;
+import latchkey.model.Minted;
+import latchkey.model.Place;
+import latchkey.model.Platform;
+import latchkey.model.RadiusSession;
+import latchkey.model.Refusal;
+import latchkey.model.Subject;
+import latchkey.store.logins.Judge;
+import latchkey.store.logins.LineLog;
+import latchkey.store.logins.LoginBook;
+import latchkey.store.logins.Note;
+import latchkey.store.logins.Row;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.Seen;
+import latchkey.store.shells.ShellListing.UnnamedRow;
+import latchkey.store.shells.Whereabouts;
+import latchkey.store.tables.Lists;
+
+/** The rows that a listing shows for one entry. Where it is unsure, it shows too much. */
+record ListedRows(Judge judge, LocalLocks locks, LoginQuery query) {
+  List<UnnamedRow> of(Note note) {
+    Line line = note.line();
+    Place place = estate().lastPlaceOf(line.device());
+    Platform platform = place == null ? Platform.JUNOS : place.platform();
+    boolean unasked = line.kind() == LineKind.UNASKED || !platform.mayAskAboutCommands();
+    boolean revoked = judge.mayBeHit(note) || isHitOtherwise(line, note.sinceIndex());
+    if (judge.isClosed(note)
+        || (query.onlyUnstoppable() && !(revoked && (unasked || platform.checksAreAdvice())))) {
+      return List.of();
+    }
+    Marks marks = judge.view().marks();
+    // Only under a lock is it sure that a request for all of the user's shells ends no good one.
+    boolean locked =
+        locks.against(line) != null
+            || marks.lockOn(Subject.device(line.device())) != 0
+            || (!line.user().isEmpty() && marks.lockOn(Subject.principal(line.user())) != 0);
+    return List.of(
+        new UnnamedRow(
+            Note.lineOf(line.device(), line.user(), false),
+            line.user().isEmpty() ? Scope.DEVICE : Scope.PRINCIPAL,
+            0,
+            revoked,
+            unasked,
+            new Seen(judge.nowMs(), 0, revoked),
+            whereIs(line, note.sinceIndex()),
+            locked,
+            List.of()));
+  }
+
+  /** Each is a {@link LoginPage.Listed} or an {@link UnnamedRow}. */
+  List<Record> of(LineLog log) {
+    Line line = log.line();
+    Predicate<Row> hit = row -> judge.isHit(log, row) || isHitOtherwise(line, row.terms().index());
+    List<Row> good =
+        Lists.keeping(
+            log.rows(),
+            row -> (row.listed() || (log.open() == 0 && judge.isLive(log, row))) && !hit.test(row));
+    // Once a record is renamed or moved, its box's later logins are on other lines.
+    boolean allHit = good.isEmpty() && !hasANewerRecord(log);
+    boolean denied = line.kind() == LineKind.UNASKED ? allHit : judge.isBarred(log);
+    var seen = new Seen(judge.nowMs(), 0, denied, LoginBook.fingerprintOf(log), false);
+    var rows = new ArrayList<Record>();
+    for (Row row : log.rows()) {
+      boolean revoked = hit.test(row) || judge.mayBeHit(log, row);
+      boolean shown = row.listed() || (query.toDisconnect() && allHit && row.isNamed());
+      if (!shown || (query.onlyUnstoppable() && !revoked)) {
+        continue;
+      }
+      boolean barred =
+          denied || (line.kind() != LineKind.UNASKED && judge.fate(log, row) == Fate.RETIRED);
+      rows.add(
+          row.isNamed()
+              ? named(log, row, revoked, barred, good, seen)
+              : unnamed(log, row, revoked, allHit, seen));
+    }
+    return rows;
+  }
+
+  private LoginPage.Listed named(
+      LineLog log, Row row, boolean revoked, boolean barred, List<Row> good, Seen seen) {
+    Minted token = row.tokenOn(log.line());
+    List<String> tasks =
+        Lists.keeping(log.sessions().started(), it -> RadiusSession.isOf(it, token));
+    Row.Terms terms = row.terms();
+    var login =
+        new Login(
+            token.serial(),
+            log.lineOf(row),
+            token,
+            0,
+            terms.atMs(),
+            judge.fate(log, row) == Fate.ENDED ? terms.atMs() : terms.untilMs(),
+            !row.listed(),
+            tasks.isEmpty() ? "" : tasks.getFirst(),
+            "");
+    return new LoginPage.Listed(
+        login,
+        revoked,
+        barred ? Optional.of(Refusal.BARRED) : Optional.empty(),
+        log.open(),
+        seen,
+        whereIs(log.line(), row.sinceIndex()),
+        tasks.stream().skip(1).toList(),
+        good.stream().mapToLong(it -> it.serials().mintIndex()).max().orElse(0));
+  }
+
+  private UnnamedRow unnamed(LineLog log, Row row, boolean revoked, boolean allHit, Seen seen) {
+    Line line = log.line();
+    boolean hit = judge.isHit(log, row);
+    List<String> hitTasks =
+        log.sessions().started().stream()
+            .filter(
+                task -> RadiusSession.namesAToken(task) && log.placeNamedBy(task) == Lists.NOWHERE)
+            .filter(task -> hit || judge.view().marks().namesToken(RadiusSession.tokenIn(task)))
+            .toList();
+    return new UnnamedRow(
+        line,
+        Scope.LINE,
+        log.open(),
+        revoked,
+        line.kind() == LineKind.UNASKED,
+        seen,
+        whereIs(line, row.terms().index()),
+        allHit,
+        allHit ? List.of() : hitTasks);
+  }
+
+  /**
+   * By a local lock, or by a mark on its box under a later name. And a box that has no record any
+   * more can be reached by no later mark, so its shells are ended now.
+   */
+  private boolean isHitOtherwise(Line line, long index) {
+    Line present = estate().underItsPresentRecord(line);
+    return locks.against(present) != null
+        || (!present.equals(line)
+            && judge.view().retirements().ofDevice(present.device()).retiredAt() > index)
+        || (line.kind() == LineKind.UNASKED && estate().devices().get(present.device()) == null);
+  }
+
+  private boolean hasANewerRecord(LineLog log) {
+    long endedAt = judge.view().retirements().ofDevice(log.line().device()).endedAt();
+    return log.rows().stream().allMatch(row -> row.terms().index() < endedAt)
+        && estate().devices().get(estate().underItsPresentRecord(log.line()).device()) != null;
+  }
+
+  private Whereabouts whereIs(Line line, long sinceIndex) {
+    return Whereabouts.of(estate(), line.device(), line.box(), sinceIndex);
+  }
+
+  private Estate estate() {
+    return judge.view().estate();
+  }
+}

@@ -1,0 +1,260 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import latchkey.consensus.Done;
+import latchkey.feed.Mirror;
+import latchkey.model.Device;
+import latchkey.model.Line;
+import latchkey.model.Minted;
+import latchkey.model.Place;
+import latchkey.model.Prefix;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.logins.Entry;
+import latchkey.store.logins.EntryTable;
+import latchkey.store.logins.Judge;
+import latchkey.store.logins.LineLog;
+import latchkey.store.logins.LoginBook;
+import latchkey.store.logins.Offers;
+import latchkey.store.logins.Opening;
+import latchkey.store.logins.SessionRecord;
+import latchkey.store.logins.Upkeep;
+import latchkey.store.shells.Cargo;
+import latchkey.store.shells.Loss;
+import latchkey.store.shells.Seen;
+import latchkey.store.tables.Holdings;
+import latchkey.wire.FrozenPart;
+
+/** Puts a shard's commands to its {@link LoginBook}, unless the device has left this shard. */
+final class NamedLines implements Lines, Lines.Freight {
+  private static final int WEIGHT_PER_LOAD = 2000;
+
+  final LoginBook book;
+
+  private final Home home;
+  private final Mirror mirror;
+  private final Upkeep upkeep;
+  private Loss loss = new Loss(0, 0, 0);
+
+  NamedLines(Home home) {
+    this.home = home;
+    mirror = home.mirror();
+    book = new LoginBook(mirror);
+    upkeep = new Upkeep(book);
+  }
+
+  @Override
+  public void advance(long nowMs, long oldestMint) {
+    upkeep.advance(nowMs, oldestMint);
+  }
+
+  @Override
+  public LineSummary summary(Line line, long nowMs) {
+    Refusal locked = home.enforcedLocks().against(line);
+    Judge.Verdict verdict =
+        locked != null ? new Judge.Verdict(locked, 0) : book.verdict(line, nowMs);
+    return new LineSummary(
+        Optional.ofNullable(verdict.refusal()),
+        mirror.index(),
+        Math.max(0, verdict.untilMs() - nowMs));
+  }
+
+  @Override
+  public LoginPage page(StoreRequest.ListLogins request, long nowMs) {
+    return new NamedListing(home, book.judge(nowMs), request).page(book.table(), loss);
+  }
+
+  @Override
+  public BusyLines busyBefore(long number, long nowMs) {
+    EntryTable.Scan scan =
+        book.table().before(number, LiveLines.MAX_LINES, EntryTable.Head::listed);
+    return new BusyLines(
+        scan.found().stream()
+            .flatMap(it -> it.entry() instanceof LineLog log ? log.asAsked() : Stream.empty())
+            .map(line -> new BusyLines.Live(line, summary(line, nowMs)))
+            .filter(
+                it -> it.summary().refusal().isEmpty() && !home.hasLeft().test(it.line().device()))
+            .toList(),
+        scan.last());
+  }
+
+  @Override
+  public boolean seemsStopped(Line line) {
+    return book.seemsStopped(line);
+  }
+
+  @Override
+  public List<Holdings> holdings() {
+    return List.of(book.table().needed());
+  }
+
+  @Override
+  public long nameFor(Minted token, long nowMs) {
+    Device device = home.require(token.device());
+    home.enforcedLocks().checkClear(token.signIn().principal(), token.device());
+    return offers().nameFor(token, device.platform(), nowMs).number();
+  }
+
+  @Override
+  public void minted(long lifetimeMs) {
+    upkeep.tokensLast(lifetimeMs);
+  }
+
+  @Override
+  public void attempted(Line line, long nowMs) {
+    Device device = home.device(line.device());
+    if (device != null) {
+      offers().attempted(line, device);
+    }
+  }
+
+  @Override
+  public boolean admits(Line line, Minted token, long mint, long given) {
+    home.requireFitting(line);
+    return book.admits(line, token, mint);
+  }
+
+  @Override
+  public void open(Line line, Opening opening, int budget) {
+    upkeep.keepTo(budget);
+    book.logIn(line, opening);
+  }
+
+  /** All but the first two come only from a server that has yet to learn of the upgrade. */
+  @Override
+  public Object apply(StoreCommand command, long newestMint, long nowMs) {
+    return switch (command) {
+      case StoreCommand.Account(List<SessionRecord> records) -> account(records, nowMs);
+      case StoreCommand.Close(Line line, _, Seen seen) when seen.confirmed() -> {
+        book.disconnected(line, seen.fingerprint(), nowMs);
+        yield Done.DONE;
+      }
+      case StoreCommand.Close _ ->
+          throw new Refused(
+              Refusal.CONFLICT, "The cluster has just been upgraded. Close it again.");
+      case StoreCommand.Inspect(Line line) -> inspect(line, nowMs);
+      case StoreCommand.Exec(Line line, Prefix address, _, _) -> {
+        if (!mirror.view().estate().isAt(line.device(), address)) {
+          throw Home.outdated();
+        }
+        yield inspect(line, nowMs);
+      }
+      case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) ->
+          accountOne(new SessionRecord(SessionRecord.Kind.START, line, task, stamp.id(), nowMs));
+      case StoreCommand.End(StoreCommand.Stop stop, _, StoreCommand.Stamp stamp) ->
+          accountOne(
+              new SessionRecord(
+                  SessionRecord.Kind.STOP, stop.line(), stop.task(), stamp.id(), nowMs));
+      case StoreCommand.Restart _ -> Done.DONE;
+      default -> throw Refused.invalid("That has no meaning at this feature level.");
+    };
+  }
+
+  @Override
+  public void mayHaveMissedLogins(long newestMint) {
+    book.doubtEveryPort(newestMint);
+  }
+
+  @Override
+  public void stateLost(long markIndexBefore, long nowMs) {
+    // The time tells this loss from any other, also from one that the shard has forgotten.
+    share(new Loss(Math.max(loss.block() + 1, nowMs), markIndexBefore, nowMs));
+    book.noteEveryDevice(markIndexBefore, nowMs);
+  }
+
+  @Override
+  public void wentBackTo(long markIndex) {
+    book.wentBackTo(markIndex);
+  }
+
+  @Override
+  public Lines.Freight freight() {
+    return this;
+  }
+
+  @Override
+  public Cargo.Terms terms() {
+    return new Cargo.Terms(mirror.index(), loss, false, 0, 0);
+  }
+
+  @Override
+  public void share(Loss senders) {
+    loss = loss.with(senders);
+  }
+
+  @Override
+  public List<Load> remove(Predicate<String> devices) {
+    var loads = new ArrayList<Load>();
+    var entries = new ArrayList<Entry>();
+    int weight = 0;
+    for (Entry entry : book.remove(devices)) {
+      if (weight >= WEIGHT_PER_LOAD) {
+        loads.add(new Load(Cargo.NONE, List.copyOf(entries)));
+        entries.clear();
+        weight = 0;
+      }
+      entries.add(entry);
+      weight += entry.weight();
+    }
+    loads.add(new Load(Cargo.NONE, entries));
+    return loads;
+  }
+
+  @Override
+  public void add(Parcel parcel, boolean inDoubt, long nowMs) {
+    share(parcel.terms().loss());
+    parcel.entries().forEach(entry -> book.receive(entry, inDoubt, nowMs));
+  }
+
+  @Override
+  public FrozenPart freeze() {
+    return FrozenPart.all(
+        FrozenPart.ofLongs(loss.block(), loss.markIndex(), loss.atMs()),
+        upkeep.freeze(),
+        book.freeze());
+  }
+
+  @Override
+  public void restore(DataInputStream in, int version) throws IOException {
+    loss = new Loss(in.readLong(), in.readLong(), in.readLong());
+    upkeep.restore(in);
+    book.restore(in);
+  }
+
+  private Accounted account(List<SessionRecord> records, long nowMs) {
+    LongStream.Builder misplaced = LongStream.builder();
+    for (int at = 0; at < records.size(); at++) {
+      Line line = records.get(at).line();
+      Device device = home.device(line.device());
+      if (device != null && line.fits(Place.of(device))) {
+        book.account(records.get(at), nowMs);
+      } else {
+        misplaced.add(at);
+      }
+    }
+    return new Accounted(misplaced.build().toArray());
+  }
+
+  private Done accountOne(SessionRecord record) {
+    home.requireNameRead(record.line());
+    home.requireFitting(record.line());
+    book.account(record, record.heardAtMs());
+    return Done.DONE;
+  }
+
+  private LineSummary inspect(Line line, long nowMs) {
+    home.requireNameRead(line);
+    return summary(line, nowMs);
+  }
+
+  private Offers offers() {
+    return new Offers(book.table(), mirror.view());
+  }
+}

@@ -1,0 +1,118 @@
+package latchkey.store.logins;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import latchkey.model.Minted;
+import latchkey.model.RadiusSession;
+import latchkey.store.tables.Lists;
+
+/**
+ * How a session record changes a line's listing. No record says which login its session belongs to,
+ * except by a RADIUS Class. So a login stays listed until every session of its line has stopped.
+ */
+final class Accounting {
+  private Accounting() {}
+
+  /** {@code index} is the shard's mark index. */
+  static LineLog after(LineLog log, SessionRecord record, long index) {
+    if (record.kind() == SessionRecord.Kind.USE) {
+      return used(log);
+    }
+    if (log.sessions().hasHeard(record)) {
+      return log;
+    }
+    LineLog heard = log.with(log.rows(), log.sessions().hearing(record));
+    return record.kind() == SessionRecord.Kind.START
+        ? started(heard, record, index)
+        : stopped(heard, record);
+  }
+
+  private static LineLog used(LineLog log) {
+    if (log.open() > 0 || log.rows().isEmpty()) {
+      return log;
+    }
+    return log.with(counting(allListed(log), log.rows().size() - 1, 1), log.sessions());
+  }
+
+  private static LineLog started(LineLog log, SessionRecord start, long index) {
+    Sessions overtaken = log.sessions().overtaken(start, log.newest(Row.Terms::atMs));
+    return overtaken != null
+        ? log.with(log.rows(), overtaken)
+        : log.with(
+            rowsAfterAStart(log, start.task(), index), log.sessions().starting(start.task()));
+  }
+
+  /** A start that no login awaits is a further session, which may be any login's. */
+  private static List<Row> rowsAfterAStart(LineLog log, String task, long index) {
+    List<Row> rows = log.rows();
+    int waiting = placeAwaiting(log, task);
+    if (waiting != Lists.NOWHERE) {
+      return counting(rows, waiting, -1);
+    }
+    OptionalLong serial = RadiusSession.serialIn(task);
+    if (serial.isEmpty() && !rows.isEmpty()) {
+      return allListed(log);
+    }
+    int own = log.placeNamedBy(task);
+    if (own == Lists.NOWHERE && serial.isPresent()) {
+      for (Row row : rows) {
+        Row narrow = row.narrowedTo(serial.getAsLong());
+        if (row.isNamed() && narrow.tokenOn(log.line()).namesItsSignIn()) {
+          return log.plus(narrow, _ -> true).rows();
+        }
+      }
+    }
+    int at = own != Lists.NOWHERE ? own : Lists.indexOf(rows, row -> !row.isNamed());
+    if (at == Lists.NOWHERE) {
+      return Stream.concat(Stream.of(Row.unnamed(0, index, Row.Past.NONE)), rows.stream()).toList();
+    }
+    return Lists.replacing(rows, at, rows.get(at).asListed());
+  }
+
+  private static LineLog stopped(LineLog log, SessionRecord stop) {
+    Sessions matched = log.sessions().stopping(stop.task());
+    int waiting = matched == null ? placeAwaiting(log, stop.task()) : Lists.NOWHERE;
+    LineLog after =
+        log.with(
+            waiting == Lists.NOWHERE ? log.rows() : counting(log.rows(), waiting, -1),
+            matched != null ? matched : log.sessions().awaitingTheStartOf(stop));
+    return after.open() == 0 ? after.allStopped() : withoutTheLoginOf(after, stop.task());
+  }
+
+  /** Unlists the login that a Class names, if each session that is left is plainly another's. */
+  private static LineLog withoutTheLoginOf(LineLog log, String task) {
+    int at = log.placeNamedBy(task);
+    if (at == Lists.NOWHERE) {
+      return log;
+    }
+    Row row = log.rows().get(at);
+    Minted token = row.tokenOn(log.line());
+    boolean mayBeOpen =
+        row.unstarted() > 0
+            || log.sessions().untracked() > 0
+            || log.sessions().started().stream()
+                .anyMatch(it -> !RadiusSession.namesAToken(it) || RadiusSession.isOf(it, token));
+    return mayBeOpen
+        ? log
+        : log.with(Lists.replacing(log.rows(), at, row.asStopped()), log.sessions());
+  }
+
+  /** Of the oldest login that awaits a start, and whose session this may be. */
+  private static int placeAwaiting(LineLog log, String task) {
+    if (!RadiusSession.namesAToken(task)) {
+      return Lists.indexOf(log.rows(), row -> row.unstarted() > 0);
+    }
+    int own = log.placeNamedBy(task);
+    int at = own != Lists.NOWHERE ? own : Lists.indexOf(log.rows(), row -> !row.isNamed());
+    return at != Lists.NOWHERE && log.rows().get(at).unstarted() > 0 ? at : Lists.NOWHERE;
+  }
+
+  private static List<Row> allListed(LineLog log) {
+    return log.rows().stream().map(Row::asListed).toList();
+  }
+
+  private static List<Row> counting(List<Row> rows, int at, int change) {
+    return Lists.replacing(rows, at, rows.get(at).withUnstarted(rows.get(at).unstarted() + change));
+  }
+}

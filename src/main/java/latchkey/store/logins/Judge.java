@@ -1,0 +1,170 @@
+package latchkey.store.logins;
+
+import java.util.ArrayList;
+import latchkey.feed.View;
+import latchkey.model.Fate;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Marks;
+import latchkey.model.Minted;
+import latchkey.model.RadiusSession;
+import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one view of the directory makes of a shard's entries. Nothing is written down when a mark
+ * arrives, so a mark costs a shard no more than it costs its mirror.
+ *
+ * @param doubts how often the shard has found that it may have missed logins
+ * @param lostTheUpgrade its state is from before the upgrade, which judged a later one
+ */
+public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) {
+  /** Whether commands may run on a line: if there is no refusal, until that time. */
+  public record Verdict(@Nullable Refusal refusal, long untilMs) {
+    static final Verdict NO_LOGIN = new Verdict(Refusal.NO_LOGIN, 0);
+  }
+
+  /** Any live login lets a line run, but a dead one denies all that share its own port. */
+  public Verdict verdict(LineLog log) {
+    long untilMs = 0;
+    Refusal refusal = null;
+    for (Row row : log.rows().reversed()) {
+      if (log.line().kind() != LineKind.OWN_PORT && untilMs > nowMs) {
+        break;
+      }
+      Fate fate = fate(log, row);
+      if (fate == Fate.LIVE) {
+        untilMs = Math.max(untilMs, row.terms().untilMs());
+      } else if (fate.isDead()) {
+        Refusal own = whyDead(log, row);
+        refusal = refusal == null || refusal == own ? own : Refusal.BARRED;
+      }
+    }
+    if (untilMs <= nowMs) {
+      return refusal == null ? Verdict.NO_LOGIN : new Verdict(refusal, 0);
+    }
+    return refusal != null && log.line().kind() == LineKind.OWN_PORT
+        ? new Verdict(Refusal.BARRED, 0)
+        : new Verdict(null, untilMs);
+  }
+
+  public Fate fate(LineLog log, Row row) {
+    Row.Past past = row.terms().past();
+    if (past == Row.Past.REVOKED) {
+      return Fate.REVOKED;
+    }
+    Line line = log.line();
+    Fate fate =
+        row.isNamed()
+            ? view.names()
+                .fate(row.tokenOn(line), line, row.terms().index(), log.sureIn() != doubts)
+            : Fate.ENDED;
+    if (past == Row.Past.BARRED && !fate.isDead()) {
+      return Fate.RETIRED;
+    }
+    return past == Row.Past.UNBARRED && lostTheUpgrade && fate == Fate.LIVE ? Fate.ENDED : fate;
+  }
+
+  /** Whether a dead login denies others on its port, whose own rights have not run out. */
+  public boolean isBarred(LineLog log) {
+    return verdict(log).refusal() != null && log.rows().stream().anyMatch(row -> isLive(log, row));
+  }
+
+  public boolean isLive(LineLog log, Row row) {
+    return nowMs < row.terms().untilMs() && fate(log, row) == Fate.LIVE;
+  }
+
+  /**
+   * Whether a mark is meant for the row's own login. The horizon alone is none, but once marks may
+   * have been pruned, any later revocation of its principal or device is taken for one.
+   */
+  public boolean isHit(LineLog log, Row row) {
+    Line line = log.line();
+    Marks marks = view.marks();
+    long index = row.terms().index();
+    if (!row.isNamed()) {
+      return marks.newestOnEveryLogin(line.user(), line.device()) > index
+          && retiredAt(line) > index;
+    }
+    return row.terms().past() == Row.Past.REVOKED
+        || (fate(log, row) == Fate.REVOKED
+            && (marks.names(row.tokenOn(line))
+                || (index < marks.horizon() && retiredAt(line) > index)));
+  }
+
+  /** The same for any of the logins that it stands for. */
+  public boolean mayBeHit(LineLog log, Row row) {
+    Line line = log.line();
+    long since = row.sinceIndex();
+    return isHit(log, row)
+        || switch (row.breadth()) {
+          case TOKEN -> false;
+          case SIGN_IN ->
+              newestOnTokensOf(row.tokenOn(line)) > since
+                  || (since < view.marks().horizon() && retiredAt(line) > since);
+          case PRINCIPAL -> row.terms().past() == Row.Past.REVOKED || retiredAt(line) > since;
+        };
+  }
+
+  public boolean mayBeHit(Note note) {
+    return note.revoked() || retiredAt(note.line()) > note.sinceIndex();
+  }
+
+  /** What the newest close of the line's principal, its device or the era has seen. */
+  public long closeSaw(Line line) {
+    return Math.max(
+        view.names().closeSaw(line.user(), line.device()), view.retirements().era().closeSaw());
+  }
+
+  public boolean isClosed(Note note) {
+    return closeSaw(note.line()) > note.closeSaw();
+  }
+
+  /** An admin's close vouches that the logins which had no rights by then have no shells. */
+  public LineLog afterCloses(LineLog log) {
+    Line line = log.line();
+    long saw = closeSaw(line);
+    if (saw <= log.closeSaw()) {
+      return log;
+    }
+    boolean denied = verdict(log).refusal() != null;
+    var rows = new ArrayList<Row>();
+    Sessions sessions = log.sessions();
+    for (Row row : log.rows()) {
+      Minted token = row.tokenOn(line);
+      if ((!denied && isLive(log, row))
+          || Math.max(row.terms().index(), changedAt(line, token)) > saw) {
+        rows.add(row);
+        continue;
+      }
+      sessions = sessions.without(task -> RadiusSession.isOf(task, token));
+      // A dead login must go on denying its port, but is owed no Disconnect-Request.
+      if (line.kind() != LineKind.UNASKED || !mayBeHit(log, row)) {
+        rows.add(row.asStopped());
+      }
+    }
+    LineLog after = log.with(rows, sessions).pastTheClose(saw);
+    return rows.stream().anyMatch(Row::listed) ? after : after.allStopped();
+  }
+
+  /** The newest index at which anything may have changed the fate of this token's login. */
+  private long changedAt(Line line, Minted token) {
+    long endedAt = view.retirements().ofDevice(line.device()).endedAt();
+    return Math.max(retiredAt(line), Math.max(endedAt, view.marks().loggedOutAt(token.signIn())));
+  }
+
+  private long retiredAt(Line line) {
+    return view.names().plainRetiredAt(line.user(), line.device());
+  }
+
+  private long newestOnTokensOf(Minted token) {
+    return token.namesItsSignIn()
+        ? view.marks().newestOnTokensBeside(token)
+        : view.marks().newestOnTokens(token.signIn().principal(), token.device());
+  }
+
+  private Refusal whyDead(LineLog log, Row row) {
+    Refusal marked = row.isNamed() ? view.marks().revocationOf(row.tokenOn(log.line())) : null;
+    return marked != null ? marked : Refusal.BARRED;
+  }
+}

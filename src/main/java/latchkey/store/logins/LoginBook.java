@@ -1,0 +1,303 @@
+package latchkey.store.logins;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.model.Device;
+import latchkey.model.Estate;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Lineage;
+import latchkey.model.Minted;
+import latchkey.model.Prefix;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.tables.Lists;
+import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's logins: what opens them, and what a command on their line is told. */
+public final class LoginBook {
+  private final Mirror mirror;
+  private final EntryTable table = new EntryTable();
+
+  /** How often the shard has found that it may have missed logins. */
+  private long doubts;
+
+  /** Its newest mint when it last did. */
+  private long doubtedMint;
+
+  private boolean lostTheUpgrade;
+
+  public LoginBook(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  public EntryTable table() {
+    return table;
+  }
+
+  public Judge judge(long nowMs) {
+    return new Judge(mirror.view(), nowMs, doubts, lostTheUpgrade);
+  }
+
+  /** Changes nothing that a snapshot holds, so a member may call it outside the log. */
+  public Judge.Verdict verdict(Line asked, long nowMs) {
+    Line line = kept(asked);
+    LineLog log = table.get(LineLog.class, line);
+    if (log == null) {
+      log = underItsFormerPrefix(line);
+    }
+    return log == null ? Judge.Verdict.NO_LOGIN : judge(nowMs).verdict(log);
+  }
+
+  /** The same. Whether the line has logins, and no session is listed for them. */
+  public boolean seemsStopped(Line line) {
+    LineLog log = table.get(LineLog.class, kept(line));
+    return log != null && log.open() == 0;
+  }
+
+  /** {@code mint} is the token's place among the shard's mints. */
+  public boolean admits(Line line, Minted token, long mint) {
+    if (!mirror.view().names().takes(token, line)) {
+      return false;
+    }
+    if (line.kind() != LineKind.OWN_PORT) {
+      return true;
+    }
+    Judge atAnyTime = judge(0);
+    LineLog left = logOf(line, atAnyTime).leftBeside(mint, doubts);
+    return left.rows().stream().noneMatch(row -> atAnyTime.fate(left, row).isDead());
+  }
+
+  /** Opens a login that {@link #admits} has allowed. */
+  public void logIn(Line line, Opening opening) {
+    long nowMs = opening.nowMs();
+    Judge judge = judge(nowMs);
+    LineLog log = logOf(line, judge);
+    long index = mirror.index();
+    if (line.kind() == LineKind.OWN_PORT) {
+      log = log.leftBeside(opening.mint(), doubts);
+      if (mayBeBesideAnUnseenLogin(line, opening.mint())) {
+        log = log.asSureIn(LineLog.IN_DOUBT);
+        index = opening.token().mintIndex();
+      }
+    }
+    doubtOwnPortsBeside(line, nowMs);
+    String from = log.advised() ? line.remoteAddress() : "";
+    var terms =
+        new Row.Terms(
+            index, nowMs, nowMs + opening.lifetimeMs(), opening.lastMint(), Row.Past.NONE, from);
+    LineLog before = log;
+    keep(before.plus(Row.of(opening.token(), terms), row -> judge.isLive(before, row)), nowMs);
+  }
+
+  public void account(SessionRecord record, long nowMs) {
+    LineLog log = logOf(record.line(), judge(nowMs));
+    if (!log.rows().isEmpty() || mayHaveLoggedIn(record.line().user())) {
+      keep(Accounting.after(log, record.heardBy(nowMs), mirror.index()), nowMs);
+    }
+  }
+
+  /**
+   * The device has said that the line has no session, if its {@link #fingerprintOf} is still this.
+   */
+  public void disconnected(Line line, long fingerprint, long nowMs) {
+    Judge judge = judge(nowMs);
+    LineLog log = logOf(line, judge);
+    if (log.open() > 0 && fingerprintOf(log) != fingerprint) {
+      throw new Refused(Refusal.CONFLICT, "The line has changed since it was listed.");
+    }
+    List<Row> spared = Lists.keeping(log.rows(), row -> !judge.mayBeHit(log, row));
+    keep(log.with(spared, log.sessions()).allStopped(), nowMs);
+  }
+
+  /** Changes with each login and each session. */
+  public static long fingerprintOf(LineLog log) {
+    return log.newest(Row.Terms::atMs) * 31 * 31
+        + log.sessions().started().hashCode() * 31L
+        + log.open();
+  }
+
+  /** Takes over logins that were kept in another form. Their ports are in doubt. */
+  public void adopt(Line line, List<Row> rows, List<String> started, long nowMs) {
+    LineLog log = logOf(line, judge(nowMs));
+    List<Row> all =
+        Stream.concat(log.rows().stream(), rows.stream())
+            .sorted(Comparator.comparingLong(row -> row.terms().atMs()))
+            .toList();
+    List<String> tasks =
+        Stream.concat(log.sessions().started().stream(), started.stream()).toList();
+    Sessions sessions = Sessions.of(tasks, log.sessions().untracked());
+    keep(log.with(all, sessions).asSureIn(LineLog.IN_DOUBT).pastTheClose(0), nowMs);
+  }
+
+  /** Adds to the {@link Note} with this line. */
+  public void note(Line line, long sinceIndex, boolean revoked, long nowMs) {
+    Judge judge = judge(nowMs);
+    Note old = table.get(Note.class, line);
+    keep(
+        old == null || judge.isClosed(old)
+            ? new Note(line, sinceIndex, revoked, judge.closeSaw(line))
+            : new Note(
+                line,
+                Math.min(sinceIndex, old.sinceIndex()),
+                revoked || old.revoked(),
+                old.closeSaw()),
+        nowMs);
+  }
+
+  /** Anybody may have a shell that this shard has forgotten, on any device that it knows of. */
+  public void noteEveryDevice(long sinceIndex, long nowMs) {
+    table.devices().forEach(it -> note(Note.lineOf(it, "", false), sinceIndex, false, nowMs));
+  }
+
+  /** A login that this shard does not know of may have taken any port. */
+  public void doubtEveryPort(long newestMint) {
+    doubts++;
+    doubtedMint = newestMint;
+  }
+
+  /** The shard has gone back to a state that it had at this index. */
+  public void wentBackTo(long index) {
+    lostTheUpgrade |= index < mirror.view().retirements().begunAt();
+  }
+
+  /** Takes out all that is known of these devices, for another shard to {@link #receive}. */
+  public List<Entry> remove(Predicate<String> devices) {
+    var removed = new ArrayList<Entry>();
+    for (String device : Lists.keeping(table.devices(), devices)) {
+      for (EntryTable.Shelved it : table.on(device)) {
+        table.remove(it.entry());
+        removed.add(
+            it.entry() instanceof LineLog log && log.sureIn() != doubts
+                ? log.asSureIn(LineLog.IN_DOUBT)
+                : it.entry());
+      }
+    }
+    return removed;
+  }
+
+  /** {@code inDoubt} if this shard may have had the entry before, and taken logins since. */
+  public void receive(Entry entry, boolean inDoubt, long nowMs) {
+    keep(
+        entry instanceof LineLog log && log.sureIn() != LineLog.IN_DOUBT
+            ? log.asSureIn(inDoubt ? LineLog.IN_DOUBT : doubts)
+            : entry,
+        nowMs);
+  }
+
+  /** Whether the shell itself asks, and so may name any remote address. */
+  public boolean isAdvised(Line line) {
+    Device device = mirror.view().estate().devices().get(line.device());
+    return line.kind() == LineKind.SHARED && device != null && device.platform().checksAreAdvice();
+  }
+
+  public FrozenPart freeze() {
+    return FrozenPart.all(
+        FrozenPart.ofLongs(doubts, doubtedMint, lostTheUpgrade ? 1 : 0), table.freeze());
+  }
+
+  /** Into a new one. */
+  public void restore(DataInputStream in) throws IOException {
+    doubts = in.readLong();
+    doubtedMint = in.readLong();
+    lostTheUpgrade = in.readLong() != 0;
+    table.restore(in);
+  }
+
+  void keep(Entry entry, long nowMs) {
+    if (entry instanceof LineLog log && log.rows().isEmpty()) {
+      table.remove(entry);
+    } else {
+      table.put(entry, shelfOf(entry, nowMs));
+    }
+  }
+
+  static EntryTable.Shelf shelfOf(Entry entry, long nowMs) {
+    return switch (entry) {
+      case LineLog log when log.open() == 0 -> EntryTable.Shelf.STOPPED;
+      case LineLog log when log.newest(Row.Terms::untilMs) <= nowMs -> EntryTable.Shelf.EXPIRED;
+      case Note note when !note.line().user().isEmpty() -> EntryTable.Shelf.NOTES;
+      default -> EntryTable.Shelf.NEEDED;
+    };
+  }
+
+  /** With every close applied. It has no rows if the line is unknown. */
+  private LineLog logOf(Line asked, Judge judge) {
+    Line line = kept(asked);
+    LineLog log = table.get(LineLog.class, line);
+    return log != null
+        ? judge.afterCloses(log)
+        : new LineLog(
+            line, isAdvised(line), doubts, judge.closeSaw(line), List.of(), Sessions.NONE);
+  }
+
+  private Line kept(Line asked) {
+    return isAdvised(asked) ? asked.from("") : asked;
+  }
+
+  /** A box keeps its logins when its record grows from its address to a network, or shrinks. */
+  private @Nullable LineLog underItsFormerPrefix(Line line) {
+    Estate estate = mirror.view().estate();
+    Lineage.Origin left = estate.lineages().lastRenumbering(line.device());
+    Device device = left == null ? null : estate.devices().get(line.device());
+    if (left == null || device == null) {
+      return null;
+    }
+    Prefix former = left.from().place().prefix();
+    Prefix address = line.box().isEmpty() ? device.prefix() : Prefix.parse(line.box());
+    LineLog log =
+        former.contains(address)
+            ? table.get(LineLog.class, line.onBox(former.isHost() ? "" : address.toString()))
+            : null;
+    return log == null ? null : log.asSureIn(LineLog.IN_DOUBT);
+  }
+
+  /** A device sends records for its own local accounts too. */
+  private boolean mayHaveLoggedIn(String user) {
+    View view = mirror.view();
+    return view.estate().accounts().get(user) != null
+        || view.retirements().ofPrincipal(user).retiredAt() != 0;
+  }
+
+  /** This may be a late copy of a request, and a login on no line of this port came meanwhile. */
+  private boolean mayBeBesideAnUnseenLogin(Line line, long mint) {
+    return mint <= doubtedMint
+        || table.linesOf(line.device(), line.user(), true).stream()
+            .filter(it -> mayShareABox(it.line(), line))
+            .anyMatch(it -> mint <= it.newest(Row.Terms::lastMint));
+  }
+
+  /**
+   * A login may take a port that another line names. One over RADIUS may ask over TACACS+, from any
+   * port. And a port has another line while its record is a network than while it is a host.
+   */
+  private void doubtOwnPortsBeside(Line line, long nowMs) {
+    Estate estate = mirror.view().estate();
+    Device device = estate.devices().get(line.device());
+    if (device == null
+        || device.platform().lineKind() != LineKind.OWN_PORT
+        || (!line.isOverRadius() && estate.lineages().of(line.device()) == null)) {
+      return;
+    }
+    for (LineLog log : table.linesOf(line.device(), line.user(), false)) {
+      Line other = log.line();
+      boolean samePort =
+          line.isOverRadius() || (!other.equals(line) && other.onBox("").equals(line.onBox("")));
+      if (samePort && log.sureIn() == doubts && mayShareABox(other, line)) {
+        keep(log.asSureIn(LineLog.IN_DOUBT), nowMs);
+      }
+    }
+  }
+
+  private static boolean mayShareABox(Line one, Line other) {
+    return one.box().isEmpty() || other.box().isEmpty() || one.box().equals(other.box());
+  }
+}

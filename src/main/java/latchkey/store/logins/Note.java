@@ -1,0 +1,19 @@
+package latchkey.store.logins;
+
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+
+/**
+ * Says that shells may be open whose lines are forgotten, until a close. It gives no rights.
+ *
+ * @param line has a device, a kind, and a principal unless the shells may be anybody's
+ * @param sinceIndex any revocation after this index may have hit one of them
+ * @param revoked one is known to have
+ * @param closeSaw what the newest close had seen when this was written
+ */
+public record Note(Line line, long sinceIndex, boolean revoked, long closeSaw) implements Entry {
+  /** {@code principal} is empty for anybody. */
+  public static Line lineOf(String device, String principal, boolean unasked) {
+    return new Line(device, principal, "", "", unasked ? LineKind.UNASKED : LineKind.SHARED, 0, "");
+  }
+}

@@ -1,0 +1,123 @@
+package latchkey.store.logins;
+
+import latchkey.model.Line;
+import latchkey.model.Minted;
+import latchkey.model.SignIn;
+
+/**
+ * One login on a line, which may also stand for earlier ones.
+ *
+ * @param sinceIndex no mark up to this index hit any of them
+ * @param unstarted how many of their sessions have had no start record
+ * @param listed whether any session of theirs may be open
+ */
+public record Row(
+    Serials serials, Terms terms, Breadth breadth, long sinceIndex, int unstarted, boolean listed) {
+
+  /** A {@link Minted} without the names, which its line has. */
+  public record Serials(
+      long signIn, long key, long epoch, long signInExpiresAtMs, long token, long mintIndex) {
+    private static final Serials NONE = new Serials(0, 0, 0, 0, 0, 0);
+
+    private Serials ofToken(long other) {
+      return new Serials(signIn, key, epoch, signInExpiresAtMs, other, mintIndex);
+    }
+  }
+
+  /**
+   * How the login was redeemed.
+   *
+   * @param index that of the view which took it
+   * @param lastMint the shard's newest mint then
+   * @param from its remote address, if that is no part of its line
+   */
+  public record Terms(long index, long atMs, long untilMs, long lastMint, Past past, String from) {}
+
+  /** What the login was before the upgrade to login names. */
+  public enum Past {
+    NONE,
+    UNBARRED,
+    BARRED,
+    REVOKED
+  }
+
+  /** Whose logins a row stands for. */
+  public enum Breadth {
+    TOKEN,
+    SIGN_IN,
+    /** Any of the principal's. Such a row gives no rights. */
+    PRINCIPAL
+  }
+
+  /** A login whose session has yet to start. */
+  public static Row of(Minted token, Terms terms) {
+    SignIn by = token.signIn();
+    var serials =
+        new Serials(
+            by.serial(),
+            by.keySerial(),
+            by.epoch(),
+            by.expiresAtMs(),
+            token.serial(),
+            token.mintIndex());
+    return new Row(serials, terms, Breadth.TOKEN, terms.index(), 1, true);
+  }
+
+  /** For logins that were redeemed between these two indexes. */
+  public static Row unnamed(long sinceIndex, long index, Past past) {
+    return new Row(
+        Serials.NONE, new Terms(index, 0, 0, 0, past, ""), Breadth.PRINCIPAL, sinceIndex, 0, true);
+  }
+
+  public boolean isNamed() {
+    return breadth != Breadth.PRINCIPAL;
+  }
+
+  public Minted tokenOn(Line line) {
+    var signIn =
+        new SignIn(
+            line.user(),
+            serials.signIn(),
+            serials.key(),
+            serials.epoch(),
+            serials.signInExpiresAtMs());
+    return new Minted(signIn, line.device(), serials.token(), serials.mintIndex());
+  }
+
+  public Row withUnstarted(int count) {
+    return new Row(serials, terms, breadth, sinceIndex, count, true);
+  }
+
+  Row asListed() {
+    return withUnstarted(unstarted);
+  }
+
+  Row asStopped() {
+    return new Row(serials, terms, breadth, sinceIndex, 0, false);
+  }
+
+  /** A row of its own for one of the tokens that this one stands for. */
+  Row narrowedTo(long token) {
+    return new Row(serials.ofToken(token), terms, Breadth.TOKEN, sinceIndex, 0, true);
+  }
+
+  boolean sharesASignInWith(Row other) {
+    return isNamed()
+        && other.isNamed()
+        && serials.signIn() == other.serials.signIn()
+        && terms.from().equals(other.terms.from())
+        && terms.past() == other.terms.past();
+  }
+
+  /** This row, standing for the other's logins too. A named one takes only its own sign-in's. */
+  Row absorbing(Row other) {
+    Past past = other.terms.past() == Past.REVOKED ? Past.REVOKED : terms.past();
+    return new Row(
+        serials,
+        isNamed() ? terms : unnamed(0, Math.max(terms.index(), other.terms.index()), past).terms,
+        isNamed() ? Breadth.SIGN_IN : Breadth.PRINCIPAL,
+        Math.min(sinceIndex, other.sinceIndex),
+        unstarted + other.unstarted,
+        listed || other.listed);
+  }
+}

@@ -1,0 +1,132 @@
+package latchkey.store.shells;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.Lineage;
+import latchkey.model.Minted;
+import latchkey.model.RadiusSession;
+import latchkey.model.Refusal;
+import latchkey.store.logins.LoginBook;
+import latchkey.store.logins.Note;
+import latchkey.store.logins.Row;
+
+/**
+ * Copies counted shells into a {@link LoginBook}. A login that may run now counts as redeemed at
+ * the upgrade. Any other is only listed.
+ *
+ * @param knownUpTo the shard may lack logins that a mark after this index has hit
+ */
+record CarryOver(
+    Shells shells,
+    LineTable table,
+    Numbering numbering,
+    LoginBook book,
+    long knownUpTo,
+    long nowMs) {
+  private static final int LINES_AT_ONCE = 1000;
+
+  void copyAll() {
+    for (List<TrackedLine> some = table.linesAfter(0, LINES_AT_ONCE);
+        !some.isEmpty();
+        some = table.linesAfter(some.getLast().number(), LINES_AT_ONCE)) {
+      some.forEach(this::copy);
+    }
+    table.devicesFrom(0).stream().filter(this::isListed).forEach(this::noteCoarseShells);
+  }
+
+  private void copy(TrackedLine tracked) {
+    DeviceLines device = table.deviceOf(tracked);
+    LineState state = table.stateOf(tracked);
+    if (!state.hasShells() || !isListed(device)) {
+      return;
+    }
+    Line line = tracked.line();
+    boolean barred = line.kind() != LineKind.UNASKED && isBarred(device, line, state);
+    var rows = new ArrayList<Row>();
+    LineLogins logins = state.logins();
+    if (logins.hasUnnamed() || logins.named().isEmpty()) {
+      long index = table.mirror.index();
+      rows.add(
+          Row.unnamed(index, index, logins.unnamedRevoked() ? Row.Past.REVOKED : Row.Past.NONE));
+    }
+    logins.named().forEach(login -> rows.add(rowOf(login, line, state, barred)));
+    List<String> started =
+        state.count().shells().stream()
+            .filter(it -> it.counts() && it.started())
+            .map(Shell::task)
+            .toList();
+    shareOut(state.count().open() - started.size(), rows, line, started);
+    book.adopt(line, rows, started, nowMs);
+  }
+
+  private boolean isBarred(DeviceLines device, Line line, LineState state) {
+    Refusal refusal = shells.verdict(line, nowMs).refusal();
+    return state.isBarred()
+        || (refusal != null && refusal != Refusal.NO_LOGIN)
+        || !device.equals(numbering.keeperOf(line))
+        || (knownUpTo < begunAt()
+            && table.marksSince(knownUpTo, line.user(), line.device()).mayHitAnyToken());
+  }
+
+  private Row rowOf(LineLogins.Named login, Line line, LineState state, boolean barred) {
+    var terms =
+        new Row.Terms(
+            begunAt(),
+            login.openedAtMs(),
+            login.rightsUntilMs(),
+            login.lastMint() != 0 ? login.lastMint() : state.lastMint(),
+            login.revoked() ? Row.Past.REVOKED : barred ? Row.Past.BARRED : Row.Past.UNBARRED,
+            book.isAdvised(line) ? line.remoteAddress() : "");
+    return Row.of(login.token(), terms).withUnstarted(0);
+  }
+
+  /**
+   * Gives the shells that have had no start to the newest logins that no Class shows to have one.
+   */
+  private static void shareOut(int unstarted, List<Row> rows, Line line, List<String> started) {
+    int left = unstarted;
+    for (int at = rows.size() - 1; at >= 0 && left > 0; at--) {
+      Minted token = rows.get(at).tokenOn(line);
+      if (at == 0 || started.stream().noneMatch(task -> RadiusSession.isOf(task, token))) {
+        rows.set(at, rows.get(at).withUnstarted(at == 0 ? left : 1));
+        left--;
+      }
+    }
+  }
+
+  private void noteCoarseShells(DeviceLines device) {
+    String name = device.key.name();
+    long index = table.mirror.index();
+    for (CoarseEntry entry : device.coarse.freeze().get()) {
+      CoarseRecord record = table.coarseOf(device, entry.principal());
+      if (record.matters()) {
+        book.note(
+            Note.lineOf(name, entry.principal(), record.unasked()),
+            index,
+            record.isRevoked(),
+            nowMs);
+      }
+    }
+    if (device.lowestForAll > 0 || numbering.aboveLostShells(device) > 0) {
+      book.note(
+          Note.lineOf(name, "", false),
+          numbering.loss().markIndex(),
+          device.lowestForAll > 0,
+          nowMs);
+    }
+  }
+
+  /** The others are originals, whose copies another record or address has. */
+  private boolean isListed(DeviceLines device) {
+    Lineage lineage = table.lineageOf(device.key.name());
+    return lineage == null
+        || (!lineage.succeeded() && lineage.incarnation() == device.key.incarnation())
+        || numbering.yetToBeCopied(device.key.name()).contains(device);
+  }
+
+  private long begunAt() {
+    return table.mirror.view().retirements().begunAt();
+  }
+}
