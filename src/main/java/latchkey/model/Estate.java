@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** The principals, the inventory and the policy. Immutable, and safe to share between threads. */
@@ -116,6 +117,12 @@ public final class Estate {
     }
     Device holder = deviceAt(line.box().isEmpty() ? last.prefix() : Prefix.parse(line.box()));
     return holder == null ? line : line.onDevice(holder.name());
+  }
+
+  /** The record by which Disconnect-Requests are sent for the line, if any are. */
+  public @Nullable Device recipientFor(Line line, int level) {
+    Line present = Feature.LOGIN_NAMES.isOnAt(level) ? underItsPresentRecord(line) : line;
+    return Lineages.recipientOf(present.device(), this);
   }
 
   /** Null if either is unknown, or the one has no role on the other. */

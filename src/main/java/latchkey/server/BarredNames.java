@@ -49,7 +49,7 @@ final class BarredNames {
 
   private CompletableFuture<Void> read(Layout.Shard shard, long after) {
     return core.shard(shard)
-        .logins(index, new LoginQuery("", "", false), after, ROWS_PER_PAGE)
+        .logins(index, LoginQuery.BARS, after, ROWS_PER_PAGE)
         .thenCompose(
             page -> {
               add(page);

@@ -30,6 +30,7 @@ import latchkey.store.StoreCommand;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the cluster's logins and closes lines. Any thread may call it. */
 public final class Roster {
@@ -215,7 +216,7 @@ public final class Roster {
       return LoginCursor.parse(
           after, place -> place < shards.size() && core.around.layout().has(shards.get(place)));
     }
-    Device device = core.view().estate().devices().get(query.device());
+    Device device = onlyDeviceOf(query);
     var start = new TreeMap<Integer, Long>();
     for (int place = 0; place < shards.size(); place++) {
       if (device == null
@@ -227,6 +228,18 @@ public final class Roster {
     // A server of an earlier release may be given the cursor.
     boolean dated = Feature.WHOLE_LISTINGS.isOnAt(core.mirror.level());
     return new LoginCursor(start, dated ? core.mirror.index() : 0);
+  }
+
+  /** Null unless one shard has all that is asked for. With login names, no line follows an edit. */
+  private @Nullable Device onlyDeviceOf(LoginQuery query) {
+    Estate estate = core.view().estate();
+    return !handsLinesOver() && estate.lineages().of(query.device()) != null
+        ? null
+        : estate.devices().get(query.device());
+  }
+
+  private boolean handsLinesOver() {
+    return !Feature.LOGIN_NAMES.isOnAt(core.mirror.level());
   }
 
   /** The shards share the limit and are asked together, so a cut costs one time-out. */
@@ -283,7 +296,10 @@ public final class Roster {
    * listing of the network itself shows them, so that they can be closed.
    */
   private LoginPage withoutLeftBoxes(LoginPage page, LoginQuery query, long sinceIndex) {
-    if (!query.device().isEmpty() || sinceIndex == 0 || wasEditedSince(sinceIndex)) {
+    if (!handsLinesOver()
+        || !query.device().isEmpty()
+        || sinceIndex == 0
+        || wasEditedSince(sinceIndex)) {
       return page;
     }
     Estate estate = core.view().estate();
@@ -300,7 +316,7 @@ public final class Roster {
   private List<String> regionsThatGained(LoginQuery query, long sinceIndex) {
     Layout layout = core.around.layout();
     Lineages lineages = core.view().estate().lineages();
-    if (sinceIndex == 0 || !wasEditedSince(sinceIndex)) {
+    if (!handsLinesOver() || sinceIndex == 0 || !wasEditedSince(sinceIndex)) {
       return List.of();
     }
     return lineages
@@ -324,7 +340,7 @@ public final class Roster {
       Layout.Shard finished, LoginQuery query, LoginCursor cursor) {
     Layout layout = core.around.layout();
     int region = finished.region();
-    Device device = core.view().estate().devices().get(query.device());
+    Device device = onlyDeviceOf(query);
     Layout.Shard next =
         device != null
             ? layout.homeOf(device)

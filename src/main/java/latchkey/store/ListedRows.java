@@ -18,7 +18,6 @@ import latchkey.model.Refusal;
 import latchkey.model.Subject;
 import latchkey.store.logins.Judge;
 import latchkey.store.logins.LineLog;
-import latchkey.store.logins.LoginBook;
 import latchkey.store.logins.Note;
 import latchkey.store.logins.Row;
 import latchkey.store.shells.Scope;
@@ -69,7 +68,7 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query) {
     // Once a record is renamed or moved, its box's later logins are on other lines.
     boolean allHit = good.isEmpty() && !hasANewerRecord(log);
     boolean denied = line.kind() == LineKind.UNASKED ? allHit : judge.isBarred(log);
-    var seen = new Seen(judge.nowMs(), 0, denied, LoginBook.fingerprintOf(log), false);
+    var seen = new Seen(judge.nowMs(), 0, denied, log.fingerprint(), false);
     var rows = new ArrayList<Record>();
     for (Row row : log.rows()) {
       boolean revoked = hit.test(row) || judge.mayBeHit(log, row);

@@ -24,6 +24,10 @@ public record LoginQuery(
     this(principal, device, onlyUnstoppable, false);
   }
 
+  public static LoginQuery toDisconnect(String principal, String device) {
+    return new LoginQuery(principal, device, true, true);
+  }
+
   boolean names(Line line) {
     return (principal.isEmpty() || principal.equals(line.user()))
         && (device.isEmpty() || device.equals(line.device()));

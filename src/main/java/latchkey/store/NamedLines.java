@@ -20,6 +20,7 @@ import latchkey.model.Refused;
 import latchkey.store.logins.Entry;
 import latchkey.store.logins.EntryTable;
 import latchkey.store.logins.Judge;
+import latchkey.store.logins.LineCloses;
 import latchkey.store.logins.LineLog;
 import latchkey.store.logins.LoginBook;
 import latchkey.store.logins.Offers;
@@ -28,6 +29,7 @@ import latchkey.store.logins.SessionRecord;
 import latchkey.store.logins.Upkeep;
 import latchkey.store.shells.Cargo;
 import latchkey.store.shells.Loss;
+import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.tables.Holdings;
 import latchkey.wire.FrozenPart;
@@ -132,13 +134,7 @@ final class NamedLines implements Lines, Lines.Freight {
   public Object apply(StoreCommand command, long newestMint, long nowMs) {
     return switch (command) {
       case StoreCommand.Account(List<SessionRecord> records) -> account(records, nowMs);
-      case StoreCommand.Close(Line line, _, Seen seen) when seen.confirmed() -> {
-        book.disconnected(line, seen.fingerprint(), nowMs);
-        yield Done.DONE;
-      }
-      case StoreCommand.Close _ ->
-          throw new Refused(
-              Refusal.CONFLICT, "The cluster has just been upgraded. Close it again.");
+      case StoreCommand.Close close -> close(close, nowMs);
       case StoreCommand.Inspect(Line line) -> inspect(line, nowMs);
       case StoreCommand.Exec(Line line, Prefix address, _, _) -> {
         if (!mirror.view().estate().isAt(line.device(), address)) {
@@ -240,6 +236,19 @@ final class NamedLines implements Lines, Lines.Freight {
       }
     }
     return new Accounted(misplaced.build().toArray());
+  }
+
+  private Done close(StoreCommand.Close close, long nowMs) {
+    Seen seen = close.seen();
+    var closes = new LineCloses(book, nowMs);
+    if (close.scope() != Scope.LINE) {
+      closes.dropNotes(close.line());
+    } else if (seen.confirmed()) {
+      closes.disconnected(close.line(), seen.fingerprint());
+    } else {
+      closes.end(close.line(), seen.fingerprint(), seen.atMs());
+    }
+    return Done.DONE;
   }
 
   private Done accountOne(SessionRecord record) {

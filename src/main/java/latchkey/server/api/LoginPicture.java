@@ -8,7 +8,6 @@ import latchkey.api.LoginsReply;
 import latchkey.feed.View;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
-import latchkey.model.Lineages;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
@@ -74,7 +73,7 @@ record LoginPicture(View view) {
         signIn.subject().id(),
         signIn.keySerial() == 0 ? null : Subject.key(signIn.principal(), signIn.keySerial()).id(),
         login.line().isOverRadius()
-            && Lineages.recipientOf(login.line().device(), view.estate()) != null,
+            && view.estate().recipientFor(login.line(), view.level()) != null,
         listed.shells() == 0 ? null : listed.shells(),
         LineSpecs.orAbsent(listed.where().address()),
         LineSpecs.orAbsent(listed.where().formerAddress()));

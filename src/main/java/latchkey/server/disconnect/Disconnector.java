@@ -158,7 +158,7 @@ public final class Disconnector implements AutoCloseable {
     do {
       LoginPage page;
       try {
-        page = broker.roster().list(shard, LoginQuery.UNSTOPPABLE, 0, after, PAGE).get();
+        page = broker.roster().list(shard, LoginQuery.toDisconnect("", ""), 0, after, PAGE).get();
       } catch (ExecutionException shardIsSilent) {
         return;
       }
@@ -223,7 +223,7 @@ public final class Disconnector implements AutoCloseable {
   /** A good shell may have taken the port since the last listing, however short a time ago. */
   private boolean mayEndTheLine(Layout.Shard shard, Ledger ledger, Ledger.Request request) {
     Line line = request.covers().getFirst().key().line();
-    var query = new LoginQuery(line.user(), line.device(), true);
+    var query = LoginQuery.toDisconnect(line.user(), line.device());
     long after = 0;
     do {
       long askedAtMs = nowMs();
@@ -245,9 +245,11 @@ public final class Disconnector implements AutoCloseable {
   private void closeIfEnded(Layout.Shard shard, Ledger ledger, Due due, Exchange.Result result) {
     Line line = due.key().line();
     boolean removed = broker.view().estate().devices().get(line.device()) == null;
-    if (!result.isAcknowledged()
-        || due.key().isCoarse()
-        || !(result.endedLine() || (removed && ledger.hasEndedAllBeside(due)))) {
+    boolean ended =
+        result.isAcknowledged()
+            ? result.endedLine() || (removed && ledger.hasEndedAllBeside(due))
+            : due.stopped() && result.outcome().equals(Exchange.Result.NAK);
+    if (!ended || due.key().isCoarse()) {
       return;
     }
     broker

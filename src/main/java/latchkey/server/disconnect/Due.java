@@ -18,6 +18,7 @@ import latchkey.store.shells.ShellListing.UnnamedRow;
  * @param shells how many the line counts
  * @param marked a mark is meant for them, and they are not revoked merely for being inherited
  * @param besideLaterLogins some of those good logins came after that mark
+ * @param stopped their stop records have come, which need not mean that their connection has ended
  */
 record Due(
     Key key,
@@ -25,7 +26,8 @@ record Due(
     boolean besideGoodLogins,
     int shells,
     boolean marked,
-    boolean besideLaterLogins) {
+    boolean besideLaterLogins,
+    boolean stopped) {
   /**
    * An heir's copy of a login is on another line, since it may be on another box.
    *
@@ -66,13 +68,22 @@ record Due(
         // A stop is surely this login's only if it named the session.
         .filter(session -> session.isEmpty() || !login.stopped())
         .map(session -> new Key(login.line(), login.token().subject().id(), session))
-        .map(key -> new Due(key, listed.seen(), beside, listed.shells(), marked, later));
+        .map(
+            key ->
+                new Due(
+                    key,
+                    listed.seen(),
+                    beside,
+                    listed.shells(),
+                    marked,
+                    later,
+                    listed.shells() == 0 && listed.seen().fingerprint() != 0));
   }
 
   private static Stream<Due> of(UnnamedRow row) {
     var whole = new Key(row.line(), "", "");
     if (row.scope() == Scope.PRINCIPAL && row.unasked()) {
-      return Stream.of(new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false));
+      return Stream.of(new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false, false));
     }
     if (!row.line().isOverRadius()) {
       return Stream.empty();
@@ -83,6 +94,6 @@ record Due(
             : row.hitTasks().stream()
                 .map(it -> new Key(row.line(), RadiusSession.tokenIn(it), RadiusSession.idIn(it)))
                 .filter(key -> !key.session().isEmpty());
-    return keys.map(key -> new Due(key, row.seen(), true, row.shells(), true, false));
+    return keys.map(key -> new Due(key, row.seen(), true, row.shells(), true, false, false));
   }
 }

@@ -13,7 +13,6 @@ import java.util.Set;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Line;
-import latchkey.model.Lineages;
 import latchkey.store.LoginPage;
 import latchkey.store.shells.Scope;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +56,9 @@ final class Ledger {
   /** So that dead devices delay a fresh revocation by 5 s at most. */
   static final int RETRIES_PER_PASS = 250;
 
+  /** A busy job leaves thousands of stopped logins, and they must not hold up its open ones. */
+  static final int STOPPED_PER_PASS = 25;
+
   /** A shell may be counted, or handed over, with no mark to announce it. */
   private static final long SOON_MS = 5000;
 
@@ -66,6 +68,7 @@ final class Ledger {
   private final Set<Due.Key> listed = new HashSet<>();
   private long beganAtMs;
   private int retries;
+  private int stopped;
   private boolean expectsNews;
   private long nextPassMs = Long.MIN_VALUE;
 
@@ -86,6 +89,7 @@ final class Ledger {
     beganAtMs = nowMs;
     listed.clear();
     retries = 0;
+    stopped = 0;
     expectsNews = afterAMark;
     nextPassMs = Long.MIN_VALUE;
   }
@@ -144,7 +148,7 @@ final class Ledger {
             .mapToLong(Attempt::dueAtMs)
             .filter(dueAtMs -> dueAtMs > beganAtMs)
             .reduce(nowMs + (soon ? SOON_MS : IDLE_MS), Math::min);
-    nextPassMs = Math.max(nextPassMs, beganAtMs + SOON_MS);
+    nextPassMs = stopped > STOPPED_PER_PASS ? nowMs : Math.max(nextPassMs, beganAtMs + SOON_MS);
   }
 
   synchronized void ended(Request request, Exchange.Result result, long nowMs) {
@@ -156,7 +160,8 @@ final class Ledger {
           (_, it) -> {
             long waitMs = Math.clamp(2 * it.waitMs(), FIRST_WAIT_MS, longestMs);
             // No stop record ends a coarse record, so it would be tried for ever.
-            boolean done = result.isAcknowledged() || (nak && due.key().isCoarse());
+            boolean done =
+                result.isAcknowledged() || (nak && (due.key().isCoarse() || due.stopped()));
             long dueAtMs = done ? NEVER : nowMs + waitMs;
             nextPassMs = Math.min(nextPassMs, nowMs + waitMs);
             return new Attempt(
@@ -167,7 +172,7 @@ final class Ledger {
 
   /** An earlier sender may have found the shell gone, and the good ones came since. */
   private void takeForRefused(Due due, View view, long nowMs) {
-    Device device = Lineages.recipientOf(due.key().line().device(), view.estate());
+    Device device = view.estate().recipientFor(due.key().line(), view.level());
     if (device != null) {
       attempts.put(due.key(), new Attempt(due, device, 0, true, true, 0, nowMs));
     }
@@ -175,14 +180,16 @@ final class Ledger {
 
   private @Nullable Request requestFor(List<Due> dues, View view, long nowMs) {
     Line line = dues.getFirst().key().line();
-    Device device = Lineages.recipientOf(line.device(), view.estate());
+    Device device = view.estate().recipientFor(line, view.level());
     if (device == null) {
       return null;
     }
     long mark = view.marks().newestOnLogins(line.user(), line.device());
     List<Due> owed = dues.stream().filter(due -> isOwed(due, device, mark, nowMs)).toList();
     boolean isNew = owed.stream().anyMatch(due -> !attempts.containsKey(due.key()));
-    if (owed.isEmpty() || (!isNew && ++retries > RETRIES_PER_PASS)) {
+    if (owed.isEmpty()
+        || (owed.getFirst().stopped() && ++stopped > STOPPED_PER_PASS)
+        || (!isNew && ++retries > RETRIES_PER_PASS)) {
       return null;
     }
     boolean mayWiden = owed.stream().anyMatch(this::mayEndTheLine);

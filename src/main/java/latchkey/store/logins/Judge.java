@@ -138,13 +138,17 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
         continue;
       }
       sessions = sessions.without(task -> RadiusSession.isOf(task, token));
-      // A dead login must go on denying its port, but is owed no Disconnect-Request.
-      if (line.kind() != LineKind.UNASKED || !mayBeHit(log, row)) {
+      if (outlastsAClose(log, row)) {
         rows.add(row.asStopped());
       }
     }
     LineLog after = log.with(rows, sessions).pastTheClose(saw);
     return rows.stream().anyMatch(Row::listed) ? after : after.allStopped();
+  }
+
+  /** A revoked login must go on denying its port, but is owed no more Disconnect-Requests. */
+  boolean outlastsAClose(LineLog log, Row row) {
+    return log.line().kind() != LineKind.UNASKED || !mayBeHit(log, row);
   }
 
   /** The newest index at which anything may have changed the fate of this token's login. */

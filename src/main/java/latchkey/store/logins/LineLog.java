@@ -45,6 +45,11 @@ public record LineLog(
     return open;
   }
 
+  /** Changes with each login and each session. */
+  public long fingerprint() {
+    return (newest(Row.Terms::atMs) * 31 + sessions.started().hashCode()) * 31 + open();
+  }
+
   /** With the remote address that this login came from. */
   public Line lineOf(Row row) {
     return advised ? line.from(row.terms().from()) : line;

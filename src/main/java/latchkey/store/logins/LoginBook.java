@@ -16,8 +16,6 @@ import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Minted;
 import latchkey.model.Prefix;
-import latchkey.model.Refusal;
-import latchkey.model.Refused;
 import latchkey.store.tables.Lists;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
@@ -103,26 +101,6 @@ public final class LoginBook {
     if (!log.rows().isEmpty() || mayHaveLoggedIn(record.line().user())) {
       keep(Accounting.after(log, record.heardBy(nowMs), mirror.index()), nowMs);
     }
-  }
-
-  /**
-   * The device has said that the line has no session, if its {@link #fingerprintOf} is still this.
-   */
-  public void disconnected(Line line, long fingerprint, long nowMs) {
-    Judge judge = judge(nowMs);
-    LineLog log = logOf(line, judge);
-    if (log.open() > 0 && fingerprintOf(log) != fingerprint) {
-      throw new Refused(Refusal.CONFLICT, "The line has changed since it was listed.");
-    }
-    List<Row> spared = Lists.keeping(log.rows(), row -> !judge.mayBeHit(log, row));
-    keep(log.with(spared, log.sessions()).allStopped(), nowMs);
-  }
-
-  /** Changes with each login and each session. */
-  public static long fingerprintOf(LineLog log) {
-    return log.newest(Row.Terms::atMs) * 31 * 31
-        + log.sessions().started().hashCode() * 31L
-        + log.open();
   }
 
   /** Takes over logins that were kept in another form. Their ports are in doubt. */
@@ -230,7 +208,7 @@ public final class LoginBook {
   }
 
   /** With every close applied. It has no rows if the line is unknown. */
-  private LineLog logOf(Line asked, Judge judge) {
+  LineLog logOf(Line asked, Judge judge) {
     Line line = kept(asked);
     LineLog log = table.get(LineLog.class, line);
     return log != null

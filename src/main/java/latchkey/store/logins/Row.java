@@ -96,6 +96,18 @@ public record Row(
     return new Row(serials, terms, breadth, sinceIndex, 0, false);
   }
 
+  Row asExpired() {
+    var ended =
+        new Terms(
+            terms.index(),
+            terms.atMs(),
+            terms.atMs(),
+            terms.lastMint(),
+            terms.past(),
+            terms.from());
+    return new Row(serials, ended, breadth, sinceIndex, unstarted, listed);
+  }
+
   /** A row of its own for one of the tokens that this one stands for. */
   Row narrowedTo(long token) {
     return new Row(serials.ofToken(token), terms, Breadth.TOKEN, sinceIndex, 0, true);
