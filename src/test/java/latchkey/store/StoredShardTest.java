@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import latchkey.consensus.Position;
 import latchkey.consensus.Promise;
 import latchkey.consensus.StoredMember;
@@ -23,6 +24,7 @@ import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
+import latchkey.model.Subject;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -61,18 +63,24 @@ class StoredShardTest {
     var state = new StoreState(_ -> true);
     new StoredMember<>(state, StoreCommand.CODEC).open(sample, scratch, fromSnapshot);
     long lockIndex = state.mirror.index();
+    int written = state.level();
     if (Feature.DEPOSITS.isOnAt(state.level())) {
       assertThat(
               state.deposits.settle(new StoreCommand.Settle(new long[0], 0), NOW_MS + 1).deposits())
           .extracting(Deposit::id, it -> it.record().array()[0])
           .containsExactly(
-              tuple((long) UNSPENT, (byte) UNSPENT),
-              tuple((long) SPENT_AFTER_THE_SNAPSHOT, (byte) SPENT_AFTER_THE_SNAPSHOT));
+              tuple(serial(UNSPENT, written), (byte) UNSPENT),
+              tuple(serial(SPENT_AFTER_THE_SNAPSHOT, written), (byte) SPENT_AFTER_THE_SNAPSHOT));
     }
-    state.apply(accept(lockIndex + 1, new Delta.Raised(raisedTo)));
+    boolean gainsNames = hasNames(raisedTo) && !hasNames(written);
+    List<Subject> barred = List.of(Subject.principal("alice"));
+    state.apply(
+        accept(
+            lockIndex + 1,
+            gainsNames ? new Delta.Upgraded(raisedTo, barred, false) : new Delta.Raised(raisedTo)));
 
-    int level = state.level();
-    assertThat(level).isGreaterThanOrEqualTo(raisedTo);
+    assertThat(state.level()).isGreaterThanOrEqualTo(raisedTo);
+    int level = gainsNames ? Shard.COUNTING : state.level(); // That which spelt its lines.
     Sample.checkHeldBy(state.mirror.view(), lockIndex);
     assertThat(state.confirmedAtMs()).isEqualTo(NOW_MS - 7);
     for (int token : List.of(SPENT, SPENT_AFTER_THE_SNAPSHOT)) {
@@ -81,13 +89,18 @@ class StoredShardTest {
       assertThat(state.lines().summary(line(token, level), NOW_MS).liveForMs())
           .isEqualTo(LIFETIME_MS);
     }
-    assertThat(refusalOf(state, redeem(UNSPENT, "first", level))).isEmpty();
+    Line current =
+        gainsNames
+            ? line(UNSPENT, level, state.mirror.view().names().standingName("alice", "core-1"))
+            : line(UNSPENT, level);
+    assertThat(refusalOf(state, redeem(UNSPENT, "first", current))).isEmpty();
     assertThat(state.lines().summary(line(REVOKED, level), NOW_MS).refusal())
         .contains(Refusal.REVOKED);
     assertThat(state.lines().admits(line(REVOKED, level), fresh(state), Long.MAX_VALUE, 0))
         .isFalse();
     assertThat(state.lines().summary(line(LOGGED_OUT, level), NOW_MS).refusal())
-        .contains(Refusal.NO_LOGIN);
+        .as("a line that has stopped")
+        .isEqualTo(hasNames(written) ? Optional.empty() : Optional.of(Refusal.NO_LOGIN));
     assertThat(((PromiseKeeper.Run) state.apply(new StoreCommand.BeginRun())).promise())
         .contains(PROMISE);
   }
@@ -100,26 +113,30 @@ class StoredShardTest {
                 accept(1, new Delta.Edited(Sample.EDITS)),
                 accept(2, new Delta.Raised(Level.NEWEST)),
                 new StoreCommand.Confirm(NOW_MS - 7),
-                mint(SPENT, LIVE_SIGN_IN),
+                mint(SPENT),
                 redeem(SPENT, "first", Level.NEWEST),
                 new StoreCommand.Start(line(SPENT, Level.NEWEST), "task", stamp(1)),
-                mint(UNSPENT, LIVE_SIGN_IN),
-                mint(REVOKED, Sample.REVOKED_SIGN_IN.serial()),
+                mint(UNSPENT),
+                mint(REVOKED),
                 redeem(REVOKED, "first", Level.NEWEST),
                 accept(3, new Delta.Marked(List.of(Sample.REVOCATION))),
                 new StoreCommand.Inspect(line(REVOKED, Level.NEWEST)),
-                mint(LOGGED_OUT, LIVE_SIGN_IN),
+                mint(LOGGED_OUT),
                 redeem(LOGGED_OUT, "first", Level.NEWEST),
                 new StoreCommand.End(
                     new StoreCommand.Stop(
                         line(LOGGED_OUT, Level.NEWEST), "task", Digest.of("stop"), 0),
                     false,
                     stamp(2)),
-                new StoreCommand.Settle(new long[] {SPENT, REVOKED, LOGGED_OUT}, Long.MAX_VALUE),
+                new StoreCommand.Settle(
+                    IntStream.of(SPENT, REVOKED, LOGGED_OUT)
+                        .mapToLong(it -> serial(it, Level.NEWEST))
+                        .toArray(),
+                    Long.MAX_VALUE),
                 new StoreCommand.BeginRun(),
                 new StoreCommand.KeepPromise(NOW_MS, 1, PROMISE)),
             List.of(
-                mint(SPENT_AFTER_THE_SNAPSHOT, LIVE_SIGN_IN),
+                mint(SPENT_AFTER_THE_SNAPSHOT),
                 redeem(SPENT_AFTER_THE_SNAPSHOT, "first", Level.NEWEST),
                 accept(4, new Delta.Marked(List.of(Sample.LOCK)))));
   }
@@ -132,18 +149,26 @@ class StoredShardTest {
     return new StoreCommand.Accept(Sample.page(index, delta));
   }
 
-  private static StoreCommand mint(int token, long signInSerial) {
-    var signIn = new SignIn("alice", signInSerial, 0, 1, NOW_MS + LIFETIME_MS);
+  private static StoreCommand mint(int token) {
     var record = new Bytes(new byte[] {(byte) token});
     return new StoreCommand.Mint(
-        Digest.of("token " + token), token, signIn, "core-1", LIFETIME_MS, record);
+        Digest.of("token " + token),
+        serial(token, Level.NEWEST),
+        signInOf(token),
+        "core-1",
+        LIFETIME_MS,
+        record);
   }
 
   private static StoreCommand redeem(int token, String request, int level) {
+    return redeem(token, request, line(token, level));
+  }
+
+  private static StoreCommand redeem(int token, String request, Line line) {
     return new StoreCommand.Redeem(
         Digest.of("token " + token),
         Digest.of(request),
-        line(token, level),
+        line,
         Standing.CURRENT,
         LIFETIME_MS,
         Optional.empty());
@@ -153,12 +178,36 @@ class StoredShardTest {
     return new StoreCommand.Stamp(id, DeviceTimes.NONE, ADDRESS);
   }
 
+  private static boolean hasNames(int level) {
+    return Feature.LOGIN_NAMES.isOnAt(level);
+  }
+
+  private static SignIn signInOf(int token) {
+    long serial = token == REVOKED ? Sample.REVOKED_SIGN_IN.serial() : LIVE_SIGN_IN;
+    return new SignIn("alice", serial, 0, 1, NOW_MS + LIFETIME_MS);
+  }
+
+  private static long serial(int token, int level) {
+    return hasNames(level)
+        ? Minted.serialFor(signInOf(token), "core-1", (long) token << Integer.SIZE)
+        : token;
+  }
+
   private static Line line(int token, int level) {
+    return line(
+        token,
+        level,
+        hasNames(level)
+            ? LoginName.ofSignIn(signInOf(token), "core-1", 0)
+            : new LoginName("alice", 0));
+  }
+
+  private static Line line(int token, int level, LoginName name) {
     return Line.of(
         Sample.DEVICE.name(),
         Sample.DEVICE.platform().lineKind(),
         level == Level.FIRST ? "" : ADDRESS.toString(),
-        new LoginName("alice", 0),
+        name,
         "198.51.100." + token,
         "0");
   }

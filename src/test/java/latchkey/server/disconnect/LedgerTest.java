@@ -226,7 +226,8 @@ class LedgerTest {
 
     runFor(6, ENDED_SESSION);
     assertThat(ledger.hasEndedAllBeside(due)).isTrue();
-    assertThat(ledger.hasEndedAllBeside(new Due(due.key(), SEEN, false, 2, true, false))).isFalse();
+    assertThat(ledger.hasEndedAllBeside(new Due(due.key(), SEEN, false, 2, true, false, false)))
+        .isFalse();
   }
 
   @Test
