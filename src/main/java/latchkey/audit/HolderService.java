@@ -1,5 +1,8 @@
 package latchkey.audit;
 
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -23,7 +26,7 @@ public final class HolderService implements Service {
   /** Well under the gap between a server's polls, so that each sees what it had sent before. */
   private static final long STOCK_SHARED_MS = 100;
 
-  private record Taken(long atMs, CompletableFuture<Stock> stock, List<Tail> tails) {}
+  private record Taken(long atMs, CompletableFuture<Stock> stock, SortedMap<String, Tail> tails) {}
 
   private final String region;
   private final Holder own;
@@ -132,15 +135,16 @@ public final class HolderService implements Service {
   }
 
   private Taken take() {
-    return new Taken(copies.monotonicMs(), stock(), own.tails());
+    var now = new Taken(copies.monotonicMs(), stock(), new TreeMap<>());
+    own.tails().forEach(tail -> now.tails().put(tail.segment(), tail));
+    return now;
   }
 
   /** For a process that holds no copies, and so needs nothing but these writers' records. */
   private synchronized Report report(
-      Stock stock, List<Tail> tails, long knownBaseId, List<String> writers) {
+      Stock stock, SortedMap<String, Tail> tails, long knownBaseId, List<String> writers) {
     Ranges held = stock.held().ofServers(writers);
     Ranges before = base.ofServers(writers);
-    List<String> prefixes = Piece.prefixesFor(writers);
     return new Report(
         stock.with(held.minus(before)),
         before.minus(held),
@@ -149,7 +153,11 @@ public final class HolderService implements Service {
             .filter(_ -> knownBaseId != baseId),
         copies.expired().ofServers(writers),
         copies.owed(),
-        tails.stream().filter(it -> prefixes.stream().anyMatch(it.segment()::startsWith)).toList(),
+        Piece.prefixesFor(writers).stream()
+            .flatMap(it -> tails.subMap(it, it + Character.MAX_VALUE).values().stream())
+            .distinct()
+            .sorted(Comparator.comparing(Tail::segment))
+            .toList(),
         copies.machine(),
         List.of());
   }

@@ -35,6 +35,7 @@ public final class GroupClient<Q> {
   private static final int RELAY_LEVEL = Level.of(Call.Relay.class);
   private static final long DESCRIBE_TIMEOUT_MS = 1000;
   private static final int MAX_PENDING = 50_000;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final Loop loop;
   private final Link link;
@@ -45,7 +46,8 @@ public final class GroupClient<Q> {
   private final Set<Pending<?>> pending = new LinkedHashSet<>();
 
   private final LeaderSearch leader;
-  private boolean watching;
+  private Loop.Timer watch = () -> {};
+  private long watchAtMs = NEVER;
   private boolean anyParked;
 
   /** Calls that get no decision in time fail with {@code noAnswer}. */
@@ -95,12 +97,11 @@ public final class GroupClient<Q> {
     pending.add(call);
     Route route = leader.route();
     if (route == null) {
-      anyParked = true;
+      park();
       leader.search();
     } else {
       call.sendTo(route);
     }
-    watch();
     return call.result;
   }
 
@@ -166,27 +167,52 @@ public final class GroupClient<Q> {
         .thenApply(answer -> Reply.open(answer, reply, level));
   }
 
-  private void watch() {
-    if (watching || pending.isEmpty()) {
-      return;
+  private void park() {
+    anyParked = true;
+    watchBy(loop.monotonicMs());
+  }
+
+  /** Has the calls looked at by this time, or in one period if that is later. */
+  private void watchBy(long dueMs) {
+    long nowMs = loop.monotonicMs();
+    long atMs = Math.max(isRelayed() ? nowMs : dueMs, nowMs + LeaderSearch.PERIOD_MS);
+    if (atMs < watchAtMs) {
+      watch.cancel();
+      watchAtMs = atMs;
+      watch = loop.schedule(atMs - nowMs, this::look);
     }
-    watching = true;
-    loop.schedule(
-        LeaderSearch.PERIOD_MS,
-        () -> {
-          watching = false;
-          long now = loop.monotonicMs();
-          if (anyParked) {
-            pending.stream().filter(call -> call.isOverdue(now)).toList().forEach(Pending::giveUp);
-            anyParked = pending.stream().anyMatch(call -> call.sentTo == null);
-          }
-          if (anyParked || pending.stream().anyMatch(call -> call.isUnheard(now))) {
-            leader.search();
-          } else {
-            leader.tryToGoDirect();
-          }
-          watch();
-        });
+  }
+
+  /** A leader that answers in time then never costs a wake-up. */
+  private void restIfIdle() {
+    if (pending.isEmpty() && !isRelayed()) {
+      watch.cancel();
+      watchAtMs = NEVER;
+    }
+  }
+
+  private boolean isRelayed() {
+    Route route = leader.route();
+    return route != null && route.relayed();
+  }
+
+  private void look() {
+    watchAtMs = NEVER;
+    long now = loop.monotonicMs();
+    if (anyParked) {
+      pending.stream().filter(call -> call.isOverdue(now)).toList().forEach(Pending::giveUp);
+      anyParked = pending.stream().anyMatch(call -> call.sentTo == null);
+    }
+    long dueMs =
+        anyParked ? now : pending.stream().mapToLong(Pending::unheardAtMs).min().orElse(NEVER);
+    if (dueMs <= now) {
+      leader.search();
+    } else {
+      leader.tryToGoDirect();
+    }
+    if (!pending.isEmpty()) {
+      watchBy(dueMs);
+    }
   }
 
   private final class Searcher implements LeaderSearch.Client {
@@ -250,10 +276,11 @@ public final class GroupClient<Q> {
       return sentTo == null && now >= deadlineMs;
     }
 
-    boolean isUnheard(long now) {
-      return now - sentAtMs > SUSPICIOUS_WAIT_MS
-          || now - Math.max(sentAtMs, leader.heardAtMs())
-              > Math.min(SILENCE_MS, (deadlineMs - sentAtMs) / 4);
+    /** When it will have waited too long, unless the leader answers something first. */
+    long unheardAtMs() {
+      long silenceMs = Math.min(SILENCE_MS, (deadlineMs - sentAtMs) / 4);
+      long silentSinceMs = Math.max(sentAtMs, leader.heardAtMs());
+      return 1 + Math.min(sentAtMs + SUSPICIOUS_WAIT_MS, silentSinceMs + silenceMs);
     }
 
     /** It may also be out on a relay that this client has since left. */
@@ -269,6 +296,7 @@ public final class GroupClient<Q> {
         return;
       }
       sentTo = route;
+      watchBy(unheardAtMs());
       int attempt = ++attempts;
       ask(route, request.get(), reply, lane, deadlineMs - sentAtMs)
           .whenComplete(
@@ -285,6 +313,7 @@ public final class GroupClient<Q> {
       if (failure == null || refused != null) {
         leader.heard();
         pending.remove(this);
+        restIfIdle();
         if (refused == null) {
           result.complete(answer);
         } else {
@@ -294,7 +323,7 @@ public final class GroupClient<Q> {
       }
       leader.failed(route);
       sentTo = null;
-      anyParked = true;
+      park();
       if (isOverdue(loop.monotonicMs())) {
         giveUp();
       }

@@ -1,5 +1,6 @@
 package latchkey.server;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -46,7 +47,6 @@ public final class Broker {
    */
   public record Status(Standing standing, long markIndex, long confirmationAgeMs) {}
 
-  private static final long NOTE_PERIOD_MS = 1000;
   private static final long UPGRADE_NEWS_MS = 400;
   private static final int MAX_OPENED_SECRETS = 100_000;
 
@@ -70,6 +70,7 @@ public final class Broker {
   private final Spreading spreading;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final Opening opening;
+  private Consumer<Renewal> reporting = _ -> {};
 
   private Broker(
       Core core, LineCache cache, Hashing passwords, BooleanSupplier portsOpen, Opening opening) {
@@ -292,13 +293,15 @@ public final class Broker {
 
   /** From now on, keeps the witness told of this server. */
   public void report(Supplier<ServerNote> note) {
-    core.loop.execute(() -> new KeyPoll(core, keyFit).start());
-    core.loop.every(
-        NOTE_PERIOD_MS,
+    core.loop.execute(
         () -> {
-          if (Feature.SELF_REPORTS.isOnAt(core.mirror.level())) {
-            core.witness.tell(note.get().withKeys(keyFit.vote()));
-          }
+          var keys = new KeyPoll(core, keyFit);
+          var self = new SelfReport(core, () -> note.get().withKeys(keyFit.vote()));
+          reporting =
+              renewal -> {
+                keys.askIfDue();
+                self.heard(renewal.hasNote());
+              };
         });
   }
 
@@ -417,6 +420,10 @@ public final class Broker {
       wellness.renewed();
       saver.progressed();
       opening.renewed();
+      reporting.accept(renewal);
+      if (Feature.QUIET_SERVERS.isOnAt(core.mirror.level())) {
+        core.depositorOf(layout().witnessOf(region())).heardOfOldest(renewal.oldestDepositMs());
+      }
     }
 
     @Override

@@ -59,10 +59,12 @@ final class Depositor {
   private boolean started;
   private boolean asking;
   private boolean correcting;
-  private long askAtMs;
+  private Loop.Timer ask = () -> {};
+  private boolean isDue;
 
   // These are guarded by this object's lock.
   private LongStream.Builder kept = LongStream.builder();
+  private boolean turnIsSet;
   private int unsettled;
   private int unkept;
   private long movedAtMs;
@@ -80,13 +82,52 @@ final class Depositor {
       return;
     }
     started = true;
-    askAtMs = core.loop.monotonicMs() + (near ? ASK_MS : FROM_AFAR_MS);
-    core.loop.every(
-        SETTLE_MS,
-        () -> {
-          correct();
-          settle();
-        });
+    askLater();
+  }
+
+  /**
+   * Takes the shard's own word on its oldest deposit. While that keeps coming, the shard is asked
+   * only when one is overdue. Call it on the loop.
+   */
+  void heardOfOldest(long ageMs) {
+    if (ageMs <= OVERDUE_MS - ASK_MS) {
+      askLater();
+    }
+  }
+
+  private void askLater() {
+    ask.cancel();
+    isDue = false;
+    ask = core.loop.schedule(near ? ASK_MS : FROM_AFAR_MS, this::askNow);
+  }
+
+  /** Other servers, which are not cut off, can look after another region's shard. */
+  private void askNow() {
+    askLater();
+    isDue = near || core.lease.standing() == Standing.CURRENT;
+    settle();
+  }
+
+  /** Whatever else comes meanwhile shares the turn. */
+  private synchronized void takeATurnSoon() {
+    if (!turnIsSet) {
+      turnIsSet = true;
+      core.loop.schedule(SETTLE_MS, this::takeATurn);
+    }
+  }
+
+  private void takeATurn() {
+    synchronized (this) {
+      turnIsSet = false;
+    }
+    correct();
+    settle();
+  }
+
+  private void goOnIfOwing() {
+    if (isDue || hasKept() || !failures.untold().isEmpty()) {
+      takeATurnSoon();
+    }
   }
 
   /** What a command should carry. It is nothing while the audit log is in trouble. */
@@ -120,6 +161,7 @@ final class Depositor {
   void failed(long id, Bytes record, Refusal why) {
     if (record.array().length > 0) {
       failures.add(new Deposit.Failed(id, Digest.of(record.array()), why.code()));
+      takeATurnSoon();
     }
   }
 
@@ -153,6 +195,7 @@ final class Depositor {
     if (isKept) {
       kept.add(id);
       unsettled++;
+      takeATurnSoon();
     } else {
       failedAtMs = movedAtMs;
     }
@@ -194,25 +237,17 @@ final class Depositor {
               (_, failure) -> {
                 correcting = false;
                 failures.markTold(failure == null ? untold.size() : 0);
+                goOnIfOwing();
               });
     }
   }
 
-  /** Other servers, which are not cut off, can look after another region's shard. */
-  private boolean isDue(long nowMs) {
-    if (nowMs >= askAtMs && !near && core.lease.standing() != Standing.CURRENT) {
-      askAtMs = nowMs + FROM_AFAR_MS;
-    }
-    return nowMs >= askAtMs;
-  }
-
   private void settle() {
-    long nowMs = core.loop.monotonicMs();
-    if (asking || !Feature.DEPOSITS.isOnAt(core.mirror.level()) || !(hasKept() || isDue(nowMs))) {
+    if (asking || !Feature.DEPOSITS.isOnAt(core.mirror.level()) || !(hasKept() || isDue)) {
       return;
     }
     asking = true;
-    askAtMs = nowMs + (near ? ASK_MS : FROM_AFAR_MS);
+    askLater();
     long[] ids = takeKept();
     long overdueMs = !isPrompt() ? Long.MAX_VALUE : near ? OVERDUE_MS : FROM_AFAR_MS;
     shard
@@ -225,6 +260,7 @@ final class Depositor {
               } else {
                 putBack(ids);
               }
+              goOnIfOwing();
             });
   }
 

@@ -13,7 +13,6 @@ import latchkey.wire.Feature;
  * are, the less often each one asks. Everything here runs on the loop.
  */
 final class KeyPoll {
-  private static final long TICK_MS = 250;
   private static final long MS_PER_SERVER = 2000;
   private static final long FIRST_WITHIN_MS = 30_000;
 
@@ -28,11 +27,8 @@ final class KeyPoll {
     dueAtMs = core.loop.monotonicMs() + core.around.random().nextLong(FIRST_WITHIN_MS);
   }
 
-  void start() {
-    core.loop.every(TICK_MS, this::tick);
-  }
-
-  private void tick() {
+  /** Call it with each renewal. */
+  void askIfDue() {
     long nowMs = core.loop.monotonicMs();
     if (Feature.COMPARED_KEYS.isOnAt(core.mirror.level())
         && nowMs - askedAtMs >= MS_PER_SERVER

@@ -21,6 +21,8 @@ final class Wellness {
   private final Lease lease;
   private final Mirror mirror;
   private final BooleanSupplier keyFits;
+  private @Nullable HealthLog log;
+  private Loop.Timer nextLook = () -> {};
   private Want wanted;
   private long renewedAtMs = Long.MIN_VALUE / 2;
   private long movedAtMs = Long.MIN_VALUE / 2;
@@ -35,13 +37,19 @@ final class Wellness {
   }
 
   void writeTo(HealthLog log) {
-    loop.schedule(START_MS, () -> loop.every(PERIOD_MS, () -> write(log)));
+    loop.schedule(
+        START_MS,
+        () -> {
+          this.log = log;
+          look(PERIOD_MS);
+        });
   }
 
   void renewed() {
     renewedAtMs = loop.monotonicMs();
     wanted = mirror.want();
     diverged = false;
+    look(Math.max(PERIOD_MS, lease.leftMs()));
   }
 
   void diverged() {
@@ -81,7 +89,12 @@ final class Wellness {
         : "Its witness is silent: check the link to the region's first shard, and that shard's majority";
   }
 
-  private void write(HealthLog log) {
+  private void look(long againInMs) {
+    if (log == null) {
+      return;
+    }
+    nextLook.cancel();
+    nextLook = loop.schedule(againInMs, () -> look(PERIOD_MS));
     String trouble = trouble();
     if (trouble == null) {
       log.well();

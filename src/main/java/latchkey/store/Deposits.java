@@ -78,8 +78,12 @@ final class Deposits {
     }
   }
 
+  /** Since the one that has waited longest was made or given out. 0 if there is none. */
+  long oldestWaitMs(long nowMs) {
+    return held.isEmpty() ? 0 : nowMs - held.firstEntry().getValue().sinceMs();
+  }
+
   private boolean isOldestOverdue(StoreCommand.Settle settle, long nowMs) {
-    return !held.isEmpty()
-        && nowMs - held.firstEntry().getValue().sinceMs() > Math.max(0, settle.overdueAfterMs());
+    return oldestWaitMs(nowMs) > Math.max(0, settle.overdueAfterMs());
   }
 }

@@ -23,6 +23,12 @@ final class RegionStrain {
   /** Less than this is no burden to any server, however little the others have. */
   private static final long LIGHT_PERMITS_PER_S = 500;
 
+  /**
+   * Every poll asks for the backlog, which takes a sort of all the reporters. So it is reused for a
+   * millisecond for each so many of them.
+   */
+  private static final int REPORTERS_PER_MS = 10;
+
   private static final class Reporter {
     boolean server;
     boolean serving;
@@ -35,6 +41,8 @@ final class RegionStrain {
 
   private final Map<String, Reporter> reporters = new HashMap<>();
   private long lateAtMs = Long.MIN_VALUE / 2;
+  private long weighedMs;
+  private long weighedAtMs = Long.MIN_VALUE / 2;
   private double sharePerS;
   private long sharedOutAtMs = Long.MIN_VALUE / 2;
 
@@ -80,6 +88,14 @@ final class RegionStrain {
     if (nowMs - lateAtMs > MEMORY_MS) {
       return 0;
     }
+    if (nowMs - weighedAtMs >= reporters.size() / REPORTERS_PER_MS) {
+      weighedAtMs = nowMs;
+      weighedMs = weigh(nowMs);
+    }
+    return weighedMs;
+  }
+
+  private long weigh(long nowMs) {
     List<Reporter> latestFirst =
         reporters.values().stream()
             .filter(reporter -> nowMs - reporter.heardAtMs <= MEMORY_MS)

@@ -18,6 +18,8 @@ import latchkey.wire.Since;
  * @param backlogMs how late the region's work is
  * @param overShare whether the follower answers well over its share of the region's commands
  * @param localLocks for a follower that has not heard this very list
+ * @param oldestDepositMs how long the witness's oldest deposit has waited, or 0 if it has none
+ * @param hasNote whether the witness has a {@link ServerNote} of the follower's
  */
 public record Renewal(
     long markIndex,
@@ -28,4 +30,6 @@ public record Renewal(
     long timeMs,
     @Since(3) long backlogMs,
     @Since(3) boolean overShare,
-    @Since(3) Optional<LockList> localLocks) {}
+    @Since(3) Optional<LockList> localLocks,
+    @Since(5) long oldestDepositMs,
+    @Since(5) boolean hasNote) {}

@@ -137,7 +137,9 @@ final class Witness {
                     strain.isOverShare(caller, loop.monotonicMs()),
                     lacksLocks(caller, poll)
                         ? Optional.of(new LockList(state.localLocks().all()))
-                        : Optional.empty()));
+                        : Optional.empty(),
+ state.deposits.oldestWaitMs(replica.nowMs()),
+ notes.containsKey(caller.id())));
   }
 
   /**
