@@ -18,10 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Outflow {
   /** A page ends after so long a silence. */
-  private static final long IDLE_MS = 500;
+  private static final long IDLE_MS = 1000;
 
   /** While disks falter, turns may come faster than this. Plain records are then sent instead. */
   private static final long SHORTEST_MS = 1000;
+
+  /**
+   * Or at this age. Each page of a search's results reads every stored page that spans its time.
+   */
+  private static final long LONGEST_PAGE_MS = 5000;
+
+  private static final long NO_PAGE = Long.MAX_VALUE;
 
   private final Loop loop;
   private final Holder own;
@@ -30,7 +37,8 @@ final class Outflow {
   private @Nullable Packer packer;
   private long startedMs;
   private long lastBatchMs;
-  private boolean watching;
+  private long pageStartedMs = NO_PAGE;
+  private Loop.Timer watch = () -> {};
 
   Outflow(Loop loop, Holder own, Function<Member, RemoteHolder> reach) {
     this.loop = loop;
@@ -45,7 +53,7 @@ final class Outflow {
     lastBatchMs = loop.monotonicMs();
     if (packer != null && !packer.takes(batch)) {
       seal(true);
-    } else if (!followers.containsAll(members) && lastBatchMs - startedMs >= SHORTEST_MS) {
+    } else if (lastBatchMs - startedMs >= (followers.containsAll(members) ? Packer.LONGEST_MS : SHORTEST_MS)) {
       seal(false);
     }
     if (packer == null) {
@@ -54,10 +62,12 @@ final class Outflow {
       followers.addAll(members);
     }
     followers.retainAll(members);
-    if (!watching) {
-      watching = true;
-      loop.every(IDLE_MS, this::tick);
+    if (lastBatchMs - LONGEST_PAGE_MS >= pageStartedMs) {
+      endPage();
     }
+    pageStartedMs = Math.min(pageStartedMs, lastBatchMs);
+    watch.cancel();
+    watch = loop.schedule(IDLE_MS, this::rest);
   }
 
   /** Compresses the batch, if anybody follows. */
@@ -87,10 +97,15 @@ final class Outflow {
             });
   }
 
-  private void tick() {
-    if (loop.monotonicMs() - startedMs >= Packer.LONGEST_MS) {
-      seal(false);
-    } else if (packer != null && loop.monotonicMs() - lastBatchMs >= IDLE_MS) {
+  private void rest() {
+    endPage();
+    long leftMs = startedMs + Packer.LONGEST_MS - loop.monotonicMs();
+    watch = loop.schedule(Math.max(0, leftMs), () -> seal(false));
+  }
+
+  private void endPage() {
+    pageStartedMs = NO_PAGE;
+    if (packer != null) {
       packer.endPage().ifPresent(piece -> offer(piece, followers));
     }
   }
@@ -98,7 +113,7 @@ final class Outflow {
   private void seal(boolean full) {
     if (packer != null) {
       List<Member> last = List.copyOf(followers);
-      packer.endPage().ifPresent(piece -> offer(piece, last));
+      endPage();
       packer.seal(full).thenAcceptAsync(piece -> offer(piece, last), loop);
     }
     packer = null;

@@ -109,6 +109,11 @@ final class MemberAudit {
           }
 
           @Override
+          public boolean hasJournal() {
+            return lane.has(Feature.AUDIT_JOURNAL);
+          }
+
+          @Override
           public void load(Ranges held) throws IOException {
             writers.load(held);
           }

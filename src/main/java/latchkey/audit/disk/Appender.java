@@ -18,7 +18,7 @@ final class Appender {
   Appender(Catalogue catalogue, RotatingFile file, Room room, Executor writer) {
     this.catalogue = catalogue;
     this.file = file;
-    queue = new WriteQueue<>(room.guard(file::open, this::write), writer);
+    queue = new WriteQueue<>(room.guard(file::open, this::write), writer, () -> 0);
   }
 
   CompletableFuture<Void> add(Batch batch, boolean vital) {

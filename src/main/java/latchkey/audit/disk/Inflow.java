@@ -1,5 +1,12 @@
 package latchkey.audit.disk;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ExecutionException;
+import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -25,32 +32,64 @@ import latchkey.linux.Syncs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segments that are growing in a member's folder. Each has a queue of its own, so that their
- * syncs go on at once, and the file system can merge them.
+ * The segments that are growing in a member's folder. Whatever arrives for any of them during one
+ * sync shares the next, which is the {@link Journal}'s if it is for more than one.
  */
 final class Inflow {
-  /** A sender ends its page within a second, so by now it has died or has turned elsewhere. */
-  private static final long OPEN_PAGE_NS = SECONDS.toNanos(5);
+  /**
+   * A group is followed by a pause of this much for each growing segment, so that hundreds of
+   * servers share a few hundred syncs a second. See journal/a-cheap-server.md.
+   */
+  private static final long PAUSE_PER_SEGMENT_NS = 20_000;
 
-  private static final long OPEN_SEGMENT_NS = MILLISECONDS.toNanos(Packer.LONGEST_MS + 60_000);
+  private static final long SHORTEST_PAUSE_NS = 400_000;
+  private static final long LONGEST_PAUSE_NS = 8_000_000;
 
-  /** See {@link WritersFiles#markOf}. */
-  private static final long MARKED_NS = SECONDS.toNanos(3);
+  private record Addition(GrowingSegment segment, Piece piece) {}
+
+  /** A segment, with the queue that its pieces go through. It changes queues only while idle. */
+  private final class Inlet {
+    final GrowingSegment segment;
+    final AtomicInteger queued = new AtomicInteger();
+    WriteQueue<Addition> queue = newQueue(() -> 0);
+
+    Inlet(String name) {
+      segment = new GrowingSegment(catalogue, name);
+    }
+  }
+
+  private interface Step {
+    void take(GrowingSegment segment) throws IOException;
+  }
 
   private final Catalogue catalogue;
   private final Room room;
-  private final Executor writers;
-  private final Map<String, Segment> growing = new TreeMap<>();
+  private final ExecutorService writers;
+  private final Journal journal;
+  private final WriteQueue<Addition> shared;
+  private final Map<String, Inlet> growing = new TreeMap<>();
+  private volatile boolean sharesSyncs;
+  private Future<?> settling = completedFuture(null);
 
-  Inflow(Catalogue catalogue, Room room, Executor writers) {
+  Inflow(Catalogue catalogue, Room room, Journal journal, ExecutorService writers) {
     this.catalogue = catalogue;
     this.room = room;
+    this.journal = journal;
     this.writers = writers;
+    shared = newQueue(this::pauseNs);
+  }
+
+  /**
+   * Call it once no release that ignores the journal can be put back. Until then each segment has a
+   * queue of its own, so that their syncs go on at once.
+   */
+  void shareSyncs() {
+    sharesSyncs = true;
   }
 
   synchronized CompletableFuture<Void> append(Piece piece, boolean vital) {
-    Segment segment = growing.get(piece.segment());
-    if (segment == null || segment.hasEnded) {
+    Inlet inlet = growing.get(piece.segment());
+    if (inlet == null || inlet.segment.hasEnded()) {
       Volume known = catalogue.named(piece.segment());
       if (known != null && known.isIndexed()) {
         return completedFuture(null);
@@ -58,155 +97,154 @@ final class Inflow {
       if (known != null || piece.offset() > 0) {
         return failedFuture(new IOException("that segment is not growing here"));
       }
-      segment = new Segment(piece.segment());
-      growing.put(piece.segment(), segment);
+      inlet = new Inlet(piece.segment());
+      growing.put(piece.segment(), inlet);
     }
-    return segment.queue.add(piece, piece.bytes().length, vital);
+    AtomicInteger queued = inlet.queued;
+    if (queued.getAndIncrement() == 0 && sharesSyncs) {
+      inlet.queue = shared;
+    }
+    return inlet
+        .queue
+        .add(new Addition(inlet.segment, piece), piece.bytes().length, vital)
+        .whenComplete((_, _) -> queued.decrementAndGet());
   }
 
-  synchronized List<Tail> tails() {
-    return growing.values().stream()
-        .filter(it -> !it.hasEnded && !it.isForgotten())
-        .map(it -> new Tail(it.name, it.length))
+  List<Tail> tails() {
+    return segments().stream()
+        .filter(it -> !it.hasEnded() && !it.isForgotten())
+        .map(GrowingSegment::tail)
         .toList();
   }
 
   /** Closes those that nothing will be added to. They are then compressed like any other file. */
   void closeForsaken() throws IOException {
     close(it -> it.isForsaken() || it.isForgotten());
-    for (Segment segment : marked()) {
-      if (System.nanoTime() - segment.unmarkAtNs > 0) {
-        segment.unmark();
-      }
+    for (GrowingSegment segment : segments()) {
+      segment.unmarkIfDue();
+    }
+  }
+
+  /** Its syncs may be many and slow, so this only starts it, and reports the last one's failure. */
+  void settleJournal() throws ExecutionException, InterruptedException {
+    Future<?> last = settling;
+    if (last.isDone()) {
+      settling =
+          writers.submit(
+              () -> {
+                journal.settle(false);
+                return true;
+              });
+      last.get();
     }
   }
 
   void closeAll() throws IOException {
     close(_ -> true);
+    journal.settle(true);
   }
 
-  private synchronized List<Segment> marked() {
-    return growing.values().stream().filter(it -> it.isMarked).toList();
+  private synchronized List<GrowingSegment> segments() {
+    return growing.values().stream().map(it -> it.segment).toList();
   }
 
-  private void close(Predicate<Segment> due) throws IOException {
-    var closing = new ArrayList<Segment>();
+  private void close(Predicate<GrowingSegment> due) throws IOException {
+    var closing = new ArrayList<GrowingSegment>();
     synchronized (this) {
-      growing.values().removeIf(it -> it.hasEnded);
-      for (Segment segment : growing.values()) {
-        if (segment.queue.isIdle() && due.test(segment)) {
-          segment.hasEnded = true;
-          closing.add(segment);
+      growing.values().removeIf(it -> it.segment.hasEnded());
+      for (Inlet inlet : growing.values()) {
+        if (inlet.queued.get() == 0 && due.test(inlet.segment)) {
+          inlet.segment.refuseMore();
+          closing.add(inlet.segment);
         }
       }
     }
-    for (Segment segment : closing) {
+    for (GrowingSegment segment : closing) {
       segment.end();
     }
   }
 
-  private final class Segment {
-    final String name;
-    final Volume volume;
-    final WriteQueue<Piece> queue =
-        new WriteQueue<>(room.guard(this::prepare, this::write), writers);
-    @Nullable OpenFile file;
-    volatile long length;
-    volatile long deadlineNs = System.nanoTime() + OPEN_PAGE_NS;
-    volatile boolean hasEnded;
-    volatile boolean isMarked;
-    volatile long unmarkAtNs;
+  private WriteQueue<Addition> newQueue(LongSupplier pauseNs) {
+    return new WriteQueue<>(
+        room.guard(
+            () -> DurableFile.createFolder(catalogue.folder()), group -> new Group(group).commit()),
+        writers,
+        pauseNs);
+  }
 
-    Segment(String name) {
-      this.name = name;
-      volume = Volume.growing(catalogue.folder().resolve(name));
-    }
+  private synchronized long pauseNs() {
+    long pauseNs = growing.size() * PAUSE_PER_SEGMENT_NS;
+    return pauseNs < SHORTEST_PAUSE_NS ? 0 : Math.min(pauseNs, LONGEST_PAUSE_NS);
+  }
 
-    boolean isForsaken() {
-      return System.nanoTime() - deadlineNs > 0;
-    }
+  /** The pieces of one sync. A segment that fails is ended, and fails no other's pieces. */
+  private final class Group {
+    final Map<GrowingSegment, List<WriteQueue.Write<Addition>>> sound = new LinkedHashMap<>();
+    @Nullable IOException trouble;
 
-    /** Whether its file has been put aside as damaged, or has left the folder. */
-    boolean isForgotten() {
-      return length > 0 && !volume.equals(catalogue.named(name));
-    }
-
-    void prepare() throws IOException {
-      if (file == null) {
-        DurableFile.createFolder(catalogue.folder());
+    Group(List<WriteQueue.Write<Addition>> writes) {
+      for (WriteQueue.Write<Addition> write : writes) {
+        sound.computeIfAbsent(write.item().segment(), _ -> new ArrayList<>(2)).add(write);
       }
     }
 
-    /** Several senders may bring the same bytes. Only those past the end are written. */
-    void write(List<WriteQueue.Write<Piece>> group) throws IOException {
-      var written = new ArrayList<Piece>(group.size());
-      long end = length;
+    void commit() throws IOException {
+      withEach(this::write);
+      if (sound.keySet().stream().anyMatch(GrowingSegment::isNew)) {
+        syncNames();
+      }
+      if (sound.size() < 2 || !journal.commit(entries())) {
+        withEach(GrowingSegment::sync);
+      }
+      withEach(GrowingSegment::confirm);
+      if (trouble != null) {
+        sound.values().forEach(writes -> writes.forEach(it -> it.synced().complete(null)));
+        throw trouble;
+      }
+    }
+
+    void write(GrowingSegment segment) throws IOException {
+      for (WriteQueue.Write<Addition> write : requireNonNull(sound.get(segment))) {
+        if (!segment.write(write.item().piece())) {
+          write.fail("that piece would leave a gap");
+        }
+      }
+    }
+
+    void syncNames() {
       try {
-        for (WriteQueue.Write<Piece> write : group) {
-          Piece piece = write.item();
-          if (piece.end() > end && (hasEnded || piece.offset() > end)) {
-            write.fail("that piece would leave a gap");
-          } else if (piece.end() > end) {
-            var bytes = ByteBuffer.wrap(piece.bytes()).position((int) (end - piece.offset()));
-            while (bytes.hasRemaining()) {
-              end += file().write(bytes);
-            }
-            written.add(piece);
-          }
-        }
-        if (!written.isEmpty()) {
-          Syncs.force(file(), false);
-        }
-        if (isForgotten() || (file != null && !file.isInPlace(end))) {
-          catalogue.forget(volume);
-          throw new IOException(name + " has been moved, changed or put aside as damaged");
-        }
-        if (!written.isEmpty()) {
-          synced(written);
-        }
+        DurableFile.syncName(catalogue.live().path());
       } catch (IOException e) {
-        end();
-        throw e;
+        List.copyOf(sound.keySet()).forEach(segment -> drop(segment, e));
       }
     }
 
-    void synced(List<Piece> pieces) throws IOException {
-      Piece last = pieces.getLast();
-      pieces.forEach(volume::grew);
-      length = last.end();
-      boolean midPage = last.ending() == Piece.Ending.BATCH;
-      deadlineNs = System.nanoTime() + (midPage ? OPEN_PAGE_NS : OPEN_SEGMENT_NS);
-      if (last.ending() == Piece.Ending.SEGMENT) {
-        volume.moveTo(volume.path());
-        end();
+    List<JournalEntry> entries() {
+      return sound.keySet().stream()
+          .flatMap(segment -> segment.unconfirmed().stream())
+          .map(piece -> new JournalEntry(piece.segment(), piece.offset(), piece.bytes()))
+          .toList();
+    }
+
+    /** A segment whose pieces have all been refused may already be another thread's. */
+    void withEach(Step step) {
+      sound.values().removeIf(writes -> writes.stream().allMatch(it -> it.synced().isDone()));
+      for (GrowingSegment segment : List.copyOf(sound.keySet())) {
+        try {
+          step.take(segment);
+        } catch (IOException e) {
+          drop(segment, e);
+        }
       }
     }
 
-    FileChannel file() throws IOException {
-      if (file == null) {
-        catalogue.startGrowing(volume);
-        file = OpenFile.open(volume.path(), CREATE_NEW);
-        Files.write(WritersFiles.markOf(volume.path()), new byte[0]);
-        unmarkAtNs = System.nanoTime() + MARKED_NS;
-        isMarked = true;
-        DurableFile.syncName(volume.path());
-      }
-      return file.channel();
-    }
-
-    void end() throws IOException {
-      try (OpenFile closing = file) {
-        file = null;
-        catalogue.stopGrowing(volume, closing != null);
-        hasEnded = true;
-      }
-      unmark();
-    }
-
-    void unmark() throws IOException {
-      if (isMarked) {
-        isMarked = false;
-        Files.deleteIfExists(WritersFiles.markOf(volume.path()));
+    void drop(GrowingSegment segment, IOException why) {
+      sound.remove(segment);
+      trouble = why;
+      try {
+        segment.end();
+      } catch (IOException e) {
+        why.addSuppressed(e);
       }
     }
   }

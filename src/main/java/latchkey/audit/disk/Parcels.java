@@ -59,6 +59,13 @@ final class Parcels {
     return Optional.of(new Parcel(requireNonNull(names.get(path)), extent));
   }
 
+  /** For any thread. It touches no file. */
+  boolean mayHaveMoreThan(Tail tail) {
+    Volume volume = catalogue.named(tail.segment());
+    return tail.segment().startsWith(Piece.FILE_PREFIX)
+        || (volume != null && volume.mayBeLongerThan(tail.length()));
+  }
+
   Optional<Piece> after(Tail tail) throws IOException {
     Volume volume = named.getOrDefault(tail.segment(), catalogue.named(tail.segment()));
     if (volume == null) {

@@ -15,6 +15,11 @@ public interface Retention {
     return false;
   }
 
+  /** Whether {@link Feature#AUDIT_JOURNAL} is on. */
+  default boolean hasJournal() {
+    return false;
+  }
+
   /** Whether archives that mix servers' records are written again, sorted. */
   default boolean sorts() {
     return false;

@@ -1,5 +1,6 @@
 package latchkey.audit.disk;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -56,6 +57,7 @@ public final class Shelf implements Holder, Closeable {
   private final Space.Gauge gauge;
   private final Room room;
   private final Appender appender;
+  private final Journal journal;
   private final Inflow inflow;
   private final Parcels parcels;
   private final Compression compression;
@@ -81,7 +83,8 @@ public final class Shelf implements Holder, Closeable {
     this.maxFileBytes = maxFileBytes;
     room = new Room(folder, gauge);
     appender = new Appender(catalogue, file, room, writer);
-    inflow = new Inflow(catalogue, room, segmentWriters);
+    journal = new Journal(folder);
+    inflow = new Inflow(catalogue, room, journal, segmentWriters);
     parcels = new Parcels(catalogue);
     compression = new Compression(catalogue);
   }
@@ -93,7 +96,7 @@ public final class Shelf implements Holder, Closeable {
 
   /** Reads what the folder holds, in the background, and from then on keeps it tidy. */
   public void start(Retention retention) {
-    var started = new Tidying(catalogue, file, writer, inflow, compression, retention);
+    var started = new Tidying(catalogue, file, writer, inflow, journal, compression, retention);
     tidying = started;
     tidier.scheduleWithFixedDelay(started, 0, TIDY_GAP_MS, MILLISECONDS);
     tidier.scheduleWithFixedDelay(room::tryIfFailing, 0, TIDY_GAP_MS, MILLISECONDS);
@@ -134,7 +137,9 @@ public final class Shelf implements Holder, Closeable {
 
   @Override
   public CompletableFuture<Optional<Piece>> after(Tail tail) {
-    return onceLoaded(reader, () -> parcels.after(tail));
+    return hasLoaded() && !parcels.mayHaveMoreThan(tail)
+        ? completedFuture(Optional.empty())
+        : onceLoaded(reader, () -> parcels.after(tail));
   }
 
   @Override
@@ -222,10 +227,14 @@ public final class Shelf implements Holder, Closeable {
     return records;
   }
 
+  private boolean hasLoaded() {
+    Tidying started = tidying;
+    return started != null && started.hasLoaded();
+  }
+
   /** Until the files have been read, an answer would make records look lost. */
   private <T> CompletableFuture<T> onceLoaded(ExecutorService threads, Callable<T> work) {
-    Tidying started = tidying;
-    if (started == null || !started.hasLoaded()) {
+    if (!hasLoaded()) {
       return failedFuture(new IOException("the audit files have not been read yet"));
     }
     var result = new CompletableFuture<T>();

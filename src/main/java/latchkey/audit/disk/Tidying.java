@@ -27,6 +27,7 @@ final class Tidying implements Runnable {
   private final RotatingFile file;
   private final ExecutorService writer;
   private final Inflow inflow;
+  private final Journal journal;
   private final Compression compression;
   private final Retention retention;
   private volatile boolean loaded;
@@ -41,9 +42,11 @@ final class Tidying implements Runnable {
       RotatingFile file,
       ExecutorService writer,
       Inflow inflow,
+      Journal journal,
       Compression compression,
       Retention retention) {
     this.inflow = inflow;
+    this.journal = journal;
     this.compression = compression;
     this.catalogue = catalogue;
     this.file = file;
@@ -63,6 +66,10 @@ final class Tidying implements Runnable {
     }
     if (!loaded) {
       return;
+    }
+    if (retention.hasJournal()) {
+      inflow.shareSyncs();
+      attempt("settle", inflow::settleJournal);
     }
     attempt("close", inflow::closeForsaken);
     attempt("prepare", retention::prepare);
@@ -124,6 +131,7 @@ final class Tidying implements Runnable {
       catalogue.recount();
       liveIsLoaded = true;
     }
+    journal.recover();
     catalogue.refresh();
     retention.load(catalogue.held());
     loaded = true;

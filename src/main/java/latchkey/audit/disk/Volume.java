@@ -36,6 +36,7 @@ final class Volume {
   private volatile Extent extent = Extent.EMPTY;
   private volatile boolean hasUnnumbered;
   private volatile long closedBytes;
+  private volatile long grownBytes = Long.MAX_VALUE;
   private volatile boolean closedHere;
   private volatile boolean indexed;
   private volatile boolean sorted;
@@ -178,6 +179,12 @@ final class Volume {
       extent = extent.plus(page.extent());
     }
     endsMidPage = piece.ending() == Piece.Ending.BATCH;
+    grownBytes = piece.end();
+  }
+
+  /** It takes no lock, and so never waits for the disk. */
+  boolean mayBeLongerThan(long bytes) {
+    return indexed || grownBytes > bytes;
   }
 
   /** Call it when nothing more will be added to a segment. */

@@ -1,5 +1,7 @@
 package latchkey.audit.disk;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.locks.LockSupport;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
@@ -28,11 +30,16 @@ final class WriteQueue<T> {
 
   private final Writer<T> writer;
   private final Executor threads;
+  private final LongSupplier pauseNs;
   private List<Write<T>> queue = new ArrayList<>();
   private long queuedBytes;
   private boolean running;
 
-  WriteQueue(Writer<T> writer, Executor threads) {
+  /**
+   * @param pauseNs how long to wait after a group, so that the next one is larger
+   */
+  WriteQueue(Writer<T> writer, Executor threads, LongSupplier pauseNs) {
+    this.pauseNs = pauseNs;
     this.writer = writer;
     this.threads = threads;
   }
@@ -71,6 +78,7 @@ final class WriteQueue<T> {
       } catch (IOException e) {
         group.forEach(write -> write.synced().completeExceptionally(e));
       }
+      LockSupport.parkNanos(pauseNs.getAsLong());
     }
   }
 

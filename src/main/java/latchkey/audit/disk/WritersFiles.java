@@ -1,5 +1,6 @@
 package latchkey.audit.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -34,7 +35,8 @@ public final class WritersFiles {
   /** Starts the names of this process's two files of notes, which take turns between saves. */
   private final String ownNotes = TAKEN + UUID.randomUUID();
 
-  private volatile int turn;
+  private int turn;
+  private @Nullable OutputStream openNotes;
 
   public WritersFiles(Path folder, Writers writers) {
     this.folder = folder;
@@ -53,9 +55,12 @@ public final class WritersFiles {
    * For any thread. Notes a record that is newer than the last save. The note is not synced, so it
    * outlasts only the process.
    */
-  public void note(Ranges record) {
+  public synchronized void note(Ranges record) {
     try {
-      Files.writeString(notes(turn), Checksummed.text(record) + END_OF_NOTE, CREATE, APPEND);
+      if (openNotes == null) {
+        openNotes = Files.newOutputStream(notes(turn), CREATE, APPEND);
+      }
+      openNotes.write((Checksummed.text(record) + END_OF_NOTE).getBytes(UTF_8));
     } catch (IOException _) {
       // The next save has it, or says what is wrong.
     }
@@ -78,8 +83,7 @@ public final class WritersFiles {
 
   /** The sign of a loss goes only once its effect is saved. */
   public void save() throws IOException {
-    int last = turn;
-    turn = 1 - last;
+    int last = endTurn();
     Ranges now = writers.newest();
     heard.save();
     unfinished.save();
@@ -92,6 +96,14 @@ public final class WritersFiles {
     }
     oldMarks = List.of();
     Files.deleteIfExists(notes(last));
+  }
+
+  private synchronized int endTurn() throws IOException {
+    try (OutputStream _ = openNotes) {
+      openNotes = null;
+      turn = 1 - turn;
+    }
+    return 1 - turn;
   }
 
   private Path notes(int ofTurn) {

@@ -1,0 +1,183 @@
+package latchkey.audit.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import latchkey.linux.DurableFile;
+import latchkey.linux.Syncs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes what was added to many segments durable with one sync.
+ *
+ * <p>The bytes are already in their segments, where readers find them, but are not synced there. A
+ * file of the journal has them too, and is deleted only once those segments have been synced. After
+ * a power loss, {@link #recover} puts them back.
+ */
+final class Journal {
+  private static final String PREFIX = ".journal-";
+
+  private static final long SETTLE_AT_BYTES = 4 << 20;
+  private static final long SETTLE_AFTER_NS = SECONDS.toNanos(10);
+
+  /** Recovery reads the files whole, so one takes no more than this while it waits to be settled. */
+  private static final long MOST_BYTES = 32 << 20;
+
+  /** One file, and the segments that it has bytes of. */
+  private static final class Part {
+    final OpenFile file;
+    final Set<String> segments = new HashSet<>();
+    final long beganNs = System.nanoTime();
+    long length;
+    boolean hasFailed;
+
+    Part(OpenFile file) {
+      this.file = file;
+    }
+
+    boolean isDue() {
+      return hasFailed
+          || length >= SETTLE_AT_BYTES
+          || System.nanoTime() - beganNs > SETTLE_AFTER_NS;
+    }
+  }
+
+  private final Path folder;
+  private final String ownPrefix = PREFIX + UUID.randomUUID() + '-';
+  private final Object settling = new Object();
+
+  // These are guarded by this object's lock.
+  private @Nullable Part current;
+  private long parts;
+
+  // These are guarded by the lock of settling.
+  private @Nullable Part retired;
+  private boolean syncHasFailed;
+
+  Journal(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Returns true once the entries are durable. After false, sync their segments instead. */
+  synchronized boolean commit(List<JournalEntry> entries) {
+    if (current != null && (current.hasFailed || current.length >= MOST_BYTES)) {
+      return false;
+    }
+    try {
+      if (current == null) {
+        current = new Part(OpenFile.open(folder.resolve(ownPrefix + parts++), CREATE_NEW));
+      }
+      current.hasFailed = true;
+      append(current, entries);
+      current.hasFailed = !current.file.isInPlace(current.length);
+      return !current.hasFailed;
+    } catch (IOException _) {
+      return false; // If the disk is at fault, the segments' syncs report it.
+    }
+  }
+
+  private static void append(Part part, List<JournalEntry> entries) throws IOException {
+    if (part.length == 0) {
+      DurableFile.syncName(part.file.path());
+    }
+    entries.forEach(entry -> part.segments.add(entry.segment()));
+    for (ByteBuffer bytes = JournalEntry.encode(entries); bytes.hasRemaining(); ) {
+      part.length += part.file.channel().write(bytes);
+    }
+    Syncs.force(part.file.channel(), false);
+  }
+
+  /**
+   * Syncs the segments of the present file and deletes it. Commits go on meanwhile, in a new one.
+   *
+   * @param evenIfYoung whether to do so before the file is large or old
+   */
+  void settle(boolean evenIfYoung) throws IOException {
+    synchronized (settling) {
+      settleRetired();
+      synchronized (this) {
+        if (current != null && (evenIfYoung || current.isDue())) {
+          retired = current;
+          current = null;
+        }
+      }
+      settleRetired();
+    }
+  }
+
+  /** Linux may drop the pages of a failed sync, so they are then written again. */
+  private void settleRetired() throws IOException {
+    Part part = retired;
+    if (part == null) {
+      return;
+    }
+    part.file.close();
+    if (syncHasFailed) {
+      replay(List.of(part.file.path()));
+    }
+    syncHasFailed = true;
+    for (String segment : part.segments) {
+      restore(segment, List.of());
+    }
+    syncHasFailed = false;
+    Files.deleteIfExists(part.file.path());
+    retired = null;
+  }
+
+  /** Call it before any segment of an earlier process is read. */
+  void recover() throws IOException {
+    List<Path> inherited;
+    try (Stream<Path> files = Files.list(folder)) {
+      inherited = files.filter(it -> isInherited(it.getFileName().toString())).toList();
+    }
+    replay(inherited);
+    for (Path file : inherited) {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  private boolean isInherited(String name) {
+    return name.startsWith(PREFIX) && !name.startsWith(ownPrefix);
+  }
+
+  private void replay(List<Path> files) throws IOException {
+    var entries = new ArrayList<JournalEntry>();
+    for (Path file : files.stream().filter(Files::exists).toList()) {
+      entries.addAll(JournalEntry.decode(Files.readAllBytes(file)));
+    }
+    entries.sort(comparingLong(JournalEntry::offset));
+    for (var its : entries.stream().collect(groupingBy(JournalEntry::segment)).entrySet()) {
+      restore(its.getKey(), its.getValue());
+    }
+  }
+
+  /** A segment that has been compressed, deleted or cut shorter than an entry's start stays so. */
+  private void restore(String segment, List<JournalEntry> inOrder) throws IOException {
+    try (var file = FileChannel.open(folder.resolve(segment), WRITE)) {
+      for (JournalEntry entry : inOrder) {
+        var bytes = ByteBuffer.wrap(entry.bytes());
+        while (bytes.hasRemaining() && entry.offset() <= file.size()) {
+          file.write(bytes, entry.offset() + bytes.position());
+        }
+      }
+      Syncs.force(file, false);
+    } catch (NoSuchFileException _) {
+      // Its name was synced before its first entry, so it was taken away since.
+    }
+  }
+}
