@@ -38,12 +38,7 @@ final class KeyIndex extends KeyFinder {
 
   @Override
   protected void found(Key.Kind kind, String text, int from, int to, boolean folds) {
-    int nameHash = 0;
-    for (int at = from; at < to; at++) {
-      char letter = text.charAt(at);
-      nameHash = 31 * nameHash + (folds && letter >= 'A' && letter <= 'Z' ? letter | ' ' : letter);
-    }
-    int hash = hash(kind, nameHash);
+    int hash = hash(kind, text, from, to, folds);
     if ((inPage[hash / Long.SIZE] & 1L << hash) == 0) {
       inPage[hash / Long.SIZE] |= 1L << hash;
       entries = count < entries.length ? entries : Arrays.copyOf(entries, 2 * count);
@@ -98,7 +93,17 @@ final class KeyIndex extends KeyFinder {
     return found;
   }
 
-  private static int hash(Key key) {
+  /** Of a key as a {@link KeyFinder} gives it. */
+  static int hash(Key.Kind kind, String text, int from, int to, boolean folds) {
+    int nameHash = 0;
+    for (int at = from; at < to; at++) {
+      char letter = text.charAt(at);
+      nameHash = 31 * nameHash + (folds && letter >= 'A' && letter <= 'Z' ? letter | ' ' : letter);
+    }
+    return hash(kind, nameHash);
+  }
+
+  static int hash(Key key) {
     return hash(key.kind(), key.name().hashCode());
   }
 

@@ -22,6 +22,9 @@ interface Pages extends Closeable {
   /** The page's lines. */
   byte[] read(Page page) throws IOException;
 
+  /** Takes the lines of a page that was read for its keys, so that {@link #with} can do better. */
+  default void learn(Page page, byte[] lines) {}
+
   static byte[] readAt(FileChannel file, long offset, int length) throws IOException {
     var bytes = ByteBuffer.allocate(length);
     while (bytes.hasRemaining()) {

@@ -139,7 +139,11 @@ final class Scan implements Closeable {
 
   private List<Stored> read(Unread it) {
     try {
-      return matches(it.file().read(it.page()));
+      byte[] lines = it.file().read(it.page());
+      if (!search.keys().isEmpty()) {
+        it.file().learn(it.page(), lines);
+      }
+      return matches(lines);
     } catch (IOException e) {
       catalogue.unreadable(it.volume(), e);
       throw new UncheckedIOException(e);

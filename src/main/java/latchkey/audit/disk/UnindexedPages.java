@@ -16,7 +16,7 @@ import latchkey.audit.Page;
  * @param checksums by offset, of the plain pages for which they are known
  */
 record UnindexedPages(
-    FileChannel file, List<Page> pages, Map<Long, Long> checksums, boolean compressed)
+    FileChannel file, List<Page> pages, Map<Long, Long> checksums, boolean compressed, PageKeys known)
     implements Pages {
   /** Takes the lines of one page, and where they start. */
   interface Visitor {
@@ -49,7 +49,12 @@ record UnindexedPages(
 
   @Override
   public List<Page> with(List<Key> keys) {
-    return pages;
+    return keys.isEmpty() ? pages : pages.stream().filter(it -> known.mayHave(it, keys)).toList();
+  }
+
+  @Override
+  public void learn(Page page, byte[] lines) {
+    known.learn(page, lines);
   }
 
   @Override

@@ -42,6 +42,7 @@ final class Volume {
   private volatile boolean sorted;
   private volatile boolean hasUnreadableEnd;
   private boolean endsMidPage;
+  private PageKeys keys = new PageKeys();
   private final List<Page> pages = new ArrayList<>();
 
   /** By offset, of the plain pages that nobody else may write. {@link Sums} outlast a restart. */
@@ -282,7 +283,7 @@ final class Volume {
     }
     var sums = new HashMap<Long, Long>();
     checksums.forEach((offset, sum) -> sums.put(offset, sum.getValue()));
-    return new UnindexedPages(openFile(), List.copyOf(pages), sums, isCompressed());
+    return new UnindexedPages(openFile(), List.copyOf(pages), sums, isCompressed(), keys);
   }
 
   /** Writes the archive that is to take a closed file's place. */
@@ -322,6 +323,7 @@ final class Volume {
       hasUnnumbered = false;
       pages.clear();
       checksums.clear();
+      keys = new PageKeys();
     }
   }
 

@@ -1,0 +1,75 @@
+package latchkey.audit.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.lang.ref.SoftReference;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import latchkey.audit.Key;
+import latchkey.audit.KeyFinder;
+import latchkey.audit.Page;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that searches have seen in the pages of a file with no index, so that later ones can
+ * skip pages. A quiet server's segment has no index for an hour. It is forgotten if memory is
+ * short. For any thread.
+ */
+final class PageKeys {
+  /** The sorted 16-bit hashes of a page's keys, when it had this length. */
+  private static final class Seen {
+    final int length;
+    final char[] hashes;
+
+    Seen(int length, char[] hashes) {
+      this.length = length;
+      this.hashes = hashes;
+    }
+  }
+
+  private SoftReference<Map<Long, Seen>> byOffset = new SoftReference<>(new HashMap<>());
+
+  /** False only if the page is known to lack one of them. */
+  boolean mayHave(Page page, List<Key> keys) {
+    Seen seen = seen(page);
+    return seen == null
+        || keys.stream().allMatch(it -> Arrays.binarySearch(seen.hashes, (char) KeyIndex.hash(it)) >= 0);
+  }
+
+  void learn(Page page, byte[] lines) {
+    if (seen(page) != null) {
+      return;
+    }
+    var found = new BitSet(Character.MAX_VALUE + 1);
+    new KeyFinder() {
+      @Override
+      protected void found(Key.Kind kind, String text, int from, int to, boolean folds) {
+        found.set((char) KeyIndex.hash(kind, text, from, to, folds));
+      }
+    }.scan(new String(lines, ISO_8859_1));
+    var hashes = new char[found.cardinality()];
+    for (int i = 0, hash = -1; i < hashes.length; i++) {
+      hash = found.nextSetBit(hash + 1);
+      hashes[i] = (char) hash;
+    }
+    keep(page, new Seen(page.length(), hashes));
+  }
+
+  private synchronized @Nullable Seen seen(Page page) {
+    Map<Long, Seen> all = byOffset.get();
+    Seen seen = all == null ? null : all.get(page.offset());
+    return seen != null && seen.length == page.length() ? seen : null;
+  }
+
+  private synchronized void keep(Page page, Seen seen) {
+    Map<Long, Seen> all = byOffset.get();
+    if (all == null) {
+      all = new HashMap<>();
+      byOffset = new SoftReference<>(all);
+    }
+    all.put(page.offset(), seen);
+  }
+}
