@@ -1,5 +1,6 @@
 package latchkey.audit;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashMap;
@@ -25,6 +26,12 @@ public final class Copies {
 
   private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
   private static final long ROUND_GAP_MS = 500;
+
+  /**
+   * The gap while a server has nothing to tell. Two of these fit in a search's patience, and one
+   * ends a second before members take the server to have gone.
+   */
+  private static final long RESTING_GAP_MS = 1500;
 
   /** Anyone may read metrics, and must not learn from them how long a record was. */
   private static final long ROOM_STEP_BYTES = 1 << 20;
@@ -58,6 +65,10 @@ public final class Copies {
 
   private volatile Ranges expired = Ranges.NONE;
   private volatile long owed;
+  private final AtomicInteger writing = new AtomicInteger();
+  private volatile boolean resting;
+  private Loop.Timer nextRound = () -> {};
+  private long roundEndedMs;
 
   /**
    * @param machine the same for all the processes that one kernel runs
@@ -111,12 +122,22 @@ public final class Copies {
    * below the level.
    */
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    return keeper.keep(batch, vital).thenRun(() -> disclosure.kept(batch.ranges()));
+    writing.incrementAndGet();
+    if (resting) {
+      loop.execute(this::endRest);
+    }
+    return keeper
+        .keep(batch, vital)
+        .thenRun(() -> disclosure.kept(batch.ranges()))
+        .whenComplete((_, _) -> writing.decrementAndGet());
   }
 
   /** See {@link Disclosure#leave}. It may never complete. */
   public CompletableFuture<Void> leave() {
-    return watching.has(Feature.AUDIT_REPORTS) ? disclosure.leave() : completedFuture(null);
+    CompletableFuture<Void> left =
+        watching.has(Feature.AUDIT_REPORTS) ? disclosure.leave() : completedFuture(null);
+    loop.execute(this::endRest);
+    return left;
   }
 
   public Backlog backlog() {
@@ -206,7 +227,33 @@ public final class Copies {
     own.stock()
         .thenComposeAsync(
             stock -> poll(stock.orElse(null)).thenCompose(_ -> look(stock.orElse(null))), loop)
-        .whenComplete((_, _) -> loop.schedule(ROUND_GAP_MS, this::round));
+        .whenCompleteAsync((_, _) -> endRound(), loop);
+  }
+
+  /** The flag is raised first, so that a batch is either seen here or ends the rest. */
+  private void endRound() {
+    roundEndedMs = loop.monotonicMs();
+    resting = true;
+    resting = writing.get() == 0 && hasNothingToTell();
+    nextRound = loop.schedule(resting ? RESTING_GAP_MS : ROUND_GAP_MS, this::round);
+  }
+
+  private boolean hasNothingToTell() {
+    return self.kind() == Identity.Kind.SERVER
+        && watching.has(Feature.QUIET_SERVERS)
+        && health.room() != Health.Room.FULL
+        && !health.ownDiskIsBad()
+        && members.all.stream().allMatch(Member::answers)
+        && disclosure.isSettledBy(heldByTwo.plus(expired));
+  }
+
+  private void endRest() {
+    if (resting) {
+      resting = false;
+      nextRound.cancel();
+      long leftMs = roundEndedMs + ROUND_GAP_MS - loop.monotonicMs();
+      nextRound = loop.schedule(Math.max(0, leftMs), this::round);
+    }
   }
 
   /** A member with no records of its own has no need to know the others' stock for their sake. */

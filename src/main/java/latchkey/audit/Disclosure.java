@@ -39,6 +39,11 @@ final class Disclosure {
     return own.lastHeld().map(fresh::plus);
   }
 
+  /** Whether the server is staying, and these are all that it knows itself to have kept. */
+  boolean isSettledBy(Ranges records) {
+    return !leaving && known().filter(records::containsAll).isPresent();
+  }
+
   /**
    * For any thread, once the last record is kept. Completes when the members have been told that
    * they hold everything, and that no more will come.

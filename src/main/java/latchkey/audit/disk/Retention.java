@@ -20,6 +20,11 @@ public interface Retention {
     return false;
   }
 
+  /** Whether passes may be seconds apart while there is nothing to do. */
+  default boolean rests() {
+    return false;
+  }
+
   /** Whether archives that mix servers' records are written again, sorted. */
   default boolean sorts() {
     return false;

@@ -1,5 +1,6 @@
 package latchkey.audit.disk;
 
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -50,6 +51,7 @@ public final class Shelf implements Holder, Closeable {
   private static final int SCANNERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private static final long TIDY_GAP_MS = 500;
+  private static final long RESTING_GAP_MS = 2000;
   private static final long CLOSE_PATIENCE_MS = 3000;
 
   private final Catalogue catalogue;
@@ -71,13 +73,14 @@ public final class Shelf implements Holder, Closeable {
   private final ExecutorService searchers = bounded(2, Priority.lowered(threads("search")));
   private final ExecutorService scanners =
       Executors.newFixedThreadPool(SCANNERS, Priority.lowered(threads("scan")));
-  private final ScheduledExecutorService tidier =
-      Executors.newSingleThreadScheduledExecutor(Priority.lowered(threads("tidy")));
+  private final ScheduledThreadPoolExecutor tidier =
+      new ScheduledThreadPoolExecutor(1, Priority.lowered(threads("tidy")));
   private volatile @Nullable Tidying tidying;
 
   /** Touches no file yet. The folder must be this shelf's alone. */
   public Shelf(Path folder, long maxFileBytes, Space.Gauge gauge) {
     this.gauge = gauge;
+    tidier.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     catalogue = new Catalogue(folder);
     file = new RotatingFile(catalogue, maxFileBytes);
     this.maxFileBytes = maxFileBytes;
@@ -98,8 +101,18 @@ public final class Shelf implements Holder, Closeable {
   public void start(Retention retention) {
     var started = new Tidying(catalogue, file, writer, inflow, journal, compression, retention);
     tidying = started;
-    tidier.scheduleWithFixedDelay(started, 0, TIDY_GAP_MS, MILLISECONDS);
-    tidier.scheduleWithFixedDelay(room::tryIfFailing, 0, TIDY_GAP_MS, MILLISECONDS);
+    tidier.execute(() -> tidy(started, retention));
+  }
+
+  private void tidy(Tidying pass, Retention retention) {
+    pass.run();
+    room.tryIfFailing();
+    long gapMs = retention.rests() && pass.isDone() ? RESTING_GAP_MS : TIDY_GAP_MS;
+    try {
+      tidier.schedule(() -> tidy(pass, retention), gapMs, MILLISECONDS);
+    } catch (RejectedExecutionException closing) {
+      // The shelf is being closed.
+    }
   }
 
   @Override

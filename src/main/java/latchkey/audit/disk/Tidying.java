@@ -58,6 +58,11 @@ final class Tidying implements Runnable {
     return loaded;
   }
 
+  /** Whether the last pass left nothing to try again, and nothing to compress. */
+  boolean isDone() {
+    return loaded && troubles.isEmpty() && catalogue.closed().stream().allMatch(Volume::isIndexed);
+  }
+
   /** A step that fails stops no other: deleting may be what makes room for it. */
   @Override
   public void run() {

@@ -41,7 +41,7 @@ public final class HttpsListener implements AutoCloseable {
   private static final int SWEEPS_PER_LIMIT = 10;
 
   private final Occupancy<ServerConnection> connections;
-  private final Map<EventExecutor, Stalls> stalls = new ConcurrentHashMap<>();
+  private final Map<EventExecutor, StallWatch> watches = new ConcurrentHashMap<>();
   private final SslContext tls;
   private final Router router;
   private final Limits limits;
@@ -73,7 +73,6 @@ public final class HttpsListener implements AutoCloseable {
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("api", true), Transport.ioHandlers());
-    threads.forEach(this::watchForStalls);
     handshakes = new Handshakes(threadCount, throttles);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -107,12 +106,6 @@ public final class HttpsListener implements AutoCloseable {
     return ((InetSocketAddress) listening.localAddress()).getPort();
   }
 
-  private void watchForStalls(EventExecutor thread) {
-    var watch = new Stalls(System::nanoTime);
-    stalls.put(thread, watch);
-    thread.scheduleWithFixedDelay(watch::tick, 0, Stalls.TICK_MS, TimeUnit.MILLISECONDS);
-  }
-
   /** Twice, since one thread may ask another to close a connection. */
   private void awaitWorkers() {
     for (int round = 0; round < 2; round++) {
@@ -132,7 +125,7 @@ public final class HttpsListener implements AutoCloseable {
             router,
             limits,
             room,
-            requireNonNull(stalls.get(channel.eventLoop())),
+            watches.computeIfAbsent(channel.eventLoop(), _ -> new StallWatch()).coverUntilClosed(channel),
             () -> handshakes.noteUrgent(sender));
     ServerConnection surplus = connections.add(sender, connection);
     if (surplus != null) {

@@ -77,6 +77,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.limits = limits;
     this.room = room;
     this.stalls = stalls;
+    stalls.accepted(this::quietMs);
     arrivedNanos = stalls.earliestArrivalNanos(this::quietMs);
     enter(Phase.HEADERS);
   }

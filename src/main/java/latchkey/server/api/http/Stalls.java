@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Notices afterwards that a thread stood still, because its process was paused or starved. What the
  * thread reads next may have waited in a socket for all of that time.
  *
- * <p>The thread itself calls {@link #tick}, and any thread may ask.
+ * <p>The thread itself calls {@link #tick} while it has connections, and any thread may ask.
  */
 final class Stalls {
   static final long TICK_MS = 50;
@@ -21,6 +21,7 @@ final class Stalls {
   private long tickNanos;
   private long beganNanos;
   private long endedNanos;
+  private long resumedNanos;
 
   /** A tick may come before the sockets are polled, so a stall lasts until the one after it. */
   private boolean recovering;
@@ -28,7 +29,7 @@ final class Stalls {
   Stalls(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
     tickNanos = clockNanos.getAsLong();
-    beganNanos = endedNanos = tickNanos - 2 * BACKLOG_NANOS;
+    beganNanos = endedNanos = resumedNanos = tickNanos - 2 * BACKLOG_NANOS;
   }
 
   synchronized void tick() {
@@ -39,6 +40,28 @@ final class Stalls {
     }
     recovering = nowNanos - tickNanos > STALL_NANOS;
     tickNanos = nowNanos;
+  }
+
+  /** Ticks begin again, after a time in which no connection was open. */
+  synchronized void resume() {
+    tickNanos = resumedNanos = clockNanos.getAsLong();
+    recovering = false;
+  }
+
+  /**
+   * Takes a new connection. If it came while there were no ticks, only its own wait shows a stall.
+   * A client sends no request before the handshake is answered, so that wait is all that counts.
+   */
+  synchronized void accepted(LongSupplier quietMs) {
+    long nowNanos = clockNanos.getAsLong();
+    if (nowNanos - resumedNanos < BACKLOG_NANOS) {
+      long waitedNanos = MILLISECONDS.toNanos(Math.min(quietMs.getAsLong(), Integer.MAX_VALUE));
+      if (waitedNanos > Math.max(STALL_NANOS, nowNanos - resumedNanos)) {
+        beganNanos = nowNanos - Math.max(waitedNanos, recovering ? nowNanos - beganNanos : 0);
+        endedNanos = nowNanos;
+        recovering = true;
+      }
+    }
   }
 
   /**
