@@ -8,7 +8,9 @@ servers are then measured idle. The members' share leaves out what they use with
 
 import argparse
 import json
+import random
 import re
+import socket
 import subprocess
 import sys
 import tempfile
@@ -17,7 +19,12 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import logins
+
 ROOT = Path(__file__).resolve().parent.parent
+MARKS = 1_000_000
+START_LIMIT_S = 180
+SIGN_IN_S = 20
 WARM_UP_S = 20
 SETTLE_S = 5
 
@@ -47,6 +54,12 @@ def use_of(processes: list[Path]) -> Use:
         except (FileNotFoundError, ProcessLookupError):
             pass  # The thread has just ended.
     return use
+
+
+def is_open(address: str) -> bool:
+    host, port = address.split(":")
+    with socket.socket() as probe:
+        return probe.connect_ex((host, int(port))) == 0
 
 
 class Crowd:
@@ -81,7 +94,25 @@ class Crowd:
             launch["command"] = words[:at] + crowded + self.options.flags.split() + words[at:]
         file.write_text(json.dumps(plan))
         self.lab("kill", *self.servers)
+        self.write_marks()
         self.lab("start", *self.servers)
+        self.await_servers()
+
+    def write_marks(self) -> None:
+        lab = json.loads((self.folder / "lab.json").read_text())
+        api = logins.Api(lab, lab["regions"][1]["servers"][0])
+        admin = api.sign_in(lab["admin_key"])
+        logins.revoke_unused(api, admin, MARKS, lab["jobs"], lab["devices"], random.Random())
+
+    def await_servers(self) -> None:
+        """Returns once their ports are open, and they have had time to write their snapshots."""
+        deadline = time.monotonic() + START_LIMIT_S
+        for server in json.loads((self.folder / "lab.json").read_text())["regions"][0]["servers"]:
+            while not is_open(server["tacacs"]):
+                if time.monotonic() > deadline:
+                    sys.exit(f"{server['id']} did not open")
+                time.sleep(0.2)
+        time.sleep(self.options.rest)
 
     def window(self, *groups: list[str]) -> list[Use]:
         processes = [self.processes(ids) for ids in groups]
@@ -91,7 +122,7 @@ class Crowd:
 
     def under_load(self) -> list[Use]:
         workload = json.loads((ROOT / "bench" / "peak.json").read_text())
-        workload["fleet"]["standing_marks"] = 1_000_000
+        workload["fleet"]["standing_marks"] = 0
         workload |= {
             "duration_s": WARM_UP_S + self.options.seconds + 2,
             "warmup_s": WARM_UP_S,
@@ -102,7 +133,7 @@ class Crowd:
         }
         file, history = self.folder / "workload.json", self.folder / "load.history"
         file.write_text(json.dumps(workload))
-        start_at = int(time.time()) + self.options.set_up
+        start_at = int(time.time()) + SIGN_IN_S
         load = [self.launcher, "drill", file, "--cluster", self.folder / "lab.json"]
         load += ["--part", "1/1", "--start-at", str(start_at), "--history", history]
         with subprocess.Popen(load, stdout=sys.stderr) as drill:
@@ -139,7 +170,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=20)
     parser.add_argument("--seconds", type=int, default=10, help="of each window")
-    parser.add_argument("--set-up", type=int, default=45, help="seconds for writing the marks")
+    parser.add_argument("--rest", type=int, default=15, help="seconds between start and load")
     parser.add_argument("--threads", type=int, default=0, help="list so many of the busiest")
     parser.add_argument("--flags", default="", help="more JVM flags for the servers")
     parser.add_argument("--checkout", type=Path, default=ROOT, help="the build to measure")

@@ -83,6 +83,18 @@ def permits(server: dict, device: dict, session: tuple[str, ...]) -> bool:
     return exchange(server, device, source, 0xC0, 2, body)[:1] == b"\x01"
 
 
+def revoke_unused(api, admin, count, jobs, devices, random):
+    """Writes so many marks, on tokens that were never minted."""
+
+    def revocation():
+        user, device = random.choice(jobs)["name"], random.choice(devices)["name"]
+        return {"kind": "revoke", "token": f"token:{secrets.token_hex(8)}:{user}:{device}"}
+
+    for _ in range(count // MARKS_PER_REQUEST):
+        marks = [revocation() for _ in range(MARKS_PER_REQUEST)]
+        api.post("/v1/marks", {"request_id": secrets.token_hex(16), "marks": marks}, admin)
+
+
 def fill(lab, server, random):
     """Opens one login for each job. Returns the devices' key, and (address, user, port, from)s."""
     api = Api(lab, server)
@@ -94,13 +106,7 @@ def fill(lab, server, random):
     routers = [d for d in lab["devices"] if (d["region"], d["platform"]) == ("west", "ios")]
     routers = random.sample(routers, DEVICES_IN_USE)
 
-    def revocation():
-        user, device = random.choice(jobs)["name"], random.choice(routers)["name"]
-        return {"kind": "revoke", "token": f"token:{secrets.token_hex(8)}:{user}:{device}"}
-
-    for _ in range(STANDING_MARKS // MARKS_PER_REQUEST):
-        marks = [revocation() for _ in range(MARKS_PER_REQUEST)]
-        api.post("/v1/marks", {"request_id": secrets.token_hex(16), "marks": marks}, admin)
+    revoke_unused(api, admin, STANDING_MARKS, jobs, routers, random)
 
     def log_in(number):
         job, device = jobs[number], routers[number % len(routers)]

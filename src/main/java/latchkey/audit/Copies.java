@@ -1,6 +1,5 @@
 package latchkey.audit;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import latchkey.audit.Members.Member;

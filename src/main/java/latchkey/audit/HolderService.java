@@ -1,14 +1,14 @@
 package latchkey.audit;
 
-import java.util.Comparator;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import latchkey.link.Identity;

@@ -53,7 +53,8 @@ final class Outflow {
     lastBatchMs = loop.monotonicMs();
     if (packer != null && !packer.takes(batch)) {
       seal(true);
-    } else if (lastBatchMs - startedMs >= (followers.containsAll(members) ? Packer.LONGEST_MS : SHORTEST_MS)) {
+    } else if (lastBatchMs - startedMs
+        >= (followers.containsAll(members) ? Packer.LONGEST_MS : SHORTEST_MS)) {
       seal(false);
     }
     if (packer == null) {

@@ -181,6 +181,11 @@ final class ServerAudit implements Trail, Retention {
   }
 
   @Override
+  public boolean rests() {
+    return true;
+  }
+
+  @Override
   public void prepare() throws IOException {
     lastTime.save();
   }

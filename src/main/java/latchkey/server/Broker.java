@@ -1,6 +1,5 @@
 package latchkey.server;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import latchkey.model.Digest;
 import latchkey.model.Refusal;
 import latchkey.model.Standing;
+import latchkey.runtime.Loop;
 import latchkey.store.Deposit;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;

@@ -138,8 +138,8 @@ final class Witness {
                     lacksLocks(caller, poll)
                         ? Optional.of(new LockList(state.localLocks().all()))
                         : Optional.empty(),
- state.deposits.oldestWaitMs(replica.nowMs()),
- notes.containsKey(caller.id())));
+                    state.deposits.oldestWaitMs(replica.nowMs()),
+                    notes.containsKey(caller.id())));
   }
 
   /**

@@ -127,7 +127,9 @@ public enum Feature {
   /** A renewal tells a server when the witness needs its note, or has deposits for it to write. */
   QUIET_SERVERS(5),
 
-  /** A store member syncs all servers' audit records in one journal, which it replays at a start. */
+  /**
+   * A store member syncs all servers' audit records in one journal, which it replays at a start.
+   */
   AUDIT_JOURNAL(5),
 
   /** A revocation retires every login name that it may hit, and no shard counts shells. */

@@ -61,7 +61,8 @@ class WellnessTest {
   private void renew(long leaseMs, long confirmationAgeMs, boolean cut) {
     var news = new Page.Deltas(0, List.of());
     lease.renew(
-        new Renewal(0, news, leaseMs, confirmationAgeMs, cut, 0, 0, false, Optional.empty(), 0, true),
+        new Renewal(
+            0, news, leaseMs, confirmationAgeMs, cut, 0, 0, false, Optional.empty(), 0, true),
         loop.monotonicMs());
     wellness.renewed();
   }

@@ -35,7 +35,9 @@ final class Journal {
   private static final long SETTLE_AT_BYTES = 4 << 20;
   private static final long SETTLE_AFTER_NS = SECONDS.toNanos(10);
 
-  /** Recovery reads the files whole, so one takes no more than this while it waits to be settled. */
+  /**
+   * Recovery reads the files whole, so one takes no more than this while it waits to be settled.
+   */
   private static final long MOST_BYTES = 32 << 20;
 
   /** One file, and the segments that it has bytes of. */

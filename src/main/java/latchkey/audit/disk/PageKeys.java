@@ -36,7 +36,8 @@ final class PageKeys {
   boolean mayHave(Page page, List<Key> keys) {
     Seen seen = seen(page);
     return seen == null
-        || keys.stream().allMatch(it -> Arrays.binarySearch(seen.hashes, (char) KeyIndex.hash(it)) >= 0);
+        || keys.stream()
+            .allMatch(it -> Arrays.binarySearch(seen.hashes, (char) KeyIndex.hash(it)) >= 0);
   }
 
   void learn(Page page, byte[] lines) {

@@ -16,7 +16,11 @@ import latchkey.audit.Page;
  * @param checksums by offset, of the plain pages for which they are known
  */
 record UnindexedPages(
-    FileChannel file, List<Page> pages, Map<Long, Long> checksums, boolean compressed, PageKeys known)
+    FileChannel file,
+    List<Page> pages,
+    Map<Long, Long> checksums,
+    boolean compressed,
+    PageKeys known)
     implements Pages {
   /** Takes the lines of one page, and where they start. */
   interface Visitor {

@@ -1,7 +1,5 @@
 package latchkey.audit.disk;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.locks.LockSupport;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** Writes for one file, in order. Whatever arrives during one sync shares the next. */
 final class WriteQueue<T> {

@@ -1,7 +1,5 @@
 package latchkey.server.api.http;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -125,7 +123,9 @@ public final class HttpsListener implements AutoCloseable {
             router,
             limits,
             room,
-            watches.computeIfAbsent(channel.eventLoop(), _ -> new StallWatch()).coverUntilClosed(channel),
+            watches
+                .computeIfAbsent(channel.eventLoop(), _ -> new StallWatch())
+                .coverUntilClosed(channel),
             () -> handshakes.noteUrgent(sender));
     ServerConnection surplus = connections.add(sender, connection);
     if (surplus != null) {
