@@ -1,11 +1,9 @@
 package latchkey.audit.disk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,8 +34,7 @@ public final class WritersFiles {
   /** Starts the names of this process's two files of notes, which take turns between saves. */
   private final String ownNotes = TAKEN + UUID.randomUUID();
 
-  private int turn;
-  private @Nullable OutputStream openNotes;
+  private volatile int turn;
 
   public WritersFiles(Path folder, Writers writers) {
     this.folder = folder;
@@ -56,12 +53,9 @@ public final class WritersFiles {
    * For any thread. Notes a record that is newer than the last save. The note is not synced, so it
    * outlasts only the process.
    */
-  public synchronized void note(Ranges record) {
+  public void note(Ranges record) {
     try {
-      if (openNotes == null) {
-        openNotes = Files.newOutputStream(notes(turn), CREATE, APPEND);
-      }
-      openNotes.write((Checksummed.text(record) + END_OF_NOTE).getBytes(UTF_8));
+      Files.writeString(notes(turn), Checksummed.text(record) + END_OF_NOTE, CREATE, APPEND);
     } catch (IOException _) {
       // The next save has it, or says what is wrong.
     }
@@ -84,7 +78,8 @@ public final class WritersFiles {
 
   /** The sign of a loss goes only once its effect is saved. */
   public void save() throws IOException {
-    int last = endTurn();
+    int last = turn;
+    turn = 1 - last;
     Ranges now = writers.newest();
     heard.save();
     unfinished.save();
@@ -97,14 +92,6 @@ public final class WritersFiles {
     }
     oldMarks = List.of();
     Files.deleteIfExists(notes(last));
-  }
-
-  private synchronized int endTurn() throws IOException {
-    try (OutputStream _ = openNotes) {
-      openNotes = null;
-      turn = 1 - turn;
-    }
-    return 1 - turn;
   }
 
   private Path notes(int ofTurn) {
