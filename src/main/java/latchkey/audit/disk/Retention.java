@@ -15,6 +15,16 @@ public interface Retention {
     return false;
   }
 
+  /** Whether {@link Feature#AUDIT_JOURNAL} is on. */
+  default boolean hasJournal() {
+    return false;
+  }
+
+  /** Whether passes may be seconds apart while there is nothing to do. */
+  default boolean rests() {
+    return false;
+  }
+
   /** Whether archives that mix servers' records are written again, sorted. */
   default boolean sorts() {
     return false;

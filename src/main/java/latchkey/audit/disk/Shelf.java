@@ -1,6 +1,7 @@
 package latchkey.audit.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,7 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import latchkey.audit.Batch;
@@ -49,6 +50,7 @@ public final class Shelf implements Holder, Closeable {
   private static final int SCANNERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private static final long TIDY_GAP_MS = 500;
+  private static final long RESTING_GAP_MS = 2000;
   private static final long CLOSE_PATIENCE_MS = 3000;
 
   private final Catalogue catalogue;
@@ -56,6 +58,7 @@ public final class Shelf implements Holder, Closeable {
   private final Space.Gauge gauge;
   private final Room room;
   private final Appender appender;
+  private final Journal journal;
   private final Inflow inflow;
   private final Parcels parcels;
   private final Compression compression;
@@ -69,19 +72,21 @@ public final class Shelf implements Holder, Closeable {
   private final ExecutorService searchers = bounded(2, Priority.lowered(threads("search")));
   private final ExecutorService scanners =
       Executors.newFixedThreadPool(SCANNERS, Priority.lowered(threads("scan")));
-  private final ScheduledExecutorService tidier =
-      Executors.newSingleThreadScheduledExecutor(Priority.lowered(threads("tidy")));
+  private final ScheduledThreadPoolExecutor tidier =
+      new ScheduledThreadPoolExecutor(1, Priority.lowered(threads("tidy")));
   private volatile @Nullable Tidying tidying;
 
   /** Touches no file yet. The folder must be this shelf's alone. */
   public Shelf(Path folder, long maxFileBytes, Space.Gauge gauge) {
     this.gauge = gauge;
+    tidier.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     catalogue = new Catalogue(folder);
     file = new RotatingFile(catalogue, maxFileBytes);
     this.maxFileBytes = maxFileBytes;
     room = new Room(folder, gauge);
     appender = new Appender(catalogue, file, room, writer);
-    inflow = new Inflow(catalogue, room, segmentWriters);
+    journal = new Journal(folder);
+    inflow = new Inflow(catalogue, room, journal, segmentWriters);
     parcels = new Parcels(catalogue);
     compression = new Compression(catalogue);
   }
@@ -93,10 +98,20 @@ public final class Shelf implements Holder, Closeable {
 
   /** Reads what the folder holds, in the background, and from then on keeps it tidy. */
   public void start(Retention retention) {
-    var started = new Tidying(catalogue, file, writer, inflow, compression, retention);
+    var started = new Tidying(catalogue, file, writer, inflow, journal, compression, retention);
     tidying = started;
-    tidier.scheduleWithFixedDelay(started, 0, TIDY_GAP_MS, MILLISECONDS);
-    tidier.scheduleWithFixedDelay(room::tryIfFailing, 0, TIDY_GAP_MS, MILLISECONDS);
+    tidier.execute(() -> tidy(started, retention));
+  }
+
+  private void tidy(Tidying pass, Retention retention) {
+    pass.run();
+    room.tryIfFailing();
+    long gapMs = retention.rests() && pass.isDone() ? RESTING_GAP_MS : TIDY_GAP_MS;
+    try {
+      tidier.schedule(() -> tidy(pass, retention), gapMs, MILLISECONDS);
+    } catch (RejectedExecutionException closing) {
+      // The shelf is being closed.
+    }
   }
 
   @Override
@@ -134,7 +149,9 @@ public final class Shelf implements Holder, Closeable {
 
   @Override
   public CompletableFuture<Optional<Piece>> after(Tail tail) {
-    return onceLoaded(reader, () -> parcels.after(tail));
+    return hasLoaded() && !parcels.mayHaveMoreThan(tail)
+        ? completedFuture(Optional.empty())
+        : onceLoaded(reader, () -> parcels.after(tail));
   }
 
   @Override
@@ -222,10 +239,14 @@ public final class Shelf implements Holder, Closeable {
     return records;
   }
 
+  private boolean hasLoaded() {
+    Tidying started = tidying;
+    return started != null && started.hasLoaded();
+  }
+
   /** Until the files have been read, an answer would make records look lost. */
   private <T> CompletableFuture<T> onceLoaded(ExecutorService threads, Callable<T> work) {
-    Tidying started = tidying;
-    if (started == null || !started.hasLoaded()) {
+    if (!hasLoaded()) {
       return failedFuture(new IOException("the audit files have not been read yet"));
     }
     var result = new CompletableFuture<T>();

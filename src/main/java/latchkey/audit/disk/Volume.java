@@ -36,11 +36,13 @@ final class Volume {
   private volatile Extent extent = Extent.EMPTY;
   private volatile boolean hasUnnumbered;
   private volatile long closedBytes;
+  private volatile long grownBytes = Long.MAX_VALUE;
   private volatile boolean closedHere;
   private volatile boolean indexed;
   private volatile boolean sorted;
   private volatile boolean hasUnreadableEnd;
   private boolean endsMidPage;
+  private PageKeys keys = new PageKeys();
   private final List<Page> pages = new ArrayList<>();
 
   /** By offset, of the plain pages that nobody else may write. {@link Sums} outlast a restart. */
@@ -178,6 +180,12 @@ final class Volume {
       extent = extent.plus(page.extent());
     }
     endsMidPage = piece.ending() == Piece.Ending.BATCH;
+    grownBytes = piece.end();
+  }
+
+  /** It takes no lock, and so never waits for the disk. */
+  boolean mayBeLongerThan(long bytes) {
+    return indexed || grownBytes > bytes;
   }
 
   /** Call it when nothing more will be added to a segment. */
@@ -275,7 +283,7 @@ final class Volume {
     }
     var sums = new HashMap<Long, Long>();
     checksums.forEach((offset, sum) -> sums.put(offset, sum.getValue()));
-    return new UnindexedPages(openFile(), List.copyOf(pages), sums, isCompressed());
+    return new UnindexedPages(openFile(), List.copyOf(pages), sums, isCompressed(), keys);
   }
 
   /** Writes the archive that is to take a closed file's place. */
@@ -315,6 +323,7 @@ final class Volume {
       hasUnnumbered = false;
       pages.clear();
       checksums.clear();
+      keys = new PageKeys();
     }
   }
 

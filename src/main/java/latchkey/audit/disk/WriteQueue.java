@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** Writes for one file, in order. Whatever arrives during one sync shares the next. */
 final class WriteQueue<T> {
@@ -28,11 +30,16 @@ final class WriteQueue<T> {
 
   private final Writer<T> writer;
   private final Executor threads;
+  private final LongSupplier pauseNs;
   private List<Write<T>> queue = new ArrayList<>();
   private long queuedBytes;
   private boolean running;
 
-  WriteQueue(Writer<T> writer, Executor threads) {
+  /**
+   * @param pauseNs how long to wait after a group, so that the next one is larger
+   */
+  WriteQueue(Writer<T> writer, Executor threads, LongSupplier pauseNs) {
+    this.pauseNs = pauseNs;
     this.writer = writer;
     this.threads = threads;
   }
@@ -71,6 +78,7 @@ final class WriteQueue<T> {
       } catch (IOException e) {
         group.forEach(write -> write.synced().completeExceptionally(e));
       }
+      LockSupport.parkNanos(pauseNs.getAsLong());
     }
   }
 
