@@ -217,7 +217,8 @@ public final class LoginBook {
             line, isAdvised(line), doubts, judge.closeSaw(line), List.of(), Sessions.NONE);
   }
 
-  private Line kept(Line asked) {
+  /** The line under which the logins of this one are kept. */
+  public Line kept(Line asked) {
     return isAdvised(asked) ? asked.from("") : asked;
   }
 
@@ -226,8 +227,10 @@ public final class LoginBook {
     Estate estate = mirror.view().estate();
     Lineage.Origin left = estate.lineages().lastRenumbering(line.device());
     Device device = left == null ? null : estate.devices().get(line.device());
-    if (left == null || device == null) {
-      return null;
+    if (left == null
+        || device
+            == null) { // Only the first feature level had lines of a network that name no box.
+      return line.box().isEmpty() ? null : table.get(LineLog.class, line.onBox(""));
     }
     Prefix former = left.from().place().prefix();
     Prefix address = line.box().isEmpty() ? device.prefix() : Prefix.parse(line.box());

@@ -6,6 +6,7 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Minted;
+import latchkey.model.Place;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.store.logins.LoginBook;
@@ -64,10 +65,23 @@ record CarryOver(
   private boolean isBarred(DeviceLines device, Line line, LineState state) {
     Refusal refusal = shells.verdict(line, nowMs).refusal();
     return state.isBarred()
+        || isBarredOnSomeBox(device, line)
         || (refusal != null && refusal != Refusal.NO_LOGIN)
         || !device.equals(numbering.keeperOf(line))
         || (knownUpTo < begunAt()
             && table.marksSince(knownUpTo, line.user(), line.device()).mayHitAnyToken());
+  }
+
+  /** A network's line from the first feature level names no box, and stands for each. */
+  private boolean isBarredOnSomeBox(DeviceLines device, Line line) {
+    Place place = table.mirror.view().estate().lastPlaceOf(line.device());
+    return place != null
+        && !line.fits(place)
+        && table.linesOf(device, line.user(), line.number(), line.number() + 1).stream()
+            .anyMatch(
+                it ->
+                    book.kept(it.line()).onBox("").equals(book.kept(line))
+                        && table.stateOf(it).isBarred());
   }
 
   private Row rowOf(LineLogins.Named login, Line line, LineState state, boolean barred) {
@@ -75,7 +89,7 @@ record CarryOver(
         new Row.Terms(
             begunAt(),
             login.openedAtMs(),
-            login.rightsUntilMs(),
+            Math.min(login.rightsUntilMs(), Math.max(login.openedAtMs(), state.untilMs())),
             login.lastMint() != 0 ? login.lastMint() : state.lastMint(),
             login.revoked() ? Row.Past.REVOKED : barred ? Row.Past.BARRED : Row.Past.UNBARRED,
             book.isAdvised(line) ? line.remoteAddress() : "");
